@@ -3407,8 +3407,8 @@ type Assignment struct {
 	// Permits are granted, held back and voided for each group separately. Hosts whose assignments change on a schedule
 	// of their own should keep to a group of their own, also while they run the stable release.
 	Group string `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
-	// A release that did nothing wrong here, although it is not a good one. A host that still serves it may go straight to
-	// the assigned release, without first returning to the fallback.
+	// The release that these hosts ran last, although it is not a good one. A host that still serves it, healthy or not, or
+	// that serves nothing, goes straight to the assigned release without first returning to the fallback.
 	Follows string `protobuf:"bytes,100,opt,name=follows,proto3" json:"follows,omitempty"`
 	// Releases that have been rolled back. A host on which one of them is serving without a fault leaves it running, until
 	// its assignment changes or leave_within_ms has passed. It never starts one of them.

@@ -140,6 +140,55 @@ func (Program_Fault) EnumDescriptor() ([]byte, []int) {
 	return file_host_proto_rawDescGZIP(), []int{12, 1}
 }
 
+type Record_Fallback int32
+
+const (
+	Record_FALLBACK_UNSPECIFIED Record_Fallback = 0
+	Record_FALLBACK_STARTS      Record_Fallback = 1
+	Record_FALLBACK_FAILS       Record_Fallback = 2
+)
+
+// Enum value maps for Record_Fallback.
+var (
+	Record_Fallback_name = map[int32]string{
+		0: "FALLBACK_UNSPECIFIED",
+		1: "FALLBACK_STARTS",
+		2: "FALLBACK_FAILS",
+	}
+	Record_Fallback_value = map[string]int32{
+		"FALLBACK_UNSPECIFIED": 0,
+		"FALLBACK_STARTS":      1,
+		"FALLBACK_FAILS":       2,
+	}
+)
+
+func (x Record_Fallback) Enum() *Record_Fallback {
+	p := new(Record_Fallback)
+	*p = x
+	return p
+}
+
+func (x Record_Fallback) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Record_Fallback) Descriptor() protoreflect.EnumDescriptor {
+	return file_host_proto_enumTypes[2].Descriptor()
+}
+
+func (Record_Fallback) Type() protoreflect.EnumType {
+	return &file_host_proto_enumTypes[2]
+}
+
+func (x Record_Fallback) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Record_Fallback.Descriptor instead.
+func (Record_Fallback) EnumDescriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{14, 0}
+}
+
 type ContainmentRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1215,9 +1264,13 @@ type Record struct {
 	// Every failure, including those put down to the host.
 	Failures uint32 `protobuf:"varint,9,opt,name=failures,proto3" json:"failures,omitempty"`
 	// How many failures of the running program were put down to the host, since it last ran well for some minutes.
-	Excuses       uint32 `protobuf:"varint,10,opt,name=excuses,proto3" json:"excuses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Excuses uint32 `protobuf:"varint,10,opt,name=excuses,proto3" json:"excuses,omitempty"`
+	// For a candidate: how the first fresh start of its fallback went, after the host had given up on it.
+	Fallback Record_Fallback `protobuf:"varint,11,opt,name=fallback,proto3,enum=fleetwave.v1.Record_Fallback" json:"fallback,omitempty"`
+	// The programs that the supervisor had when the host gave up. Any other is a fresh one.
+	EarlierPrograms []uint64 `protobuf:"varint,12,rep,packed,name=earlier_programs,json=earlierPrograms,proto3" json:"earlier_programs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -1318,6 +1371,20 @@ func (x *Record) GetExcuses() uint32 {
 		return x.Excuses
 	}
 	return 0
+}
+
+func (x *Record) GetFallback() Record_Fallback {
+	if x != nil {
+		return x.Fallback
+	}
+	return Record_FALLBACK_UNSPECIFIED
+}
+
+func (x *Record) GetEarlierPrograms() []uint64 {
+	if x != nil {
+		return x.EarlierPrograms
+	}
+	return nil
 }
 
 var File_host_proto protoreflect.FileDescriptor
@@ -1425,7 +1492,7 @@ const file_host_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x03(\v2\x14.fleetwave.v1.RecordR\arecords\x12\x16\n" +
 	"\x06judged\x18\x04 \x03(\x04R\x06judged\x12\x1f\n" +
 	"\vhas_started\x18\x05 \x01(\bR\n" +
-	"hasStarted\"\x96\x02\n" +
+	"hasStarted\"\xcb\x03\n" +
 	"\x06Record\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x16\n" +
@@ -1438,7 +1505,13 @@ const file_host_proto_rawDesc = "" +
 	"\x06ran_ms\x18\a \x01(\x03R\x05ranMs\x12\x1a\n" +
 	"\bfailures\x18\t \x01(\rR\bfailures\x12\x18\n" +
 	"\aexcuses\x18\n" +
-	" \x01(\rR\aexcuses2\xa1\x01\n" +
+	" \x01(\rR\aexcuses\x129\n" +
+	"\bfallback\x18\v \x01(\x0e2\x1d.fleetwave.v1.Record.FallbackR\bfallback\x12)\n" +
+	"\x10earlier_programs\x18\f \x03(\x04R\x0fearlierPrograms\"M\n" +
+	"\bFallback\x12\x18\n" +
+	"\x14FALLBACK_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fFALLBACK_STARTS\x10\x01\x12\x12\n" +
+	"\x0eFALLBACK_FAILS\x10\x022\xa1\x01\n" +
 	"\x04Host\x12J\n" +
 	"\rGetProgramLog\x12\x1f.fleetwave.v1.ProgramLogRequest\x1a\x18.fleetwave.v1.ProgramLog\x12M\n" +
 	"\x0eGetContainment\x12 .fleetwave.v1.ContainmentRequest\x1a\x19.fleetwave.v1.ContainmentB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
@@ -1455,61 +1528,63 @@ func file_host_proto_rawDescGZIP() []byte {
 	return file_host_proto_rawDescData
 }
 
-var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
-	(*ContainmentRequest)(nil), // 2: fleetwave.v1.ContainmentRequest
-	(*Containment)(nil),        // 3: fleetwave.v1.Containment
-	(*ProgramLogRequest)(nil),  // 4: fleetwave.v1.ProgramLogRequest
-	(*LogPosition)(nil),        // 5: fleetwave.v1.LogPosition
-	(*ProgramLog)(nil),         // 6: fleetwave.v1.ProgramLog
-	(*SupervisorOrder)(nil),    // 7: fleetwave.v1.SupervisorOrder
-	(*MakeWay)(nil),            // 8: fleetwave.v1.MakeWay
-	(*StartProgram)(nil),       // 9: fleetwave.v1.StartProgram
-	(*SecretVariable)(nil),     // 10: fleetwave.v1.SecretVariable
-	(*SwitchProgram)(nil),      // 11: fleetwave.v1.SwitchProgram
-	(*SupervisorState)(nil),    // 12: fleetwave.v1.SupervisorState
-	(*ReleaseTraffic)(nil),     // 13: fleetwave.v1.ReleaseTraffic
-	(*Program)(nil),            // 14: fleetwave.v1.Program
-	(*HostMemory)(nil),         // 15: fleetwave.v1.HostMemory
-	(*Record)(nil),             // 16: fleetwave.v1.Record
-	nil,                        // 17: fleetwave.v1.StartProgram.EnvEntry
-	nil,                        // 18: fleetwave.v1.StartProgram.PortListensEntry
-	(*Release)(nil),            // 19: fleetwave.v1.Release
-	(*RequestCounts)(nil),      // 20: fleetwave.v1.RequestCounts
-	(*Signed)(nil),             // 21: fleetwave.v1.Signed
+	(Record_Fallback)(0),       // 2: fleetwave.v1.Record.Fallback
+	(*ContainmentRequest)(nil), // 3: fleetwave.v1.ContainmentRequest
+	(*Containment)(nil),        // 4: fleetwave.v1.Containment
+	(*ProgramLogRequest)(nil),  // 5: fleetwave.v1.ProgramLogRequest
+	(*LogPosition)(nil),        // 6: fleetwave.v1.LogPosition
+	(*ProgramLog)(nil),         // 7: fleetwave.v1.ProgramLog
+	(*SupervisorOrder)(nil),    // 8: fleetwave.v1.SupervisorOrder
+	(*MakeWay)(nil),            // 9: fleetwave.v1.MakeWay
+	(*StartProgram)(nil),       // 10: fleetwave.v1.StartProgram
+	(*SecretVariable)(nil),     // 11: fleetwave.v1.SecretVariable
+	(*SwitchProgram)(nil),      // 12: fleetwave.v1.SwitchProgram
+	(*SupervisorState)(nil),    // 13: fleetwave.v1.SupervisorState
+	(*ReleaseTraffic)(nil),     // 14: fleetwave.v1.ReleaseTraffic
+	(*Program)(nil),            // 15: fleetwave.v1.Program
+	(*HostMemory)(nil),         // 16: fleetwave.v1.HostMemory
+	(*Record)(nil),             // 17: fleetwave.v1.Record
+	nil,                        // 18: fleetwave.v1.StartProgram.EnvEntry
+	nil,                        // 19: fleetwave.v1.StartProgram.PortListensEntry
+	(*Release)(nil),            // 20: fleetwave.v1.Release
+	(*RequestCounts)(nil),      // 21: fleetwave.v1.RequestCounts
+	(*Signed)(nil),             // 22: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
-	5,  // 0: fleetwave.v1.ProgramLogRequest.after:type_name -> fleetwave.v1.LogPosition
-	5,  // 1: fleetwave.v1.ProgramLog.end:type_name -> fleetwave.v1.LogPosition
-	9,  // 2: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
-	11, // 3: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
-	8,  // 4: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
-	19, // 5: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
-	17, // 6: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
-	10, // 7: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
-	18, // 8: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
-	14, // 9: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
-	13, // 10: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
-	20, // 11: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	20, // 12: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
-	19, // 13: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	6,  // 0: fleetwave.v1.ProgramLogRequest.after:type_name -> fleetwave.v1.LogPosition
+	6,  // 1: fleetwave.v1.ProgramLog.end:type_name -> fleetwave.v1.LogPosition
+	10, // 2: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
+	12, // 3: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
+	9,  // 4: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
+	20, // 5: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	18, // 6: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
+	11, // 7: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
+	19, // 8: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
+	15, // 9: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
+	14, // 10: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
+	21, // 11: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	21, // 12: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
+	20, // 13: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
 	0,  // 14: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
 	1,  // 15: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	21, // 16: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	19, // 17: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	16, // 18: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
-	4,  // 19: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	2,  // 20: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
-	6,  // 21: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	3,  // 22: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
-	21, // [21:23] is the sub-list for method output_type
-	19, // [19:21] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	22, // 16: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	20, // 17: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	17, // 18: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	2,  // 19: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
+	5,  // 20: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	3,  // 21: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	7,  // 22: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	4,  // 23: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	22, // [22:24] is the sub-list for method output_type
+	20, // [20:22] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -1529,7 +1604,7 @@ func file_host_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -45,6 +45,7 @@ const (
 	// The subject is a rollout: its release has failed here `count` times, including those put down to the host.
 	Fact_KIND_FAILURES Fact_Kind = 8
 	// The subject is a rollout: its release has failed here, and the fallback has since been started afresh and got ready.
+	// A host also says so if it has no fallback, or if the old program is healthy and the host cannot start a second one.
 	Fact_KIND_FALLBACK_STARTS Fact_Kind = 9
 	// The subject is a rollout: its release has failed here, and the fallback has since been started afresh and failed too.
 	Fact_KIND_FALLBACK_FAILS Fact_Kind = 10

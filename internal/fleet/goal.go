@@ -3,7 +3,9 @@ package fleet
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -143,6 +145,15 @@ func HasCandidate(g *api.Goal, a *api.Assignment) bool {
 	stable, fallback := Good(g, a)
 	return r != nil && !same(stable) && !same(fallback)
 }
+
+// canaryGroupPrefix begins the name of every permit group of canaries.
+const canaryGroupPrefix = "canary-"
+
+// CanaryPermitGroup names a group of canaries, numbered from 1, in assignments and permits.
+func CanaryPermitGroup(number uint32) string { return fmt.Sprint(canaryGroupPrefix, number) }
+
+// IsCanaryGroup reports whether a permit group is one of canaries.
+func IsCanaryGroup(group string) bool { return strings.HasPrefix(group, canaryGroupPrefix) }
 
 // ReleaseID names a build together with the way to run it.
 func ReleaseID(build string, run *api.Run) string {

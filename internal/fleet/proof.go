@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"strconv"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -19,18 +20,12 @@ func ProofKey(fleetSecret []byte, host *api.Node) []byte {
 // Prove returns the proof with which a host attests that it meets a challenge. It is a MAC rather than a signature
 // because the leader checks one for every host in the fleet while the rollout waits.
 func Prove(proofKey []byte, c *api.Challenge) []byte {
-	if c.GetFailedIn() != "" {
-		how := "failed"
-		if c.ByTraffic {
-			how = "worse traffic"
-		} else if c.AtStart {
-			how = "failed at its start"
-		}
-		// It has more fields than a proof of health, so neither can pass for the other.
-		return mac(proofKey, []byte(c.Service), []byte(c.Release), c.Nonce, []byte(how), []byte(c.FailedIn))[:ProofBytes]
-	}
-	healthyFor := binary.BigEndian.AppendUint64(nil, uint64(c.GetHealthyForMs()))
-	return mac(proofKey, []byte(c.GetService()), []byte(c.GetRelease()), c.GetNonce(), healthyFor)[:ProofBytes]
+	// It covers everything that is asked, so that a relay cannot pass off the answer to an easier challenge.
+	terms := binary.BigEndian.AppendUint64(nil, uint64(c.GetHealthyForMs()))
+	terms = strconv.AppendBool(terms, c.GetByTraffic())
+	terms = strconv.AppendBool(terms, c.GetAtStart())
+	return mac(proofKey, []byte(c.GetService()), []byte(c.GetRelease()), c.GetNonce(),
+		[]byte(c.GetFailedIn()), []byte(c.GetNoFailureIn()), terms)[:ProofBytes]
 }
 
 func mac(key []byte, fields ...[]byte) []byte {

@@ -273,7 +273,7 @@ func (k *canaries) scopesBeforeSuccess(svc *state.Service) (scopes []fleet.Scope
 		return nil
 	}
 	for _, g := range k.groups {
-		scopes = append(scopes, fleet.Scope{Group: state.CanaryPermitGroup(g.number), Release: svc.Stable().Id})
+		scopes = append(scopes, fleet.Scope{Group: fleet.CanaryPermitGroup(g.number), Release: svc.Stable().Id})
 	}
 	return scopes
 }

@@ -18,9 +18,6 @@ import (
 // This file holds the groups of canaries, and the life of a canary run. A run is replaced and never changed, because
 // its group, its commits and its webhooks share it.
 
-// CanaryPermitGroup names a group of canaries, numbered from 1, in assignments and permits.
-func CanaryPermitGroup(number uint32) string { return fmt.Sprint("canary-", number) }
-
 // Canaries returns the members that the service file makes canaries, except those that an operator has excluded.
 func (s *State) Canaries(svc *Service) *roaring.Bitmap {
 	s.Members(svc)
@@ -41,7 +38,7 @@ func (s *State) outOfCountAsCanaries(svc *Service) *roaring.Bitmap {
 // assignment of its own, so that its permits never hold up those of the other hosts.
 func (svc *Service) canaryAssignments() (assignments []*api.Assignment) {
 	for i, g := range svc.CanaryGroups {
-		a := &api.Assignment{Hosts: g.Hosts, Group: CanaryPermitGroup(uint32(i + 1)), Release: svc.Stable(), Fallback: svc.fallback()}
+		a := &api.Assignment{Hosts: g.Hosts, Group: fleet.CanaryPermitGroup(uint32(i + 1)), Release: svc.Stable(), Fallback: svc.fallback()}
 		a.Good = svc.goodIfAhead(0)
 		if g.Run != nil {
 			a.Stage = []*api.Stage{newStage(g.Release.Build, g.Release.SizeBytes, g.Base)}

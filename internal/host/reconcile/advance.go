@@ -25,11 +25,14 @@ func (m *Machine) advance() {
 	switch p.GetPhase() {
 	case api.Program_PHASE_UNSPECIFIED:
 		m.start()
-	case api.Program_PHASE_STARTING: // The supervisor will addFact when it is ready.
+	case api.Program_PHASE_STARTING: // The supervisor will say when it is ready.
 	case api.Program_PHASE_READY:
 		m.switchTo(p)
 	case api.Program_PHASE_SERVING:
 		m.noteServing(m.want, p)
+		if m.needsSpare() {
+			m.start()
+		}
 	}
 }
 
@@ -45,6 +48,8 @@ func (m *Machine) stopUnwanted() {
 			}
 		case !runs(p, m.want):
 			m.stop(p, "it is no longer wanted")
+		case m.isSpare(p) && !m.owesFallbackCheck():
+			m.stop(p, "it was started only to see whether it can be")
 		}
 	}
 }
@@ -95,7 +100,7 @@ func (m *Machine) start() {
 	if !permitted || !m.goalIsDurable() {
 		return
 	}
-	if m.program(func(p *api.Program) bool { return runs(p, r) && m.uncounted(p) }) != nil {
+	if m.hasUncountedFailure(r) {
 		return // Counting the last failure may make the host give up on the release.
 	}
 	if m.mustRecheck(r.Build) {
@@ -143,6 +148,8 @@ func (m *Machine) reason() string {
 		return "nothing healthy is running, and only the goal's fallback is on disk"
 	case m.standingIn:
 		return "nothing healthy is running, and only the goal's fallback can get a permit"
+	case m.needsSpare():
+		return "the candidate has failed, and a second program will show whether the fallback can still start"
 	case m.finishingRollback():
 		return "the host goes back to it before it tries the candidate"
 	case m.want != m.assigned.Release:

@@ -152,7 +152,7 @@ func (m *Machine) stage(r *api.Release) *api.Stage {
 	return &api.Stage{Build: r.Build, SizeBytes: r.SizeBytes, Base: base.GetBuild()}
 }
 
-// Keeps returns the builds that must stay on disk, in order. If ok is false it is too early to addFact, and nothing may be
+// Keeps returns the builds that must stay on disk, in order. If ok is false it is too early to say, and nothing may be
 // removed.
 func (m *Machine) Keeps() (builds []string, ok bool) {
 	if m.goal == nil || m.supervisor == nil || m.disk.epoch != m.goal.Epoch {

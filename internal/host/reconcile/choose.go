@@ -89,7 +89,8 @@ func (m *Machine) finishingRollback() bool {
 	if stable == nil || !m.hasCandidate() || m.record(candidate).GetStarted() || runs(serving, candidate) {
 		return false
 	}
-	if serving.GetHealthy() && serving.Release.GetId() == m.assigned.Follows {
+	follows := m.assigned.Follows != "" && (serving == nil || serving.Release.GetId() == m.assigned.Follows)
+	if follows && (serving.GetHealthy() || !m.lacks(candidate)) {
 		return false
 	}
 	rolledBack := serving != nil && !includes(m.good(), serving.Release)

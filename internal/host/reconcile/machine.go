@@ -9,7 +9,7 @@
 //  3. A start or a switch carries the end of a permit for this very goal. The one exception is the last good build, on a
 //     host that has had a permit before, has nothing healthy, and can get no permit from any region.
 //  4. Every failure is counted. It counts against the release only if the program ran, and either nothing is wrong with
-//     the host or the host has already been blamed maxExcuses times.
+//     the host or the host has already been blamed maxExcuses times. The exception is a spare program: see fallback.go.
 //  5. A program of a stop-first release never runs beside another. The one that serves is stopped for its successor only
 //     when that could be started at once.
 //
@@ -52,7 +52,7 @@ type Holding struct {
 	Whole bool
 	// Scanning means that an earlier agent left the build on disk, and its chunks are still being checked.
 	Scanning bool
-	// Trouble is why the build cannot be fetched, if it cannot.
+	// Trouble is the error of the disk that keeps the build from being fetched, if there is one.
 	Trouble error
 }
 
@@ -106,6 +106,7 @@ type Machine struct {
 	servedUntil       time.Duration            // when something healthy was last serving
 	failedAt          map[string]time.Duration // the last failure of each rollout's release, since the agent started
 	hostError         hostError
+	blockedStarts     int            // host errors in a row, with any release, since something healthy last served
 	lost              []*api.Program // programs that died with their supervisor, and are not yet counted
 	temporaryFallback temporaryFallback
 	challenges        []challenge
@@ -180,8 +181,12 @@ func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration)
 		return m.actions, 0
 	}
 	m.rememberGood()
+	if m.served() {
+		m.blockedStarts = 0
+	}
 	if m.supervisorIsCurrent() {
 		m.countFailures()
+		m.reviewFallbackCheck()
 		m.save()
 		m.advance()
 	}

@@ -49,7 +49,7 @@ func (m *Machine) noteLoss(wanted *api.Program) {
 	p := m.programWithID(wanted.Id)
 	if p == nil || p.Phase == api.Program_PHASE_DRAINING && !faulty(p) {
 		m.lost = append(m.lost, &api.Program{
-			Release: m.want, StartedNs: wanted.StartedNs, ReadyNs: wanted.ReadyNs,
+			Id: wanted.Id, Release: m.want, StartedNs: wanted.StartedNs, ReadyNs: wanted.ReadyNs,
 			Fault: api.Program_FAULT_CRASHED, FaultNs: m.supervisor.AtNs, Why: "was running when its supervisor was killed",
 		})
 	}
@@ -92,6 +92,10 @@ func (m *Machine) uncounted(p *api.Program) bool {
 	return faulty(p) && !slices.Contains(m.memory.Judged, p.Id)
 }
 
+func (m *Machine) hasUncountedFailure(r *api.Release) bool {
+	return m.program(func(p *api.Program) bool { return runs(p, r) && m.uncounted(p) }) != nil
+}
+
 // gaveUp reports whether the release has failed so often that the host prefers another.
 func (m *Machine) gaveUp(r *api.Release) bool { return m.record(r).GetGaveUp() }
 
@@ -114,6 +118,13 @@ func (m *Machine) damagedAt(build string, failure time.Duration) (damaged, known
 // noteFailure counts a failure, and blames either the host or the release. A program that never began to run is always
 // the host's fault, however often that happens.
 func (m *Machine) noteFailure(r *api.Release, p *api.Program, why string, excusable bool) {
+	if excusable && m.served() {
+		m.answerForFallback(p, api.Record_FALLBACK_STARTS)
+	}
+	if m.isSpare(p) {
+		m.answerForFallback(p, api.Record_FALLBACK_FAILS)
+		return
+	}
 	record := m.edit(r)
 	record.Failures++
 	switch {
@@ -147,8 +158,16 @@ func (m *Machine) strike(r *api.Release, p *api.Program, why string) {
 	if p.Fault == api.Program_FAULT_NEVER_READY || record.Strikes > 1 && p.ReadyNs == 0 && !m.served() {
 		record.Strikes = max(record.Strikes, MaxTries)
 	}
+	m.answerForFallback(p, api.Record_FALLBACK_FAILS)
 	record.GaveUp = record.Strikes >= MaxTries
+	if record.GaveUp && record.EarlierPrograms == nil {
+		record.EarlierPrograms = []uint64{p.Id}
+		for _, earlier := range m.supervisor.Programs {
+			record.EarlierPrograms = append(record.EarlierPrograms, earlier.Id)
+		}
+	}
 	m.failedAt[r.Rollout] = m.now
+	m.blockedStarts = 0
 }
 
 func (m *Machine) noteHostError(r *api.Release, why string) {
@@ -158,6 +177,7 @@ func (m *Machine) noteHostError(r *api.Release, why string) {
 	m.hostError.why = why
 	m.hostError.until = m.now + doubled(quickRetry, m.hostError.count, maxHostErrorPause) - quickRetry
 	m.hostError.count++
+	m.blockedStarts++
 	m.considerTemporaryFallback(r)
 }
 
@@ -198,6 +218,8 @@ func (m *Machine) retryAt(r *api.Release) (at time.Duration) {
 	record := m.record(r)
 	failed, recently := m.failedAt[r.Rollout]
 	switch {
+	case r == m.assigned.Fallback && m.owesFallbackCheck():
+		return at
 	case m.coolingDown(r):
 		return max(at, m.cooldownEnds(r))
 	case !recently:

@@ -3,15 +3,10 @@ package reconcile
 import (
 	"cmp"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
-
-// maxChallenges bounds the challenges that wait for the supervisor's state. Further ones are declined.
-const maxChallenges = 8
 
 // Report returns the host's report as of the last step, without the flows, which the driver adds. It returns nil if the
 // host is not in the service and runs nothing for it.
@@ -35,7 +30,10 @@ func (m *Machine) Report() *api.ServiceReport {
 	for _, r := range m.memory.Records {
 		addFact(r.Started, api.Fact_KIND_STARTED, r.Rollout)
 		addFact(r.Failed, api.Fact_KIND_FAILED, r.Rollout)
-		addFact(r.GaveUp && m.mayReportGivingUp(r.Rollout), api.Fact_KIND_GAVE_UP, r.Rollout)
+		durable := m.durable(r)
+		addFact(r.GaveUp && durable.GetGaveUp(), api.Fact_KIND_GAVE_UP, r.Rollout)
+		addFact(durable.GetFallback() == api.Record_FALLBACK_STARTS, api.Fact_KIND_FALLBACK_STARTS, r.Rollout)
+		addFact(durable.GetFallback() == api.Record_FALLBACK_FAILS, api.Fact_KIND_FALLBACK_FAILS, r.Rollout)
 		addFact(r.Strikes > 1, api.Fact_KIND_KEEPS_FAILING, r.Rollout)
 		if r.Failures > 0 {
 			report.Facts = append(report.Facts, &api.Fact{
@@ -43,22 +41,41 @@ func (m *Machine) Report() *api.ServiceReport {
 			})
 		}
 	}
+	addFact(m.blocked(), api.Fact_KIND_BLOCKED, "")
 	report.Trouble = fleet.Clip(m.trouble(), fleet.MaxTroubleBytes)
 	return report
 }
 
-// mayReportGivingUp reports whether the disk has it that the host gave up on a rollout, or cannot be made to. A host that said
-// so earlier, and then lost power, would start the release again.
-func (m *Machine) mayReportGivingUp(rollout string) bool {
-	return m.disk.err != nil ||
-		slices.ContainsFunc(m.disk.saved.GetRecords(), func(r *api.Record) bool { return r.Rollout == rollout && r.GaveUp })
+// durable returns a record as the disk has it, or as it is now if the disk cannot be written. A host that reported giving up
+// any earlier, and then lost power, would start the release again.
+func (m *Machine) durable(record *api.Record) *api.Record {
+	if m.disk.err != nil {
+		return record
+	}
+	for _, saved := range m.disk.saved.GetRecords() {
+		if saved.Rollout == record.Rollout {
+			return saved
+		}
+	}
+	return nil
 }
+
+// blocked reports whether nothing healthy runs because the host itself keeps the program from starting.
+func (m *Machine) blocked() bool {
+	if m.want == nil || m.served() {
+		return false
+	}
+	held := m.Holding(m.want.Build)
+	return m.blockedStarts >= MaxTries || m.cannotSaveGoal() || !held.Whole && held.Trouble != nil
+}
+
+func (m *Machine) cannotSaveGoal() bool { return m.disk.err != nil && m.disk.epoch != m.goal.Epoch }
 
 // trouble says why the host is not healthy on its goal, or recently was not. It gives the most important reason.
 func (m *Machine) trouble() string {
 	release, serving := m.assigned.Release, m.serving()
 	switch {
-	case m.disk.err != nil && m.disk.epoch != m.goal.Epoch:
+	case m.cannotSaveGoal():
 		return "cannot save the goal, and so cannot act on it: " + m.disk.err.Error()
 	case m.supervisor.GetVersion() > supervisorVersion:
 		return "the supervisor is newer than this agent: upgrade the agent"
@@ -97,58 +114,4 @@ func (m *Machine) fetchTrouble() string {
 		}
 	}
 	return ""
-}
-
-// A challenge is answered only from a supervisor state that is newer than the challenge.
-type challenge struct {
-	*api.Challenge
-	order uint64 // the order that asks for that state; zero until it has been sent
-}
-
-// Challenge takes the leader's call for a proof of health.
-func (m *Machine) Challenge(c *api.Challenge) {
-	m.challenges = append(m.challenges, challenge{Challenge: c})
-}
-
-func (m *Machine) answerChallenges() {
-	var waiting []challenge
-	for _, c := range m.challenges {
-		switch {
-		case len(waiting) == maxChallenges:
-			m.act(Action{Proof: &api.Proof{Nonce: c.Nonce}, Why: "decline a challenge: the supervisor does not answer"})
-		case c.order == 0:
-			m.order("a challenge needs the supervisor's state as it is now", &api.SupervisorOrder{})
-			waiting = append(waiting, challenge{c.Challenge, m.orders})
-		case m.supervisor.GetDone() < c.order:
-			waiting = append(waiting, c)
-		default:
-			m.answer(c.Challenge)
-		}
-	}
-	m.challenges = waiting
-}
-
-func (m *Machine) answer(c *api.Challenge) {
-	proof, p := &api.Proof{Nonce: c.Nonce}, m.serving()
-	healthyFor := time.Duration(m.supervisor.AtNs - p.GetHealthySinceNs())
-	var why string
-	switch record := m.record(&api.Release{Rollout: c.FailedIn}); {
-	case c.ByTraffic && m.trafficIsWorse(c.FailedIn):
-		proof.Mac, why = fleet.Prove(m.ProofKey, c), "prove that the release's requests have gone worse here"
-	case c.ByTraffic:
-		why = "decline a challenge: that release's requests have not gone worse here"
-	case c.FailedIn != "" && record.GetFailed() && (!c.AtStart || record.StartupMs == 0):
-		proof.Mac, why = fleet.Prove(m.ProofKey, c), "prove that the release has failed here"
-	case c.FailedIn != "":
-		why = "decline a challenge: that release has not failed here in that way"
-	case p == nil || p.GetRelease().GetId() != c.Release:
-		why = "decline a challenge: that release does not serve"
-	case p.HealthySinceNs == 0:
-		why = "decline a challenge: the release is not passing its checks"
-	case healthyFor.Milliseconds() < c.HealthyForMs:
-		why = fmt.Sprintf("decline a challenge: the release has been healthy for only %v", healthyFor.Round(time.Millisecond))
-	default:
-		proof.Mac, why = fleet.Prove(m.ProofKey, c), "prove that "+name(p.Release)+" is healthy"
-	}
-	m.act(Action{Proof: proof, Why: why})
 }

@@ -109,7 +109,7 @@ func (w *world) do(words []string) {
 	verb, args := words[0], append(words[1:], "", "")
 	switch verb {
 	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [stage-large=A]
-		// [withdrawn=A] [leaving=A] [deleted]
+		// [withdrawn=A] [leaving=A] [follows=A] [canary] [deleted]
 		goal := parseGoal(words[1:])
 		if body, _ := proto.Marshal(goal); !w.m.Goal(&api.Signed{Body: body}, goal) {
 			w.say("(ignored)")
@@ -149,6 +149,9 @@ func (w *world) do(words []string) {
 		p := w.program(args[0])
 		p.Healthy, p.HealthySinceNs = false, 0
 		p.Fault, p.Why, p.FaultNs = api.Program_FAULT_UNHEALTHY, "failed its checks", int64(w.now)
+	case "recover":
+		p := w.program(args[0])
+		p.Healthy, p.HealthySinceNs = true, int64(w.now)
 	case "grant": // the last ask is answered: grant [replayed | other-epoch]
 		w.grant(w.lastAsk, args[0])
 	case "round-trip": // DURATION, for asks from now on
@@ -161,8 +164,10 @@ func (w *world) do(words []string) {
 	case "grant-after": // the last ask is answered, but the host is frozen for a while first
 		w.now += w.duration(args[0])
 		w.grant(w.lastAsk, "")
-	case "challenge": // RELEASE DURATION
-		w.m.Challenge(&api.Challenge{Release: args[0], Nonce: []byte("n"), HealthyForMs: w.duration(args[1]).Milliseconds()})
+	case "challenge": // RELEASE DURATION [CANARY RUN in which it must never have failed]
+		w.m.Challenge(&api.Challenge{
+			Release: args[0], Nonce: []byte("n"), HealthyForMs: w.duration(args[1]).Milliseconds(), NoFailureIn: args[2],
+		})
 		return
 	case "wait":
 		for end := w.now + w.duration(args[0]); w.now < end; w.settle() {
@@ -200,16 +205,17 @@ func (w *world) duration(text string) time.Duration {
 	return d
 }
 
-// A release is written as its build, "A", or "A/2" for the same release under another rollout. A build whose name ends
-// in "!" is run stop-first.
+// A release is written as its build, "A", or "A/2" for the same release under another rollout, or "A+2" for another
+// release of the same build. A build whose name ends in "!" is run stop-first.
 func parseGoal(words []string) *api.Goal {
 	epoch, _ := strconv.ParseUint(words[0], 10, 64)
 	goal := &api.Goal{Service: "s", Epoch: epoch}
 	for _, word := range words[1:] {
 		key, value, _ := strings.Cut(word, "=")
-		build, _, _ := strings.Cut(value, "/")
+		id, _, _ := strings.Cut(value, "/")
+		build, _, _ := strings.Cut(id, "+")
 		release := &api.Release{
-			Id: build, Build: build, Rollout: value, Run: &api.Run{Health: &api.Health{StartTimeoutMs: 60_000}},
+			Id: id, Build: build, Rollout: value, Run: &api.Run{Health: &api.Health{StartTimeoutMs: 60_000}},
 		}
 		if strings.HasSuffix(build, "!") {
 			release.Run.Replace = api.Run_REPLACE_STOP_FIRST
@@ -225,6 +231,10 @@ func parseGoal(words []string) *api.Goal {
 			goal.Assignments = []*api.Assignment{{AllHosts: true, Release: goal.Stable, Leaving: []string{release.Id}, LeaveWithinMs: 60_000}}
 		case "wave":
 			goal.Assignments[0].AllHosts = true
+		case "follows":
+			goal.Assignments[0].Follows = release.Id
+		case "canary":
+			goal.Assignments[0].AllHosts, goal.Assignments[0].Group = true, fleet.CanaryPermitGroup(1)
 		case "deleted":
 			goal.Deleted = true
 		case "withdrawn":
@@ -408,7 +418,7 @@ func describe(report *api.ServiceReport) string {
 		return "nothing"
 	}
 	text := fmt.Sprint("epoch ", report.Epoch)
-	for kind := api.Fact_KIND_HOLDS; kind <= api.Fact_KIND_FAILURES; kind++ {
+	for kind := api.Fact_KIND_HOLDS; kind <= api.Fact_KIND_BLOCKED; kind++ {
 		var subjects []string
 		for _, fact := range report.Facts {
 			if fact.Kind == kind && fact.Count > 0 {
@@ -418,7 +428,7 @@ func describe(report *api.ServiceReport) string {
 			}
 		}
 		if subjects != nil {
-			text += fmt.Sprintf(", %s %s", strings.ToLower(kind.String()[len("KIND_"):]), strings.Join(subjects, " "))
+			text += strings.TrimSpace(fmt.Sprintf(", %s %s", strings.ToLower(kind.String()[len("KIND_"):]), strings.Join(subjects, " ")))
 		}
 	}
 	if report.Trouble != "" {

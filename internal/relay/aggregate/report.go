@@ -186,7 +186,7 @@ func (s sum) addFlows(host *api.Node, flows []*api.Flow, sign int) {
 }
 
 func (s sum) aggregate(goal *api.Goal) *api.Aggregate {
-	rank := map[string]int{} // 0 for any other subject
+	rank := map[string]int{"": -1} // 0 for any other subject
 	for _, r := range fleet.Releases(goal) {
 		rank[r.GetId()], rank[r.GetBuild()], rank[r.GetRollout()] = -1, -1, -1
 	}
