@@ -23,12 +23,21 @@ func chaosCommand() *cobra.Command {
 	seed := c.Flags().Uint64("seed", 1, "selects the faults and the orders; their exact timing still varies")
 	hosts := c.Flags().Int("hosts-per-region", 4, "the size of each of the three regions")
 	controllers := c.Flags().Int("controllers", 3, "how many controllers, spread over the regions")
-	tasks := c.Flags().StringSlice("chores", nil, "maintenance tasks to perform meanwhile: all, or some of "+strings.Join(chaos.TaskNames(), ","))
-	slowShippers := c.Flags().Bool("slow-shippers", false, "make the shippers read their programs slowly, and kill some meanwhile")
+	var options chaos.Options
+	c.Flags().StringSliceVar(&options.Tasks, "chores", nil, "maintenance tasks to perform meanwhile: all, or some of "+strings.Join(chaos.TaskNames(), ","))
+	c.Flags().BoolVar(&options.SlowShippers, "slow-shippers", false, "make the shippers read their programs slowly, and kill some meanwhile")
+	c.Flags().BoolVar(&options.Outages, "outages", false, "add outages of what programs and builds depend on, and kill programs")
+	c.Flags().BoolVar(&options.Settings, "settings", false, "change settings and secrets, some for the worse; hold them, freeze, and lift bars")
+	c.Flags().BoolVar(&options.UntidyGit, "untidy-git", false, "add reverts by hand, merge commits and force pushes")
 	canaries := c.Flags().Bool("canaries", false, "add a service with canaries, whose culprits are reverted")
 	stages := c.Flags().Bool("stages", false, "add a service with three stages, a soak and an approval")
+	mixed := c.Flags().Bool("mixed", false, "short for --outages --settings --untidy-git --canaries --stages")
 	upgrade := c.Flags().String("upgrade-to", "", "the `binary` that the upgrade task installs (default: the one under test)")
 	c.RunE = func(*cobra.Command, []string) error {
+		if *mixed {
+			options.Outages, options.Settings, options.UntidyGit, *canaries, *stages = true, true, true, true, true
+		}
+		options.Length = time.Duration(*minutes * float64(time.Minute))
 		s, err := chaos.Scenario(*seed, *hosts, *controllers)
 		if err == nil && *canaries {
 			err = chaos.AddCanaries(s)
@@ -39,12 +48,12 @@ func chaosCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if slices.Contains(*tasks, "all") {
-			*tasks = chaos.TaskNames()
+		if slices.Contains(options.Tasks, "all") {
+			options.Tasks = chaos.TaskNames()
 		}
 		return flags.sandboxed(s, func(ctx context.Context, config testbed.Config) (*result.Result, error) {
 			config.Upgrade = *upgrade
-			return chaos.Run(ctx, config, time.Duration(*minutes*float64(time.Minute)), *tasks, *slowShippers)
+			return chaos.Run(ctx, config, options)
 		})
 	}
 	return c

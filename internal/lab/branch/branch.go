@@ -18,6 +18,11 @@ type Plan struct {
 	program.Change
 	// FixedAfter is how many commits the change's fault, if it has one, stays in the source.
 	FixedAfter int
+	// AsMerge has the change arrive in a merge commit. Only real runs can tell the difference.
+	AsMerge bool
+	// Replaces is how many commits a force push takes off the branch, to put this one in their place. Their changes land again
+	// as if they had been reverted, so most are in this very commit.
+	Replaces int
 
 	// commit first merged the plan, and numbers are those of the files in which its change has landed.
 	commit  *Commit
@@ -59,18 +64,20 @@ func (p *Plan) SetContent(content scenario.Content, payload program.Payload) {
 	}
 }
 
-// A Commit is one that is on the branch.
+// A Commit is one that has been the head of the branch, or that Fleetwave pushed beside it.
 type Commit struct {
 	history.Merge
 	Tree   program.Tree
 	Recipe program.Recipe
-	// index is its place on the branch.
-	index int
+	// index is its place in Branch.Commits, and parent is its first parent, or nil.
+	index  int
+	parent *Commit
 }
 
 // A Branch is a list of commits, to which nothing but a push can add. It is not safe for concurrent use.
 type Branch struct {
 	Service string
+	// Commits lists every head that the branch has had, so those that a force push has dropped are among them.
 	Commits []*Commit
 
 	byID map[string]*Commit
@@ -93,10 +100,19 @@ func (b *Branch) Head() *Commit {
 	return b.Commits[len(b.Commits)-1]
 }
 
+// ParentOf returns the commit on which a plan, which may be nil, would be merged now. No force push replaces the first commit.
+func (b *Branch) ParentOf(plan *Plan) *Commit {
+	parent := b.Head()
+	for n := 0; plan != nil && n < plan.Replaces && parent.parent != nil; n++ {
+		parent = parent.parent
+	}
+	return parent
+}
+
 // Compose returns the tree that an author would push now. With a nil plan it only lands again what is overdue, and is nil
 // if nothing is.
 func (b *Branch) Compose(plan *Plan) program.Tree {
-	head, latest := b.Head().Tree, plan
+	head, latest := b.ParentOf(plan).Tree, plan
 	if plan == nil {
 		latest = b.plans[len(b.plans)-1]
 	}
@@ -134,7 +150,7 @@ func (b *Branch) Compose(plan *Plan) program.Tree {
 func (b *Branch) conflictsOf(plan *Plan) (culprits []*Plan) {
 	for _, p := range b.plans {
 		if plan != nil && p.Fault != nil && p.Step == plan.Step && plan.Position <= p.Position+p.Fault.Behaviour.Conflicts &&
-			p.isIn(b.Head().Tree) {
+			p.isIn(b.ParentOf(plan).Tree) {
 			culprits = append(culprits, p)
 		}
 	}
@@ -164,14 +180,24 @@ func (p *Plan) withoutFault(number int) *program.Change {
 
 // Merged adds the commit in which the authors pushed what Compose returned for a plan.
 func (b *Branch) Merged(id string, began time.Duration, tree program.Tree, plan *Plan) *Commit {
-	head := b.Head()
+	head, parent := b.Head(), b.ParentOf(plan)
 	if plan != nil {
 		plan.amends = b.conflictsOf(plan)
 	}
-	c := b.add(id, began, tree)
+	var landed []string
 	for _, p := range b.plans {
-		if i := slices.IndexFunc(tree[len(head.Tree):], p.made); i >= 0 {
-			p.numbers, c.Restores = append(p.numbers, tree[len(head.Tree)+i].Number), append(c.Restores, p.commit.Commit)
+		if i := slices.IndexFunc(tree[len(parent.Tree):], p.made); i >= 0 {
+			p.numbers, landed = append(p.numbers, tree[len(parent.Tree)+i].Number), append(landed, p.commit.Commit)
+		}
+	}
+	c := b.add(id, began, tree, parent)
+	for dropped := head; dropped != parent && dropped.parent != nil; dropped = dropped.parent {
+		c.Drops = slices.Insert(c.Drops, 0, dropped.Commit)
+	}
+	// The changes that a force push drops and lands again at once have never left the tree.
+	for _, id := range landed {
+		if !slices.Contains(c.Restores, id) {
+			c.Restores = append(c.Restores, id)
 		}
 	}
 	b.lastNumber = tree[len(tree)-1].Number
@@ -201,11 +227,14 @@ func (p *Plan) made(c *program.Change) bool { return c.Step == p.Step && c.Posit
 
 // Pushed adds a commit that no author made, which is to say one of Fleetwave's.
 func (b *Branch) Pushed(id string, began time.Duration, tree program.Tree) *Commit {
-	head := b.Head()
-	c := b.add(id, began, tree)
+	c := b.add(id, began, tree, b.Head())
 	c.ByFleetwave = true
-	c.Removes = b.onlyIn(head.Tree, tree)
 	return c
+}
+
+// RevertedByHand adds the commit in which an author pushed what ComposeRevert returned.
+func (b *Branch) RevertedByHand(id string, began time.Duration, tree program.Tree) *Commit {
+	return b.add(id, began, tree, b.Head())
 }
 
 // PushedAside notes a commit that Fleetwave pushed under a ref of its own. Commit finds it, but it is not on the branch.
@@ -233,8 +262,13 @@ func (b *Branch) onlyIn(tree, other program.Tree) (ids []string) {
 	return ids
 }
 
-func (b *Branch) add(id string, began time.Duration, tree program.Tree) *Commit {
-	c := b.newCommit(id, began, tree)
+// add makes a commit the head, and works out which changes have thereby left the tree or come back to it.
+func (b *Branch) add(id string, began time.Duration, tree program.Tree, parent *Commit) *Commit {
+	before, c := b.Head().Tree, b.newCommit(id, began, tree)
+	c.Removes, c.Restores = b.onlyIn(before, tree), b.onlyIn(tree, before)
+	if len(b.Commits) > 0 {
+		c.parent = parent
+	}
 	b.Commits = append(b.Commits, c)
 	return c
 }

@@ -125,3 +125,46 @@ func TestABuildWithoutACommitGivesItNoCredit(t *testing.T) {
 		}
 	}
 }
+
+func TestAForcePushSquashesSoundCommitsAndDropsBadOnes(t *testing.T) {
+	s := newStory(t, "count: 7, fixed_after: 4, bad: {2: {kind: crash_on_start}}")
+	s.toMerge[3].Replaces = 2
+	s.mergeUpTo(7)
+	forced := s.Commit("4")
+	if !forced.Sound || !slices.Equal(forced.Drops, []string{"2", "3"}) ||
+		!slices.Equal(forced.Removes, []string{"2"}) || !slices.Equal(forced.Restores, []string{"3"}) {
+		t.Errorf("the force push is %+v", forced.Merge)
+	}
+	if fix := s.Commit("6"); !fix.Sound || !slices.Equal(fix.Restores, []string{"2"}) || len(s.Head().Tree) != 7 {
+		t.Errorf("the fix is %+v, and the last tree has %d changes", fix.Merge, len(s.Head().Tree))
+	}
+}
+
+func TestAForcePushThatDropsARevertBringsTheFaultBack(t *testing.T) {
+	s := newStory(t, "count: 5, fixed_after: 3, bad: {2: {kind: crash_on_start}}")
+	s.mergeUpTo(3)
+	s.revert(t, "2")
+	s.toMerge[0].Replaces = 1
+	s.mergeUpTo(5)
+	if forced := s.Commit("4"); forced.Sound || forced.Bad || !slices.Equal(forced.Restores, []string{"2"}) {
+		t.Errorf("the force push is %+v", forced.Merge)
+	}
+	if fix := s.Commit("5"); !fix.Sound || len(fix.Tree) != 5 {
+		t.Errorf("the fix is %+v, with %d changes", fix.Merge, len(fix.Tree))
+	}
+}
+
+func TestAuthorsRevertAFaultButNotItsFix(t *testing.T) {
+	s := newStory(t, "count: 4, bad: {2: {kind: crash_on_start}, 4: {kind: never_ready}}")
+	s.mergeUpTo(4)
+	if tree, _ := s.ComposeRevert("3"); tree != nil {
+		t.Error("the fix of commit 2 can be reverted")
+	}
+	tree, _ := s.ComposeRevert("4")
+	if revert := s.RevertedByHand("by hand", 0, tree); !revert.Sound || revert.ByFleetwave || !slices.Equal(revert.Removes, []string{"4"}) {
+		t.Errorf("the revert is %+v", revert.Merge)
+	}
+	if tree, _ := s.ComposeRevert("4"); tree != nil {
+		t.Error("commit 4 can be reverted twice")
+	}
+}

@@ -74,7 +74,7 @@ func (b *Branch) nextExtends(i int) bool {
 		return false
 	}
 	next := b.Commits[i+1]
-	return next.Sound && !next.ByFleetwave && next.Step == b.Commits[i].Step
+	return next.Sound && len(next.Removes) == 0 && next.Step == b.Commits[i].Step
 }
 
 // Unshipped lists the positions of a step's commits that could have shipped, and that no success contains.
@@ -102,7 +102,9 @@ func (b *Branch) Positions(step int, meets func(id string) bool) []int {
 func (b *Branch) Figures(step int, successes []Success, isCulprit func(id string) bool) *result.Commits {
 	var removed []string
 	for _, c := range b.Commits {
-		removed = append(removed, c.Removes...)
+		if c.ByFleetwave {
+			removed = append(removed, c.Removes...)
+		}
 	}
 	out := &result.Commits{
 		Culprits: b.Positions(step, isCulprit), Barred: []int{},

@@ -6,7 +6,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 )
 
-// This file does for the simulator what git does in a real run.
+// This file does what git does in a revert: for the simulator, and for the authors of a real run.
 
 // Without returns a commit's tree with some earlier commits, given oldest first, reverted. It reports false if a commit
 // that is not among them conflicts.
@@ -15,8 +15,8 @@ func (b *Branch) Without(at *Commit, reverted []string) (program.Tree, bool) {
 	for _, id := range slices.Backward(reverted) {
 		c := b.Commit(id)
 		var parent program.Tree
-		if c.index > 0 {
-			parent = b.Commits[c.index-1].Tree
+		if c.parent != nil {
+			parent = c.parent.Tree
 		}
 		for _, change := range c.Tree {
 			before, now := parent.Find(change.Number), tree.Find(change.Number)
@@ -53,4 +53,16 @@ func (b *Branch) ToRevert(culprit string) []string {
 		}
 	}
 	return ids
+}
+
+// ComposeRevert returns the tree that an author would push to revert a commit, and the commits that this reverts. The tree is nil
+// if the commit's change has gone already, if it cannot be taken out, or if that would bring back a fault that has been fixed.
+func (b *Branch) ComposeRevert(commit string) (tree program.Tree, reverted []string) {
+	reverted = b.ToRevert(commit)
+	faults := b.Head().Tree.Faults()
+	tree, clean := b.Without(b.Head(), reverted)
+	if len(reverted) == 0 || !clean || slices.ContainsFunc(tree.Faults(), func(f *program.Change) bool { return faults.Find(f.Number) < 0 }) {
+		return nil, nil
+	}
+	return tree, reverted
 }

@@ -50,28 +50,41 @@ func AddCanaries(s *scenario.Scenario) error {
 	return s.Complete()
 }
 
-// Run injects faults for the given length of time, while the named maintenance tasks are performed. With slowShippers,
-// shippers take seconds to read their programs and some are killed meanwhile. Whatever goes wrong once the network is up is
-// a violation in the result.
-func Run(ctx context.Context, c testbed.Config, length time.Duration, tasks []string, slowShippers bool) (*result.Result, error) {
-	for _, name := range tasks {
+// Options say how long a run lasts, and what happens in it beside the usual faults and orders.
+type Options struct {
+	Length time.Duration
+	// Tasks names the maintenance tasks that are performed meanwhile.
+	Tasks []string
+	// SlowShippers has shippers take seconds to read their programs, and kills some meanwhile.
+	SlowShippers bool
+	// Outages adds outages of every kind, and killed programs.
+	Outages bool
+	// Settings has operators change settings and secrets, for better or worse, hold such changes, freeze services and lift bars.
+	Settings bool
+	// UntidyGit has authors revert commits by hand, and push merge commits and with force.
+	UntidyGit bool
+}
+
+// Run injects faults into a fleet. Whatever goes wrong once the network is up is a violation in the result.
+func Run(ctx context.Context, c testbed.Config, options Options) (*result.Result, error) {
+	for _, name := range options.Tasks {
 		if !slices.Contains(TaskNames(), name) {
 			return nil, fmt.Errorf("there is no maintenance task %q: choose from %v", name, TaskNames())
 		}
 	}
 	c.FaultSupport, c.WholeChecks = faultSupport, true
 	return play.Conduct(ctx, c, func(e *play.Experiment) {
-		if err := errors.Join(act(ctx, e, length, tasks, slowShippers), context.Cause(ctx)); err != nil {
+		if err := errors.Join(act(ctx, e, options), context.Cause(ctx)); err != nil {
 			e.Violation("%v", err)
 		}
 	}, nil)
 }
 
-func act(ctx context.Context, e *play.Experiment, length time.Duration, tasks []string, slowShippers bool) error {
+func act(ctx context.Context, e *play.Experiment, options Options) error {
 	bed := e.Bed
 	bed.Mark(history.ClockStarted)
 	busy := machine.MeterCores()
-	during, cancel := context.WithTimeout(ctx, length)
+	during, cancel := context.WithTimeout(ctx, options.Length)
 	defer cancel()
 
 	var clients sync.WaitGroup
@@ -81,7 +94,8 @@ func act(ctx context.Context, e *play.Experiment, length time.Duration, tasks []
 	var orders sync.RWMutex
 	for i, s := range bed.Scenario.Services {
 		o := &operator{step: 1, Service: bed.Service(s.Name), bed: bed, orders: orders.RLocker(), rng: bed.Scenario.Rand("operator", s.Name)}
-		if slowShippers {
+		o.untidy = &untidyOperator{operator: o, Options: options, rng: bed.Scenario.Rand("untidy", s.Name)}
+		if options.SlowShippers {
 			o.shippers = bed.Scenario.Rand("shippers", s.Name)
 		}
 		clients.Go(func() {
@@ -94,13 +108,13 @@ func act(ctx context.Context, e *play.Experiment, length time.Duration, tasks []
 		})
 	}
 
-	w := &generator{bed: bed, faults: e.Faults, rng: bed.Scenario.Rand("weather"), dataLoss: make(chan struct{}, 1)}
-	if len(tasks) > 0 {
+	w := &generator{bed: bed, faults: e.Faults, outages: options.Outages, rng: bed.Scenario.Rand("weather"), dataLoss: make(chan struct{}, 1)}
+	if len(options.Tasks) > 0 {
 		w.joins = maxJoins // A record may void the token that a new host has.
 	}
 	c := &maintainer{bed: bed, faults: w.faults, dataLoss: w.dataLoss, orders: &orders, rng: bed.Scenario.Rand("caretaker")}
 	maintained := make(chan error)
-	go func() { maintained <- c.work(ctx, during, tasks) }()
+	go func() { maintained <- c.work(ctx, during, options.Tasks) }()
 	err := w.run(during)
 	cancel()
 	err = errors.Join(err, <-maintained, w.faults.UndoAll())

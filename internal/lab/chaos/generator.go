@@ -68,6 +68,12 @@ var kinds = []kind{
 	{scenario.Lie, 2, true, []scenario.Role{host, host, store}},
 }
 
+// outsideKinds are failures of what is no part of Fleetwave.
+var outsideKinds = []kind{
+	{scenario.Outage, 5, false, []scenario.Role{""}},
+	{scenario.Kill, 3, false, []scenario.Role{scenario.Program}},
+}
+
 // A generator injects bursts of random faults. Between the bursts it leaves quiet periods, in which the promises about speed
 // apply. It stays within the assumption of P10: at most one controller or store has lost data at any time.
 type generator struct {
@@ -75,6 +81,9 @@ type generator struct {
 	faults *fault.Injector
 	rng    *rand.Rand
 	joins  int
+	// outages adds outsideKinds to the faults, and unplayed has the kinds of outage that are still to come in this round.
+	outages  bool
+	unplayed []string
 	// dataLoss is a semaphore, shared with the maintainer, held by whoever makes a server lose data. The generator holds it
 	// exactly while recovering is set: from the loss until the servers have been healthy for recoveryPeriod.
 	dataLoss     chan struct{}
@@ -156,7 +165,11 @@ func (w *generator) checkRecovery(ctx context.Context) {
 // draw picks a random fault and its nodes. It returns nil if that fault is not possible now.
 func (w *generator) draw(ctx context.Context) (*scenario.Fault, []scenario.Node) {
 	var deck []kind
-	for _, k := range kinds {
+	all := kinds
+	if w.outages {
+		all = slices.Concat(kinds, outsideKinds)
+	}
+	for _, k := range all {
 		if !k.shaped || w.bed.Network.Shaped() {
 			deck = append(deck, slices.Repeat([]kind{k}, k.weight)...)
 		}
@@ -194,6 +207,12 @@ func (w *generator) draw(ctx context.Context) (*scenario.Fault, []scenario.Node)
 			{regions[:1], regions[1:2], regions[2:]},
 		})
 		return f, nil
+	case scenario.Outage:
+		return w.drawOutage(regions[0]), nil
+	case scenario.Kill:
+		if role == scenario.Program && w.bed.Scenario.Fleet.HasCanaries() && rng.IntN(2) == 0 {
+			f.Target = scenario.Target{Role: role, Canary: new(true), Count: 1 + rng.IntN(6)}
+		}
 	case scenario.Join:
 		if w.joins++; w.joins > maxJoins {
 			return nil, nil
@@ -233,4 +252,24 @@ func (w *generator) draw(ctx context.Context) (*scenario.Fault, []scenario.Node)
 		}
 	}
 	return f, nodes
+}
+
+// drawOutage deals the kinds of outage in rounds, so that even a short run meets most. One in three flaps, and one in three of
+// those that programs can feel is confined to the region. They last longer than most faults, so as to cover a start and a bake.
+func (w *generator) drawOutage(region string) *scenario.Fault {
+	rng := w.rng
+	if len(w.unplayed) == 0 {
+		w.unplayed = []string{scenario.OfStart, scenario.OfHealth, scenario.OfRequests, scenario.OfBuilds, scenario.OfGit}
+		rng.Shuffle(len(w.unplayed), func(i, j int) { w.unplayed[i], w.unplayed[j] = w.unplayed[j], w.unplayed[i] })
+	}
+	length := pick(rng, []time.Duration{between(rng, 1, 4), between(rng, 4, 12), between(rng, 12, 30)})
+	f := &scenario.Fault{Do: scenario.Outage, Of: w.unplayed[0], For: new(scenario.Seconds(length.Seconds()))}
+	w.unplayed = w.unplayed[1:]
+	if rng.IntN(3) == 0 {
+		f.Flap = *f.For / scenario.Seconds(3+rng.IntN(6))
+	}
+	if rng.IntN(3) == 0 && f.Of != scenario.OfBuilds && f.Of != scenario.OfGit {
+		f.Target.Region = region
+	}
+	return f
 }

@@ -27,9 +27,11 @@ type operator struct {
 	// shippers draws the shippers' delays and deaths, or is nil for none. It is separate from rng so that a seed gives the
 	// same orders either way.
 	shippers *rand.Rand
+	untidy   *untidyOperator
 
 	recipes   []program.Recipe
 	shipments []*testbed.Shipment
+	merged    []*branch.Commit
 	// step is the one that its commits are said to belong to. No fault in the source outlasts its step.
 	step int
 }
@@ -64,22 +66,7 @@ func between(rng *rand.Rand, least, most float64) time.Duration {
 func (o *operator) work(ctx, during context.Context) (err error) {
 	for during.Err() == nil && err == nil {
 		o.orders.Lock()
-		switch draw := o.rng.IntN(100); {
-		case draw < 12:
-			err = o.rollBack(ctx)
-		case draw < 18:
-			err = o.steer(ctx, during)
-		case draw < 23 && len(o.recipes) > 0 && !o.HasSource() && len(o.Stages) == 0:
-			err = o.deliver(pick(o.rng, o.recipes)) // It may be barred, stable, or worth another try.
-		case draw < 26 && o.HasSource():
-			err = o.deliver(o.Next(pick(o.rng, contents), scenario.Behaviour{Kind: scenario.BuildFails}))
-		case draw < 42:
-			err = o.deliver(o.Next(pick(o.rng, contents), o.drawBehaviour(unsound)))
-		case draw < 50 && o.HasSource():
-			err = o.deliver(o.Next(pick(o.rng, contents), scenario.Behaviour{Kind: scenario.BuildFlaky}))
-		default:
-			err = o.deliver(o.Next(pick(o.rng, contents), o.drawBehaviour(sound)))
-		}
+		err = o.order(ctx, during)
 		o.orders.Unlock()
 		// Mostly a rollout is left to end. Otherwise the next order falls into the middle of it.
 		if wait.Sleep(during, between(o.rng, 0.5, 5)) && o.rng.IntN(3) > 0 {
@@ -87,6 +74,29 @@ func (o *operator) work(ctx, during context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// order gives one random order.
+func (o *operator) order(ctx, during context.Context) error {
+	if acted, err := o.untidy.act(ctx, during); acted {
+		return err
+	}
+	switch draw := o.rng.IntN(100); {
+	case draw < 12:
+		return o.rollBack(ctx)
+	case draw < 18:
+		return o.steer(ctx, during)
+	case draw < 23 && len(o.recipes) > 0 && !o.HasSource() && len(o.Stages) == 0:
+		return o.deliver(pick(o.rng, o.recipes)) // It may be barred, stable, or worth another try.
+	case draw < 26 && o.HasSource():
+		return o.deliver(o.Next(pick(o.rng, contents), scenario.Behaviour{Kind: scenario.BuildFails}))
+	case draw < 42:
+		return o.deliver(o.Next(pick(o.rng, contents), o.drawBehaviour(unsound)))
+	case draw < 50 && o.HasSource():
+		return o.deliver(o.Next(pick(o.rng, contents), scenario.Behaviour{Kind: scenario.BuildFlaky}))
+	default:
+		return o.deliver(o.Next(pick(o.rng, contents), o.drawBehaviour(sound)))
+	}
 }
 
 // drawBehaviour passes over programs that write to their build in a run without namespaces, where nothing need stop them.
@@ -112,7 +122,8 @@ func (o *operator) running() string {
 func (o *operator) deliver(recipe program.Recipe) error {
 	o.recipes = append(o.recipes, recipe)
 	if o.HasSource() {
-		_, err := o.Merge(o.plan(recipe))
+		c, err := o.Merge(o.plan(recipe))
+		o.merged = append(o.merged, c)
 		return err
 	}
 	bundle, err := o.Pack(recipe, len(o.recipes))
@@ -135,6 +146,7 @@ func (o *operator) plan(recipe program.Recipe) *branch.Plan {
 	if p.Fault != nil && o.OnCulprit == scenario.OnCulpritRevert {
 		p.FixedAfter, p.Fault.Behaviour.Conflicts = 1+o.rng.IntN(6), o.rng.IntN(2)
 	}
+	o.untidy.drawForm(p)
 	return p
 }
 
@@ -209,6 +221,9 @@ func (o *operator) finish(ctx context.Context) error {
 	if err = errors.Join(err, o.Converge(ctx, recoveryTimeout)); err != nil {
 		return fmt.Errorf("P6: %w", err)
 	}
+	if err := testbed.Retry(ctx, recoveryTimeout, "good settings for "+o.Name, func() error { return o.untidy.mend(ctx) }); err != nil {
+		return fmt.Errorf("P10: %w", err)
+	}
 	o.shippers = nil
 	o.step++
 	if err := o.deliver(o.Next(contents[0], sound[0])); err != nil {
@@ -216,8 +231,7 @@ func (o *operator) finish(ctx context.Context) error {
 	}
 	err = testbed.Retry(ctx, recoveryTimeout, "a sound build of "+o.Name+" to succeed after the healing", func() error {
 		last := o.Rollouts(0)[len(o.Rollouts(0))-1]
-		isOurs := o.HasSource() && o.isHead(last.Release.Commit) ||
-			!o.HasSource() && o.endsJourney(last.Rollout)
+		isOurs := o.endsJourney(last.Rollout)
 		if !isOurs || testbed.Outcome(last.Rollout) != scenario.Succeeded {
 			return fmt.Errorf("the last rollout is %s, and its ending {%v}", last.Id, last.Ending)
 		}

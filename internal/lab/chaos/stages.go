@@ -10,11 +10,19 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// AddStages adds a service that goes region by region. The last region is the one in which some builds fail alone.
+// AddStages adds a service that goes region by region. The last region is the one in which some builds fail alone. If the fleet
+// has canaries by then, it also adds a service with both canaries and stages.
 func AddStages(s *scenario.Scenario) error {
+	stages := []scenario.Stage{{Region: "us-east"}, {Region: "eu-west", Soak: 2}, {Region: "ap-south", Approval: true}}
+	if s.Fleet.HasCanaries() {
+		s.Services = append(s.Services, scenario.Service{
+			Name: "news", SizeMB: 1, Build: 0.5, WavesPercent: []float64{50, 100}, Bake: 1, Deadline: 90, RollbackDeadline: 20,
+			Canary: scenario.Canary{Groups: 2, HostsPerGroup: 2}, OnCulprit: scenario.OnCulpritRevert, Stages: stages,
+		})
+	}
 	s.Services = append(s.Services, scenario.Service{
 		Name: "shop", SizeMB: 1, WavesPercent: []float64{50, 100}, Bake: 0.5, Deadline: 45, RollbackDeadline: 20,
-		Stages: []scenario.Stage{{Region: "us-east"}, {Region: "eu-west", Soak: 2}, {Region: "ap-south", Approval: true}},
+		Stages: stages,
 	})
 	return s.Complete()
 }
@@ -33,16 +41,15 @@ func (o *operator) keepApproving(ctx context.Context) {
 	}
 }
 
-// endsJourney reports whether a rollout takes the build of the last shipment to the service's last stage.
+// endsJourney reports whether a rollout takes the head of the branch, or the build of the last shipment, to the service's last stage.
 func (o *operator) endsJourney(r *api.Rollout) bool {
-	if int(r.StageIndex) != max(0, len(o.Stages)-1) {
+	switch {
+	case int(r.StageIndex) != max(0, len(o.Stages)-1):
 		return false
+	case o.HasSource():
+		return o.isHead(r.Release.Commit)
 	}
-	shipped := o.shipments[len(o.shipments)-1].State().Rollout
-	for _, first := range o.Rollouts(0) {
-		if first.Id == shipped {
-			return r.Id == shipped || r.StageIndex > 0 && r.Release.Sequence == first.Release.Sequence
-		}
-	}
-	return false
+	// The build is fresh, so any other rollout of it follows from the shipment: in a later stage, or with later settings.
+	shipment := o.shipments[len(o.shipments)-1].State()
+	return shipment.Rollout != "" && r.Release.Build == shipment.Build
 }

@@ -94,7 +94,7 @@ type Merge struct {
 	// ConflictsWith lists the culprits whose lines it changes.
 	ConflictsWith []string `json:"conflicts_with,omitempty"`
 	// ByFleetwave is true if no author made it. Removes lists the commits whose changes it takes out of the tree. An
-	// author's commit with Removes is a revert by hand.
+	// author's commit with Removes and no Drops is a revert by hand.
 	ByFleetwave bool     `json:"by_fleetwave,omitempty"`
 	Removes     []string `json:"removes,omitempty"`
 	// Restores lists the reverted commits whose changes it lands again.

@@ -3,7 +3,6 @@ package testbed
 import (
 	"archive/zip"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -68,7 +67,7 @@ func (s *Service) followBranch() {
 		s.merging.Lock()
 		moved, err := s.pull()
 		if moved && err == nil {
-			_, err = s.push(nil)
+			_, err = s.push(func() *draft { return s.draftOf(nil) })
 		}
 		s.branchErr = errors.Join(s.branchErr, err)
 		s.merging.Unlock()
@@ -82,20 +81,29 @@ func (s *Service) followBranch() {
 func (s *Service) Merge(plan *branch.Plan) (*branch.Commit, error) {
 	s.merging.Lock()
 	defer s.merging.Unlock()
-	return s.push(plan)
+	return s.push(func() *draft { return s.draftOf(plan) })
 }
 
-// push takes its plan as Branch.Compose does. If Fleetwave pushes first, it composes the commit again.
-func (s *Service) push(plan *branch.Plan) (_ *branch.Commit, err error) {
+// RevertByHand has an author revert a commit, unless that cannot be done now.
+func (s *Service) RevertByHand(commit string, asMerge bool) error {
+	s.merging.Lock()
+	defer s.merging.Unlock()
+	_, err := s.push(func() *draft { return s.draftRevert(commit, asMerge) })
+	return err
+}
+
+// push pushes what compose returns, unless that is nil. If Fleetwave pushes first, it composes the commit again.
+func (s *Service) push(compose func() *draft) (_ *branch.Commit, err error) {
 	began := clock.Boot()
 	for range pushAttempts {
-		tree := s.branch.Compose(plan)
-		if tree == nil {
+		d := compose()
+		if d == nil {
 			return nil, nil
 		}
-		var id string
-		if id, err = s.git(s.importScript(tree, plan), "fast-import", "--quiet"); err == nil {
-			c := s.branch.Merged(strings.TrimSpace(id), began, tree, plan)
+		var ids []string
+		if ids, err = s.write(d); err == nil {
+			c := d.note(ids[0], began)
+			c.Side = ids[1:]
 			s.recordCommit(c)
 			return c, nil
 		}
@@ -105,28 +113,6 @@ func (s *Service) push(plan *branch.Plan) (_ *branch.Commit, err error) {
 		}
 	}
 	return nil, err
-}
-
-// importScript has one process write the files, the tree and the commit, and move the branch, so that a merge keeps to its
-// schedule. Git refuses it if the branch has moved.
-func (s *Service) importScript(tree program.Tree, plan *branch.Plan) string {
-	head, subject := s.branch.Head(), "Land the reverted commits again"
-	if plan != nil {
-		subject = fmt.Sprintf("Commit %d of step %d", plan.Position, plan.Step)
-	}
-	var script strings.Builder
-	fmt.Fprintf(&script, "commit refs/heads/%s\nmark :1\ncommitter Lab <lab@example.com> %d +0000\ndata %d\n%s\n",
-		branchName, time.Now().Unix(), len(subject), subject)
-	if head.Commit != "" {
-		fmt.Fprintf(&script, "from %s\n", head.Commit)
-	}
-	for i, change := range tree {
-		if i >= len(head.Tree) || head.Tree[i] != change {
-			text, _ := json.Marshal(change)
-			fmt.Fprintf(&script, "M 644 inline %s\ndata %d\n%s\n\n", change.Path(), len(text)+1, text)
-		}
-	}
-	return script.String() + "\nget-mark :1\n"
 }
 
 // pull adds the commits that others have pushed, and reports whether there were any.

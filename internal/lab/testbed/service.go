@@ -40,8 +40,9 @@ type Service struct {
 	pulledAt  time.Duration
 	branchErr error
 
-	mu      sync.Mutex
-	payload program.Payload
+	mu       sync.Mutex
+	payload  program.Payload
+	settings settings
 	// programs has what the lab made, by the build's hash if it was shipped and by the commit's if it was merged.
 	programs  map[string]program.Recipe
 	ranAs     map[string]string         // the ID of the program that hosts started, by build
@@ -146,6 +147,9 @@ func (s *Service) Spec() *api.Service {
 		},
 		Hosts: program.Selector(&b.Scenario.Fleet, s.Service), Policy: program.Policy(s.Service),
 	}
+	s.mu.Lock()
+	s.settings.addTo(spec.Run)
+	s.mu.Unlock()
 	if s.StopFirst {
 		spec.Run.Replace = api.Run_REPLACE_STOP_FIRST
 	}

@@ -226,6 +226,12 @@ func Order(ctx context.Context, give func(key string) (*api.Rollout, error)) (ro
 	}
 }
 
+// PlainOrder is Order for one that is not about a rollout.
+func PlainOrder(ctx context.Context, give func(key string) error) error {
+	_, _, err := Order(ctx, func(key string) (*api.Rollout, error) { return nil, give(key) })
+	return err
+}
+
 // The arguments with which the lab's binary calls itself.
 const (
 	shipCommand   = "ship"
