@@ -105,6 +105,7 @@ day and a 10 GB program.
 |---|---|
 | [lab](lab.md) | How the lab avoids results that are too good, and when it failed to. |
 | [lab-branch](lab-branch.md) | Commits that git can revert, and how the lab times those that sit on a fault. |
+| [lab-outages](lab-outages.md) | Outages and untidy people on real processes, and the eight sound commits that the first judge blamed in a day of incidents. |
 | [separate-machines](separate-machines.md) | Running the lab on many machines, with one history at the end. |
 | [checker](checker.md) | A checker that complains only with proof. |
 | [impatient-checker](impatient-checker.md) | Programs that misbehave, a slow link without netem, and rules that do not wait for the healing. |

@@ -65,7 +65,7 @@ func (s *Service) notePush(ref, id string) error {
 	if s.branch.Commit(id) == nil {
 		c, aside := s.branch.PushedAside(id, tree)
 		s.recordProgram(c.Recipe, c.Step, "")
-		s.remember(id, c.Recipe)
+		s.remember(c.Program, c.Recipe)
 		s.bed.Recorder.Record(history.Event{Aside: aside})
 	}
 	return nil

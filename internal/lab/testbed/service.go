@@ -43,7 +43,8 @@ type Service struct {
 	mu       sync.Mutex
 	payload  program.Payload
 	settings settings
-	// programs has what the lab made, by the build's hash if it was shipped and by the commit's if it was merged.
+	// programs has what the lab made, by the build's hash if it was shipped and by the commit's if it was merged. It also has
+	// what Fleetwave pushed beside the branch, by the program's ID.
 	programs  map[string]program.Recipe
 	ranAs     map[string]string         // the ID of the program that hosts started, by build
 	probes    map[string]*history.Probe // the last answer or failure, by host
@@ -96,10 +97,10 @@ func (s *Service) recordProgram(r program.Recipe, step int, build string) {
 	}})
 }
 
-func (s *Service) remember(buildOrCommit string, r program.Recipe) {
+func (s *Service) remember(key string, r program.Recipe) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.programs[buildOrCommit] = r
+	s.programs[key] = r
 }
 
 // ProgramOf returns the ID of the program that hosts have started as a build, or "" if none has logged that.
@@ -283,12 +284,7 @@ func (s *Service) Converge(ctx context.Context, timeout time.Duration) error {
 			// The first build was withdrawn, so there is nothing to run.
 			return nil
 		}
-		s.mu.Lock()
-		want, known := s.programs[goal.Build]
-		if !known {
-			want, known = s.programs[goal.Commit]
-		}
-		s.mu.Unlock()
+		want, known := s.recipeOf(goal)
 		if !known {
 			return fmt.Errorf("the goal is build %s, which the lab never made", goal.Build)
 		}
@@ -297,6 +293,19 @@ func (s *Service) Converge(ctx context.Context, timeout time.Duration) error {
 		}
 		return s.allAnswerWith(ctx, want)
 	})
+}
+
+// recipeOf returns the program that a release should be. A release that leaves out some commits names a commit of the branch, but
+// is built from one beside it, which the lab knows by the program that hosts have run.
+func (s *Service) recipeOf(release *api.Release) (recipe program.Recipe, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, key := range []string{release.Build, s.ranAs[release.Build], release.Commit} {
+		if recipe, known = s.programs[key]; known {
+			break
+		}
+	}
+	return recipe, known
 }
 
 func (s *Service) allAnswerWith(ctx context.Context, want program.Recipe) error {
