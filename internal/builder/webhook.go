@@ -7,23 +7,20 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"strings"
-	"time"
 
-	"golang.org/x/net/netutil"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 const (
 	// A larger webhook is refused. The next poll finds its commits anyway.
 	maxWebhookBytes       = 4 << 20
 	maxWebhookConnections = 32
-	webhookTimeout        = 10 * time.Second
 )
 
 func (b *builder) serveWebhooks(ctx context.Context, address, secretFile string) error {
@@ -38,10 +35,9 @@ func (b *builder) serveWebhooks(ctx context.Context, address, secretFile string)
 	if err != nil {
 		return fmt.Errorf("builder: webhooks: %w", err)
 	}
-	server := &http.Server{Handler: webhook{secret, b.nudge}, ReadTimeout: webhookTimeout, WriteTimeout: webhookTimeout}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
 	b.log.Info("taking webhooks", "address", listener.Addr())
-	if err := server.Serve(netutil.LimitListener(listener, maxWebhookConnections)); !errors.Is(err, http.ErrServerClosed) {
+	server := wire.Public{Handler: webhook{secret, b.nudge}, Connections: maxWebhookConnections}
+	if err := server.Serve(ctx, listener); err != nil {
 		return fmt.Errorf("builder: webhooks: %w", err)
 	}
 	return nil

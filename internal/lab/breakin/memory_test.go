@@ -39,6 +39,19 @@ func (f *target) wantLittleGrowthSince(before float64) {
 	}
 }
 
+// beginCall sends a call's headers, with some bytes of padding.
+func beginCall(framer *http2.Framer, stream uint32, procedure string, padding int) {
+	var block strings.Builder
+	encoder := hpack.NewEncoder(&block)
+	for _, field := range [][2]string{
+		{":method", "POST"}, {":scheme", "https"}, {":authority", "controller"}, {":path", procedure},
+		{"content-type", "application/proto"}, {"padding", strings.Repeat("a", padding)},
+	} {
+		encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
+	}
+	framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: []byte(block.String()), EndHeaders: true})
+}
+
 // stallCalls opens a connection, begins many calls with large headers, and finishes none. It returns once the server
 // has read them all, or has hung up.
 func (f *target) stallCalls(n *api.Node, cert *tls.Certificate, procedure string) {
@@ -60,15 +73,7 @@ func (f *target) stallCalls(n *api.Node, cert *tls.Certificate, procedure string
 		}
 	}()
 	for call := range uint32(250) {
-		var block strings.Builder
-		encoder := hpack.NewEncoder(&block)
-		for _, field := range [][2]string{
-			{":method", "POST"}, {":scheme", "https"}, {":authority", n.Address}, {":path", procedure},
-			{"content-type", "application/proto"}, {"padding", strings.Repeat("a", 7000)},
-		} {
-			encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
-		}
-		framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*call + 1, BlockFragment: []byte(block.String()), EndHeaders: true})
+		beginCall(framer, 2*call+1, procedure, 7000)
 		framer.WriteData(2*call+1, false, make([]byte, 100))
 	}
 	framer.WritePing(false, [8]byte{})

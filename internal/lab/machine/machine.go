@@ -138,7 +138,8 @@ func (m *Machine) Freeze(s Scope) { freeze(func() []int { return m.PIDs(s) }) }
 // Thaw lets them go on, except for those that are held, and for the main process if it is to stay frozen.
 func (m *Machine) Thaw(exceptMain bool) {
 	main := m.PIDs(Main)
-	for _, pid := range m.PIDs(Everything) {
+	// The kernel's list of a process's children can miss one while another exits, and that one would stay frozen for good.
+	for _, pid := range slices.Concat(main, m.PIDs(Everything), m.PIDs(Everything)) {
 		if !m.held(pid) && !(exceptMain && slices.Contains(main, pid)) {
 			syscall.Kill(pid, syscall.SIGCONT)
 		}

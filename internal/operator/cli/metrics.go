@@ -1,21 +1,20 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"time"
 
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
-const (
-	scrapeTimeout     = 10 * time.Second
-	scrapeIdleTimeout = 5 * time.Minute
-)
+// maxScrapers bounds the connections to a port that serves metrics.
+const maxScrapers = 64
 
 // measureNode reports the metrics that all roles share.
 func measureNode(id *identity.Identity) func(*metrics.Scrape) {
@@ -50,6 +49,6 @@ func servePlain(flag, address string, handler http.Handler) error {
 	if err != nil {
 		return fmt.Errorf("%w: give %s a free HOST:PORT on this machine", err, flag)
 	}
-	go (&http.Server{Handler: handler, ReadHeaderTimeout: scrapeTimeout, IdleTimeout: scrapeIdleTimeout}).Serve(listener)
+	go wire.Public{Handler: handler, Connections: maxScrapers}.Serve(context.Background(), listener)
 	return nil
 }

@@ -50,7 +50,7 @@ func Run(ctx context.Context, cfg Config) error {
 	g.next = http.StripPrefix(g.path, operator.serving(pages()))
 	g.invite = func(token string) { cfg.Invite("http://" + listener.Addr().String() + "/?token=" + token) }
 	g.newToken()
-	return serve(ctx, listener, g, nil)
+	return serve(ctx, listener, g, nil, nil)
 }
 
 func isLoopback(host string) bool {

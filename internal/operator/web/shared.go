@@ -79,7 +79,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg SharedConfig) error {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.Handle("GET /style.css", g.pages)
 	mux.Handle("GET /icon.svg", g.pages)
-	return serve(ctx, listener, g.ownOriginOnly(mux), cfg.TLS)
+	return serve(ctx, listener, g.ownOriginOnly(mux), cfg.TLS, func(r *http.Request) bool { return g.sessionIn(r) != nil })
 }
 
 // A gate lets through the browsers that have signed in, and sends the others to the identity provider.

@@ -9,21 +9,21 @@ import (
 	"context"
 	"crypto/tls"
 	"embed"
-	"errors"
 	"io/fs"
 	"net"
 	"net/http"
-	"time"
+
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 //go:embed static
 var static embed.FS
 
 const (
-	cookieName    = "fleetwave"
-	headerTimeout = 10 * time.Second
-	idleTimeout   = 2 * time.Minute
-	policy        = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+	cookieName = "fleetwave"
+	policy     = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+	// maxStrangers bounds the connections on which nobody has shown a session.
+	maxStrangers = 512
 )
 
 // pages serves the files and the calls that they make. Each request must carry a session.
@@ -36,20 +36,8 @@ func pages() http.Handler {
 }
 
 // serve answers requests until ctx ends. It speaks HTTPS if it has a TLS configuration.
-func serve(ctx context.Context, listener net.Listener, handler http.Handler, config *tls.Config) (err error) {
-	server := &http.Server{
-		Handler: withSecurityHeaders(handler), TLSConfig: config, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
-	}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if config == nil {
-		err = server.Serve(listener)
-	} else {
-		err = server.ServeTLS(listener, "", "")
-	}
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
-	return err
+func serve(ctx context.Context, listener net.Listener, handler http.Handler, config *tls.Config, signedIn func(*http.Request) bool) error {
+	return wire.Public{Handler: withSecurityHeaders(handler), TLS: config, Connections: maxStrangers, Knows: signedIn}.Serve(ctx, listener)
 }
 
 func withSecurityHeaders(next http.Handler) http.Handler {

@@ -98,6 +98,9 @@ func (a *Authority) IssueAt(n *api.Node, now time.Time) ([]byte, error) {
 	return a.issue(n, now.Add(CertificateLife))
 }
 
+// MaxCertificateBytes bounds a certificate, so that a server can bound what it reads in a handshake.
+const MaxCertificateBytes = 24 << 10
+
 func (a *Authority) issue(n *api.Node, expires time.Time) ([]byte, error) {
 	if err := fleet.CheckNode(n); err != nil {
 		return nil, err
@@ -126,7 +129,11 @@ func (a *Authority) issue(n *api.Node, expires time.Time) ([]byte, error) {
 			template.DNSNames = []string{host}
 		}
 	}
-	return x509.CreateCertificate(rand.Reader, template, a.roots.newest(), ed25519.PublicKey(n.PublicKey), a.key)
+	der, err := x509.CreateCertificate(rand.Reader, template, a.roots.newest(), ed25519.PublicKey(n.PublicKey), a.key)
+	if len(der) > MaxCertificateBytes {
+		return nil, fmt.Errorf("the roles of %s name too many services to fit in a certificate: grant one for every service", n.Name)
+	}
+	return der, err
 }
 
 // Credentials is the answer to a node that enrols or renews.

@@ -287,7 +287,7 @@ func TestAnonymousCallersMayOnlyEnrolAndOnlyBriefly(t *testing.T) {
 
 	for _, c := range []struct{ got, want string }{
 		{b.post(anonymous, enrol, []byte("abc"), ""), "HTTP/2.0 from [], 3 bytes"},
-		{b.post(anonymous, enrol, make([]byte, 2*smallRequestBytes), ""), fmt.Sprint(smallRequestBytes, " bytes")},
+		{b.post(anonymous, enrol, make([]byte, 2*smallRequestBytes), ""), "request body too large"},
 		{b.post(anonymous, enrol, bomb.Bytes(), "gzip"), fmt.Sprint(bomb.Len(), " bytes")},
 		{b.post(anonymous, enrol+"/../Renew", nil, ""), "needs a client certificate"},
 	} {

@@ -1,15 +1,18 @@
 package wire
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,7 +32,9 @@ const (
 	// An HTTP/2 client pings a server that has been silent for pingAfter, and disconnects after pingTimeout more.
 	pingAfter   = time.Second
 	pingTimeout = 3 * time.Second
-	idleTimeout = 2 * time.Minute
+	// A client closes a connection that it has not used for idleTimeout.
+	idleTimeout     = time.Minute
+	serverPingAfter = 30 * time.Second
 
 	maxHeaderBytes = 32 << 10
 	// anonymousLifetime is how long a caller without a good certificate may stay connected.
@@ -74,20 +79,9 @@ func (s *Server) HTTP(handler http.Handler) {
 	listeners := map[*quota]*Listener{}
 	for _, q := range quotas {
 		listeners[q] = newListener(s.Addr())
-		server := &http.Server{
-			Handler:           &authHandler{id: s.id, usage: s.usage, next: handler},
-			ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
-			ReadHeaderTimeout: HandshakeTimeout,
-			IdleTimeout:       idleTimeout,
-			MaxHeaderBytes:    q.headerBytes,
-			HTTP2: &http.HTTP2Config{
-				SendPingTimeout: idleTimeout / 4, MaxConcurrentStreams: q.callsPerConnection, MaxReadFrameSize: recordBytes,
-				MaxReceiveBufferPerConnection: q.receiveBufferBytes, MaxReceiveBufferPerStream: q.receiveBufferBytes,
-			},
-			ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
-		}
+		server := newHTTPServer(&authHandler{id: s.id, usage: s.usage, next: handler}, q)
 		if q == anonymousQuota {
-			go server.Serve(&anonymousListener{listeners[q], newAdmissionQueue(q.connections)})
+			go server.Serve(&anonymousListener{listeners[q], newAdmissionQueue(q.connections, callPatience)})
 		} else {
 			go server.Serve(listeners[q])
 		}
@@ -109,7 +103,26 @@ func (s *Server) HTTP(handler http.Handler) {
 	}()
 }
 
-// A anonymousListener bounds the connections without a valid certificate. Each holds a slot in an admission queue until
+// newHTTPServer returns a server that keeps each connection within a quota.
+//
+// It must have no IdleTimeout or ReadTimeout. If an HTTP/2 connection closes with a call open, net/http starts its idle timer
+// again, and the timer keeps all of the connection's buffers in memory until it fires. Quotas bound idle connections, and
+// pings end dead ones.
+func newHTTPServer(handler http.Handler, q *quota) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ReadHeaderTimeout: HandshakeTimeout,
+		MaxHeaderBytes:    q.headerBytes,
+		HTTP2: &http.HTTP2Config{
+			SendPingTimeout: serverPingAfter, MaxConcurrentStreams: q.callsPerConnection, MaxReadFrameSize: recordBytes,
+			MaxReceiveBufferPerConnection: q.receiveBufferBytes, MaxReceiveBufferPerStream: q.receiveBufferBytes,
+		},
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), q.errorLevel),
+	}
+}
+
+// An anonymousListener bounds the connections without a valid certificate. Each holds a slot in an admission queue until
 // it closes, and is closed after anonymousLifetime.
 type anonymousListener struct {
 	*Listener
@@ -123,7 +136,7 @@ func (l *anonymousListener) Accept() (net.Conn, error) {
 	}
 	sock := socketOf(conn.(*tls.Conn))
 	hangUp := func() { sock.Close() }
-	sock.onClose(l.admission.enter(hangUp))
+	sock.onClose(l.admission.enter(sock, hangUp))
 	timer := time.AfterFunc(anonymousLifetime, hangUp)
 	sock.onClose(func() { timer.Stop() })
 	return conn, nil
@@ -163,12 +176,42 @@ func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		r.Body = http.MaxBytesReader(w, r.Body, limit)
 	}
 	if member == nil {
-		// Forbid compression for anonymous callers, so that a small body cannot expand into a large one.
-		for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
-			r.Header.Del(header)
-		}
+		g.serveStranger(w, r)
+	} else {
+		g.next.ServeHTTP(w, r)
 	}
-	g.next.ServeHTTP(w, r)
+}
+
+func (g *authHandler) serveStranger(w http.ResponseWriter, r *http.Request) {
+	// Forbid compression, so that a small body cannot expand into a large one.
+	for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
+		r.Header.Del(header)
+	}
+	// Wait for the whole body here, or a controller would pass an unfinished call on to the leader. A buffer that grew as it
+	// went would take half as much memory again.
+	body := bytes.NewBuffer(make([]byte, 0, anonymousQuota.requestBytes+bytes.MinRead))
+	if _, err := body.ReadFrom(r.Body); err != nil {
+		refuse(w, r, connect.CodeResourceExhausted, err)
+		return
+	}
+	r.Body = io.NopCloser(body)
+
+	sock := socketOf(r.Context().Value(connKey{}).(*tls.Conn))
+	sock.answering.Add(1)
+	answered := sync.OnceFunc(func() { sock.answering.Add(-1) })
+	defer answered()
+	g.next.ServeHTTP(answerWriter{w, answered}, r)
+}
+
+// An answerWriter tells when an answer begins. From then on it is the caller who may be holding things up, by not reading.
+type answerWriter struct {
+	http.ResponseWriter
+	begins func()
+}
+
+func (w answerWriter) Write(p []byte) (int, error) {
+	w.begins()
+	return w.ResponseWriter.Write(p)
 }
 
 // authenticate returns the context in which the request is to be served.
@@ -243,7 +286,7 @@ func newHTTPClient(dial func(ctx context.Context, address string) (*tls.Conn, er
 				return conn, nil
 			},
 			ForceAttemptHTTP2:      true,
-			IdleConnTimeout:        idleTimeout / 2,
+			IdleConnTimeout:        idleTimeout,
 			MaxResponseHeaderBytes: maxHeaderBytes,
 			HTTP2:                  &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 		},

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"log/slog"
 	"slices"
 	"sync"
 
@@ -19,23 +20,27 @@ type quota struct {
 	headerBytes  int
 	// receiveBufferBytes is HTTP/2's flow-control window: what a connection may send ahead of the handlers.
 	receiveBufferBytes int
+	// errorLevel is the level at which a broken connection is logged. Strangers must not be able to fill the log.
+	errorLevel slog.Level
 }
 
 const smallRequestBytes = 32 << 10
 
 var (
-	// An anonymous caller has no valid certificate, and can only enrol or renew.
-	anonymousQuota = &quota{connections: 1024, callsPerConnection: 2,
-		requestBytes: smallRequestBytes, headerBytes: 8 << 10, receiveBufferBytes: 64 << 10}
+	// An anonymous caller has no valid certificate, and can only enrol, sign in or renew. Each connection can cost 170 KB.
+	anonymousQuota = &quota{connections: 384, callsPerConnection: 1,
+		requestBytes: 31 << 10, headerBytes: 2 << 10, receiveBufferBytes: 64 << 10, errorLevel: slog.LevelDebug}
+	// A browser needs a stream for each tab, and sends the cookies of its company's whole domain. Public has the other bounds.
+	publicQuota = &quota{callsPerConnection: 100, headerBytes: 16 << 10, receiveBufferBytes: 64 << 10, errorLevel: slog.LevelDebug}
 	// Hosts, relays and stores keep a few streams open, and seldom make a call.
 	nodeQuota = &quota{connections: 64, calls: 64, callsPerConnection: 16,
-		requestBytes: smallRequestBytes, headerBytes: 8 << 10, receiveBufferBytes: 64 << 10}
+		requestBytes: smallRequestBytes, headerBytes: 8 << 10, receiveBufferBytes: 64 << 10, errorLevel: slog.LevelWarn}
 	// One viewer's or deployer's key may stand behind a shared dashboard, or behind every job of a CI system.
 	operatorQuota = &quota{connections: 1024, calls: 2048, callsPerConnection: 250,
-		requestBytes: smallRequestBytes, headerBytes: 8 << 10, receiveBufferBytes: 64 << 10}
+		requestBytes: smallRequestBytes, headerBytes: 8 << 10, receiveBufferBytes: 64 << 10, errorLevel: slog.LevelWarn}
 	// Controllers, builders and admins are trusted. A controller also passes on the calls of everybody else.
 	trustedQuota = &quota{connections: 1 << 16, calls: 1 << 20, callsPerConnection: 250,
-		headerBytes: maxHeaderBytes, receiveBufferBytes: 1 << 20}
+		headerBytes: maxHeaderBytes, receiveBufferBytes: 1 << 20, errorLevel: slog.LevelWarn}
 
 	quotas = []*quota{anonymousQuota, nodeQuota, operatorQuota, trustedQuota}
 )

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -21,6 +22,9 @@ import (
 const (
 	// maxHandshakes bounds the handshakes in progress. Further connections wait in the kernel's accept queue.
 	maxHandshakes = 4096
+	// A caller may send maxHelloBytes to open a handshake, and then maxProofBytes, which are mostly its certificates. TLS
+	// alone would let each stranger make the server hold 320 KiB.
+	maxHelloBytes, maxProofBytes = 6 << 10, identity.MaxCertificateBytes + 8<<10
 	// When a relay dies, its hosts reconnect in thousands. Only maxHostHandshakes of them shake hands at once. Otherwise the
 	// hosts that are already connected would be answered late, time out and reconnect too. A handshake that takes
 	// longer than hostSlotTime gives up its slot, but may still finish.
@@ -135,7 +139,7 @@ func (s *Server) register(l *Listener, protocols ...string) {
 }
 
 func (s *Server) accept(handshakes int) {
-	admission := newAdmissionQueue(handshakes)
+	admission := newAdmissionQueue(handshakes, handshakePatience)
 	for {
 		tcp, err := s.tcp.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -147,7 +151,7 @@ func (s *Server) accept(handshakes int) {
 		sock := newSocket(tcp)
 		s.track(sock)
 		ctx, cancel := context.WithTimeout(context.Background(), HandshakeTimeout)
-		leave := admission.enter(cancel)
+		leave := admission.enter(sock, cancel)
 		go func() {
 			defer cancel()
 			defer leave()
@@ -183,9 +187,15 @@ func (s *Server) acceptHandshake(ctx context.Context, sock *socket, leaveAdmissi
 	s.mu.Lock()
 	config := newConfig(s.protocols)
 	s.mu.Unlock()
+	allowance := &io.LimitedReader{R: sock.TCPConn, N: maxHelloBytes}
+	sock.bytes = struct {
+		io.Reader
+		io.Writer
+	}{allowance, sock.TCPConn}
 	releaseSlot := func() {}
 	defer func() { releaseSlot() }()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+		allowance.N = maxProofBytes
 		if slices.Contains(hello.SupportedProtos, HostLink) && slices.Contains(config.NextProtos, HostLink) {
 			if releaseSlot, err = s.awaitHostSlot(ctx, leaveAdmission); err == nil && sock.abandoned() {
 				err = errors.New("the host hung up while it waited for a handshake slot")
@@ -222,6 +232,7 @@ func (s *Server) acceptHandshake(ctx context.Context, sock *socket, leaveAdmissi
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return err
 	}
+	sock.bytes = sock.TCPConn
 	if peer != nil {
 		sock.admit(s.id, peer)
 		s.usage.addConnection(sock)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,8 +22,10 @@ const sessionGrace = 5 * time.Second
 // A socket is the TCP connection under TLS. It carries the verified peer, and runs cleanup functions when it closes.
 type socket struct {
 	*net.TCPConn
-	bytes io.ReadWriter // the TCP connection itself, until Bulk replaces it
+	bytes io.ReadWriter // the TCP connection itself, except in a server's handshake and under Bulk
 	peer  *api.Node     // set once, by admit; nil if the caller has no valid certificate
+	// answering counts a stranger's calls that have arrived whole, and whose answers the server has yet to begin.
+	answering atomic.Int32
 
 	mu      sync.Mutex
 	closed  bool
