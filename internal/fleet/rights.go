@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -181,9 +183,9 @@ type Account struct {
 
 // Operator returns the node that an account signs in as, with the roles that the grants give it. Its role is
 // unspecified if they give none.
-func (a Account) Operator(grants []*api.RoleGrant) *api.Node {
-	n := &api.Node{Name: a.nodeName()}
-	for _, grant := range grants {
+func (a Account) Operator(access *api.Access) *api.Node {
+	n := &api.Node{Name: a.nodeName(access)}
+	for _, grant := range access.GetGrants() {
 		if a.matches(grant) {
 			GiveRole(n, grant.Role, grant.Services)
 		}
@@ -202,17 +204,31 @@ func (a Account) matches(grant *api.RoleGrant) bool {
 	return grant.Provider == a.Provider && (named || len(grant.Users)+len(grant.Groups) == 0)
 }
 
-// nodeName is how the account appears in the record of orders, such as "ann@example.com" or "repo-search-ref-main@ci".
-func (a Account) nodeName() string {
-	name := strings.Map(func(r rune) rune {
+// nodeName is how the account appears in the record of orders. No two accounts have the same name, and each name has an @,
+// which those of key files have not. There are three forms:
+//
+//   - ann@example.com, for an address from the fleet's first provider of people. Another provider could claim any address.
+//   - ann@ci, for a plain user name. There is no dot after the @, so it is nobody's address.
+//   - repo-search-ref-main@ci@0123456789abcdef, for any other. It ends in a hash of the account, after a second @.
+func (a Account) nodeName(access *api.Access) string {
+	providers := access.GetProviders()
+	first := slices.IndexFunc(providers, func(p *api.Provider) bool { return p.ClientId != "" })
+	name, isAddress := a.User, strings.Contains(a.User, "@")
+	if !isAddress {
+		name += "@" + a.Provider
+	}
+	_, domain, _ := strings.Cut(name, "@")
+	if CheckName("", name) == nil && !strings.Contains(domain, "@") && strings.Contains(domain, ".") == isAddress &&
+		(!isAddress || first >= 0 && providers[first].Name == a.Provider) {
+		return name
+	}
+
+	user, domain, _ := strings.Cut(strings.Map(func(r rune) rune {
 		if CheckName("", "a"+string(r)) != nil {
 			return '-'
 		}
 		return r
-	}, a.User)
-	name = Clip(strings.TrimLeft(name, "._@-"), 96)
-	if !strings.Contains(name, "@") {
-		name += "@" + Clip(a.Provider, 31)
-	}
-	return name
+	}, name), "@")
+	hash := sha256.Sum256([]byte(a.Provider + " " + a.User))
+	return fmt.Sprintf("%.78s@%.31s@%x", cmp.Or(strings.TrimLeft(user, "._-"), "user"), domain, hash[:8])
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"regexp"
 	"slices"
 	"time"
 
@@ -68,9 +69,28 @@ func servicesNamed(ctx context.Context, t *term, name string) ([]*state.Service,
 	return []*state.Service{svc}, nil
 }
 
-func describeService(t *term, svc *state.Service) *api.GetServiceResponse {
+// loginInURL matches the user and the password in an HTTP or FTP address. The user is often a token.
+var loginInURL = regexp.MustCompile(`(?i)^((?:http|ftp)s?://)[^/]*@`)
+
+// visibleSpec returns a service's file as the caller may see it. Only admins and builders see the logins in its addresses.
+func visibleSpec(ctx context.Context, spec *api.Service) *api.Service {
+	if slices.Contains(trusted, caller(ctx).GetRole()) {
+		return spec
+	}
+	spec = proto.CloneOf(spec)
+	hideLogin := func(address *string) { *address = loginInURL.ReplaceAllString(*address, "$1***@") }
+	if spec.GetSource() != nil {
+		hideLogin(&spec.Source.Repository)
+	}
+	for i := range spec.GetNotify() {
+		hideLogin(&spec.Notify[i])
+	}
+	return spec
+}
+
+func describeService(ctx context.Context, t *term, svc *state.Service) *api.GetServiceResponse {
 	return &api.GetServiceResponse{
-		Service: svc.Spec, Goal: svc.GoalView(), ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause,
+		Service: visibleSpec(ctx, svc.Spec), Goal: svc.GoalView(), ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause,
 		Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()), PendingSettings: svc.PendingSettings(),
 		Stages: t.leader.Stages(svc),
 	}
@@ -78,7 +98,7 @@ func describeService(t *term, svc *state.Service) *api.GetServiceResponse {
 
 func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api.GetServiceResponse, error) {
 	return read(ctx, readService(req.Service, func(t *term, svc *state.Service) *api.GetServiceResponse {
-		described := describeService(t, svc)
+		described := describeService(ctx, t, svc)
 		for _, bar := range svc.Bars[max(0, len(svc.Bars)-barsListed):] {
 			described.Barred = append(described.Barred,
 				&api.BarredBuild{Build: bar.Build, Reason: bar.Reason, OnlyWithItsSettings: bar.OnlyRelease != ""})
@@ -92,7 +112,7 @@ func (control) ListServices(ctx context.Context, _ *api.ListServicesRequest) (*a
 		list := &api.ListServicesResponse{}
 		for _, svc := range t.state.Services() {
 			if !svc.Deleted {
-				list.Services = append(list.Services, describeService(t, svc))
+				list.Services = append(list.Services, describeService(ctx, t, svc))
 			}
 		}
 		return list, restsOn(t, t.state.Services()...), nil

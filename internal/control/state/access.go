@@ -60,7 +60,7 @@ func includes(all, some []string) bool {
 
 // SignIn returns the operator that a verified account signs in as, or why it may not.
 func (s *State) SignIn(account fleet.Account, publicKey []byte) (*api.Node, error) {
-	n := account.Operator(s.data.Access.GetGrants())
+	n := account.Operator(s.data.Access)
 	n.PublicKey, n.Session = publicKey, &api.Session{SignOuts: s.data.MemberList.SignOuts}
 	switch {
 	case n.Role == api.Role_ROLE_UNSPECIFIED:

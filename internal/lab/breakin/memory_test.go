@@ -39,6 +39,9 @@ func (f *target) wantLittleGrowthSince(before float64) {
 	}
 }
 
+// With this much padding, headers are nearly as large as a server accepts.
+const strangersPadding, membersPadding = 1700, 7000
+
 // beginCall sends a call's headers, with some bytes of padding.
 func beginCall(framer *http2.Framer, stream uint32, procedure string, padding int) {
 	var block strings.Builder
@@ -54,7 +57,7 @@ func beginCall(framer *http2.Framer, stream uint32, procedure string, padding in
 
 // stallCalls opens a connection, begins many calls with large headers, and finishes none. It returns once the server
 // has read them all, or has hung up.
-func (f *target) stallCalls(n *api.Node, cert *tls.Certificate, procedure string) {
+func (f *target) stallCalls(n *api.Node, cert *tls.Certificate, procedure string, padding int) {
 	conn := must(tls.Dial("tcp", n.Address, &tls.Config{
 		InsecureSkipVerify: true, NextProtos: []string{"h2"},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return cert, nil },
@@ -73,7 +76,7 @@ func (f *target) stallCalls(n *api.Node, cert *tls.Certificate, procedure string
 		}
 	}()
 	for call := range uint32(250) {
-		beginCall(framer, 2*call+1, procedure, 7000)
+		beginCall(framer, 2*call+1, procedure, padding)
 		framer.WriteData(2*call+1, false, make([]byte, 100))
 	}
 	framer.WritePing(false, [8]byte{})
@@ -84,13 +87,13 @@ func TestStalledCallsCostLittleMemoryAndKeepNobodyOut(t *testing.T) {
 	for _, role := range []api.Role{api.Role_ROLE_UNSPECIFIED, host, view} {
 		t.Run(role.String(), func(t *testing.T) {
 			f := newTarget(t)
-			cert := &tls.Certificate{}
+			cert, padding := &tls.Certificate{}, strangersPadding
 			if role != api.Role_ROLE_UNSPECIFIED {
-				cert = f.steal(role).Certificate()
+				cert, padding = f.steal(role).Certificate(), membersPadding
 			}
 			before := f.residentBytes()
 			for range 80 {
-				f.stallCalls(f.Of(controller)[0], cert, apiconnect.MembershipEnrolProcedure)
+				f.stallCalls(f.Of(controller)[0], cert, apiconnect.MembershipEnrolProcedure, padding)
 			}
 			f.wantLittleGrowthSince(before)
 

@@ -69,7 +69,7 @@ func unfinishedCalls(conn net.Conn) {
 	framer.WriteSettings()
 	for i, procedure := range []string{apiconnect.MembershipSignInProcedure, apiconnect.MembershipEnrolProcedure} {
 		stream := uint32(2*i + 1)
-		beginCall(framer, stream, procedure, 1800)
+		beginCall(framer, stream, procedure, strangersPadding)
 		framer.WriteData(stream, false, make([]byte, 16<<10))
 		framer.WriteData(stream, false, make([]byte, 15<<10))
 	}

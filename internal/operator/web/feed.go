@@ -78,7 +78,7 @@ func (a *audience) watch(ctx context.Context, service string, statuses chan rece
 	for again := true; again; again = wait.Sleep(ctx, minEventGap) {
 		reader := a.reader()
 		valid, cancel := context.WithDeadline(ctx, reader.id.Expires())
-		reader.client.Watch(valid, request, func(s *api.StatusResponse) { wait.SendLatest(statuses, receivedStatus{s, time.Now()}) })
+		reader.reads.Watch(valid, request, func(s *api.StatusResponse) { wait.SendLatest(statuses, receivedStatus{s, time.Now()}) })
 		cancel()
 	}
 }

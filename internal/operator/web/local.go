@@ -40,9 +40,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("starting the dashboard: %w; choose another port with --listen", err)
 	}
-	operator := newSession(cfg.Identity)
+	operator := newSession(cfg.Identity, cfg.Identity)
 	operator.audience = newAudience(operator)
-	defer operator.client.Close()
+	defer operator.hangUp()
 	// The member list names the relays and stores. Without it the controllers still answer, so failing is no reason to stop.
 	go operator.client.RefreshMemberList(ctx)
 

@@ -112,7 +112,7 @@ func read[T any, Request message[T], Response proto.Message](
 			// Others may be waiting for the answer, so the call goes on if this browser leaves.
 			ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 			defer cancel()
-			response, err := method(as.client, ctx, request)
+			response, err := method(as.reads, ctx, request)
 			if connect.CodeOf(err) == connect.CodePermissionDenied {
 				// The fleet's own words would name whoever's certificate was used.
 				err = connect.NewError(connect.CodePermissionDenied, errNotYours)

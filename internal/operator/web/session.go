@@ -20,18 +20,26 @@ const answerLife = time.Second
 
 // A session is one person's identity. Their orders, and their reads of logs, are made with it.
 type session struct {
-	id       *identity.Identity
-	client   *client.Client
+	id     *identity.Identity
+	client *client.Client
+	// reads is the client that the session lends to its audience. On a shared dashboard it has a key of its own, because
+	// the fleet limits the calls of each key, and other people's reads must not use up the share of this person's orders.
+	reads    *client.Client
 	audience *audience
 	// alive ends when the certificate expires, or when end is called.
 	alive context.Context
 	end   context.CancelFunc
 }
 
-func newSession(id *identity.Identity) *session {
-	s := &session{id: id, client: client.New(id)}
+func newSession(id, reader *identity.Identity) *session {
+	s := &session{id: id, client: client.New(id), reads: client.New(reader)}
 	s.alive, s.end = context.WithDeadline(context.Background(), id.Expires())
 	return s
+}
+
+func (s *session) hangUp() {
+	s.client.Close()
+	s.reads.Close()
 }
 
 type sessionKey struct{}
@@ -49,13 +57,14 @@ func (s *session) serving(next http.Handler) http.Handler {
 }
 
 // audienceKey is the same for two people only if the fleet would give them the same answer to every read. They must be
-// able to view the same services, and whatever an admin does to end one's session must end the other's too.
+// able to view the same services, both be admins or neither, and whatever an admin does to end one's session must end the
+// other's too.
 func audienceKey(n *api.Node) string {
 	services := []string{"*"}
 	if fleet.RoleFor(n, "") < api.Role_ROLE_VIEW {
 		services = slices.Sorted(maps.Keys(n.GetScope().GetServices()))
 	}
-	return fmt.Sprintf("%d %d %q", n.Generation, n.GetSession().GetSignOuts(), services)
+	return fmt.Sprintf("%d %d %t %q", n.Generation, n.GetSession().GetSignOuts(), n.Role == api.Role_ROLE_ADMIN, services)
 }
 
 // An audience is the sessions that have one audienceKey. They share reads and status streams, so the load on the fleet
@@ -76,7 +85,7 @@ func (a *audience) admit(s *session) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if s.id.Expires().After(a.longest.id.Expires()) {
-		a.longest.client.Close()
+		a.longest.reads.Close()
 		a.longest = s
 	}
 }

@@ -32,6 +32,10 @@ const (
 	signInsPerSecond, signInBurst = 50, 2000
 	signInLife                    = 10 * time.Minute
 	maxPlaceBytes                 = 1000
+
+	// One person may have so many sessions, and so many requests of each kind open. All kinds together are well within what the
+	// fleet allows one key, so one person can crowd out neither the reads of others nor their own orders.
+	maxSessionsEach, maxRequestsEach = 32, 64
 )
 
 // SharedConfig is how the shared dashboard is served.
@@ -67,6 +71,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg SharedConfig) error {
 	g := &gate{
 		SharedConfig: cfg, fleet: client.NewAnonymous(cfg.Fleet), pages: pages(), pace: rate.NewLimiter(signInsPerSecond, signInBurst),
 		signIns: map[string]*signIn{}, sessions: map[string]*session{}, audiences: map[string]*audience{},
+		sessionsOf: map[string][]*session{}, open: map[requestKind]int{},
 	}
 	defer g.fleet.Close()
 	mux := http.NewServeMux()
@@ -86,14 +91,20 @@ func Serve(ctx context.Context, listener net.Listener, cfg SharedConfig) error {
 type gate struct {
 	SharedConfig
 	fleet *client.Anonymous
-	pages http.Handler
+	pages *http.ServeMux
 	pace  *rate.Limiter
 
 	mu        sync.Mutex
 	signIns   map[string]*signIn   // by the state that the provider returns
 	sessions  map[string]*session  // by cookie
 	audiences map[string]*audience // by audienceKey
+	// sessionsOf has each person's sessions, oldest first.
+	sessionsOf map[string][]*session
+	open       map[requestKind]int
 }
+
+// A requestKind is one person's requests to one of the handlers.
+type requestKind struct{ person, pattern string }
 
 // A signIn is a browser's visit to the provider.
 type signIn struct {
@@ -146,7 +157,7 @@ func (g *gate) sessionIn(r *http.Request) *session {
 func (g *gate) admit(w http.ResponseWriter, r *http.Request) {
 	switch s := g.sessionIn(r); {
 	case s != nil:
-		s.serving(g.pages).ServeHTTP(w, r)
+		g.servePages(w, r, s)
 	case r.URL.Path != "/":
 		http.Error(w, "Your session has ended. Reload the page to sign in.", http.StatusUnauthorized)
 	case !g.pace.Allow():
@@ -154,6 +165,28 @@ func (g *gate) admit(w http.ResponseWriter, r *http.Request) {
 	default:
 		g.beginSignIn(w, r)
 	}
+}
+
+func (g *gate) servePages(w http.ResponseWriter, r *http.Request, s *session) {
+	_, pattern := g.pages.Handler(r)
+	kind := requestKind{s.id.Node().Name, pattern}
+	defer g.count(kind, -1)
+	if g.count(kind, 1) > maxRequestsEach {
+		w.Header().Set("Connection", "close")
+		http.Error(w, "You have too many calls open. Close some tabs.", http.StatusTooManyRequests)
+		return
+	}
+	s.serving(g.pages).ServeHTTP(w, r)
+}
+
+// count changes the number of open requests of a kind, and returns it.
+func (g *gate) count(kind requestKind, change int) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.open[kind] += change; g.open[kind] == 0 {
+		delete(g.open, kind)
+	}
+	return g.open[kind]
 }
 
 func (g *gate) beginSignIn(w http.ResponseWriter, r *http.Request) {
@@ -201,10 +234,16 @@ func (g *gate) finishSignIn(w http.ResponseWriter, r *http.Request) {
 		showNotice(w, http.StatusForbidden, "This sign-in is too old, or was begun in another browser or on another server.", "")
 		return
 	}
-	var id *identity.Identity
+	var id, reader *identity.Identity
 	idToken, err := begun.flow.Finish(r.Context(), r.URL.Query())
 	if err == nil {
 		id, err = g.fleet.StartSession(r.Context(), idToken)
+	}
+	if err == nil {
+		reader, err = g.fleet.StartSession(r.Context(), idToken)
+	}
+	if err == nil && audienceKey(reader.Node()) != audienceKey(id.Node()) {
+		err = errors.New("the fleet's access changed meanwhile")
 	}
 	if err != nil {
 		g.Log.Warn("a sign-in failed", "err", err)
@@ -212,7 +251,7 @@ func (g *gate) finishSignIn(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	g.Log.Info("signed in", "name", id.Node().Name, "until", id.Expires())
-	http.SetCookie(w, g.cookie("session", g.keep(newSession(id))))
+	http.SetCookie(w, g.cookie("session", g.keep(newSession(id, reader))))
 	http.Redirect(w, r, link(begun.place), http.StatusSeeOther)
 }
 
@@ -230,11 +269,16 @@ func (g *gate) keep(s *session) (cookie string) {
 
 	cookie = rand.Text()
 	g.sessions[cookie] = s
+	name := s.id.Node().Name
+	if g.sessionsOf[name] = append(g.sessionsOf[name], s); len(g.sessionsOf[name]) > maxSessionsEach {
+		g.sessionsOf[name][len(g.sessionsOf[name])-maxSessionsEach-1].end()
+	}
 	context.AfterFunc(s.alive, func() {
-		s.client.Close()
+		s.hangUp()
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		delete(g.sessions, cookie)
+		g.sessionsOf[name] = slices.DeleteFunc(g.sessionsOf[name], func(other *session) bool { return other == s })
 	})
 	return cookie
 }

@@ -2,11 +2,14 @@ package web_test
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/cookiejar"
 	"os"
+	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -293,4 +296,56 @@ func TestASharedDashboardNeedsHTTPS(t *testing.T) {
 			t.Errorf("%q: %v", text, err)
 		}
 	}
+}
+
+func TestReadsCrowdOutNoOrderAndNobodyElsesReads(t *testing.T) {
+	c := newCompany(t, "http://127.0.0.1")
+	c.apply("name: shop\nrun: {command: ./run}\n")
+	c.Do(t, "ship", c.file(script("echo one")), "--service", "shop")
+	c.apply("name: shop\nrun: {command: ./run}\nrollout: {waves: [30, 100], bake: 10m}\n")
+	c.Do(t, "ship", c.file(script("echo two")), "--service", "shop", "--detach")
+	rollout := regexp.MustCompile(`"id": ?"([^"]+)"`).FindStringSubmatch(c.Do(t, "history", "shop", "--json"))[1]
+	// Shared reads are made in the name of whoever's session will last longest.
+	c.Do(t, "access", "apply", c.file(c.access+"  - {users: [eve@example.com], role: view, services: [shop]}\n"))
+	eve := c.signIn("eve")
+	time.Sleep(time.Second) // Certificates expire on whole seconds.
+	bob := c.signIn("bob")
+
+	// Each poll differs, so that none is shared. Together they are more than one key may have open at all the controllers.
+	const polls = 6800
+	var refused atomic.Bool
+	for i := range polls {
+		body := fmt.Sprintf(`{"rollout": %q, "waitMs": %d}`, rollout, 30_000+i)
+		go func() {
+			for again := true; again; {
+				request, _ := http.NewRequestWithContext(t.Context(), "POST", c.url+"/api/GetRollout", strings.NewReader(body))
+				request.Header.Set("Origin", c.url)
+				response, err := eve.http.Do(request)
+				if err != nil {
+					return
+				}
+				if again = response.StatusCode == http.StatusOK; strings.Contains(textOf(response), "calls open") {
+					refused.Store(true)
+				}
+			}
+		}()
+	}
+	waittest.Poller(10*time.Millisecond, patience)(t, "eve to have all the calls open that she can", refused.Load)
+
+	bob.wants("POST", "/api/GetService", `{"service": "shop"}`, `"goal"`)
+	bob.wants("POST", "/api/Steer", `{"rollout": "`+rollout+`", "action": "ACTION_ABORT", "reason": "on call"}`, "200")
+	if audit := c.Do(t, "audit"); !strings.Contains(audit, "on call") {
+		t.Errorf("the abort was not carried out:\n%s", audit)
+	}
+	eve.wants("POST", "/api/GetService", `{"service": "shop"}`, `"goal"`)
+}
+
+func TestAViewerIsNotGivenWhatAnAdminHasJustRead(t *testing.T) {
+	c := newCompany(t, "http://127.0.0.1")
+	c.apply("name: shop\nsource: {repository: 'http://git:hunter2@127.0.0.1:1/shop', build: make, output: out}\nrun: {command: ./run}\n")
+	c.Do(t, "access", "apply", c.file(c.access+"  - {users: [eve@example.com], role: view}\n"))
+	eve := c.signIn("eve")
+	time.Sleep(time.Second) // The admin's session is to last longest.
+	c.signIn("olga").wants("POST", "/api/GetService", `{"service": "shop"}`, "hunter2")
+	eve.wants("POST", "/api/GetService", `{"service": "shop"}`, "http://***@127.0.0.1:1/shop")
 }

@@ -27,7 +27,7 @@ const (
 )
 
 // pages serves the files and the calls that they make. Each request must carry a session.
-func pages() http.Handler {
+func pages() *http.ServeMux {
 	files, _ := fs.Sub(static, "static") // The name is valid.
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))

@@ -65,6 +65,12 @@ func (v *Verifier) Verify(ctx context.Context, providers []*api.Provider, idToke
 			strings.Join(token.Audience, ", "), provider.Audience, provider.Name)
 	}
 	account, err := accountOf(provider, token)
+	// A token may name this fleet as an audience although the person signed in to another product, which then has it too.
+	if party, named := account.Claims["azp"]; err == nil && provider.ClientId != "" && party != provider.ClientId &&
+		(named || len(token.Audience) > 1) {
+		err = fmt.Errorf("the ID token's claim azp is %.200q, so it was not issued to this fleet's client %q: sign in with `fleetwave login`",
+			party, provider.ClientId)
+	}
 	return account, provider, err
 }
 
@@ -161,13 +167,17 @@ func accountOf(provider *api.Provider, token *gooidc.IDToken) (fleet.Account, er
 		account.Groups = []string{group}
 	}
 
-	account.User = account.Claims[provider.UserClaim]
-	switch {
-	case account.User == "" || account.User == "null":
+	// Many providers let people type in any address. One that is not verified must match no grant, as a user or as a claim.
+	if address, ok := account.Claims["email"]; ok && account.Claims["email_verified"] != "true" {
+		if provider.UserClaim == "email" {
+			return account, fmt.Errorf("%s has not verified the address %.200q: if it never sends email_verified, "+
+				"an admin must choose another user_claim", provider.Name, address)
+		}
+		delete(account.Claims, "email")
+	}
+	if account.User = account.Claims[provider.UserClaim]; account.User == "" || account.User == "null" {
 		return account, fmt.Errorf("the ID token has no claim %q: an admin must change the provider's scopes or user_claim",
 			provider.UserClaim)
-	case provider.UserClaim == "email" && account.Claims["email_verified"] == "false":
-		return account, fmt.Errorf("%s has not verified the address %.200q", provider.Name, account.User)
 	}
 	return account, nil
 }

@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -377,4 +378,22 @@ func TestAnHonestAnonymousCallerGetsThroughAFullAdmissionQueue(t *testing.T) {
 	case <-time.After(anonymousLifetime / 2):
 		t.Error("no stalled connection was closed to make room")
 	}
+}
+
+func TestABurstOfHonestStrangersIsNotEvictedWhileTheServerIsSlow(t *testing.T) {
+	b := newBench(t)
+	b.server.HTTP(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(4 * callPatience) }))
+	var callers sync.WaitGroup
+	for range anonymousQuota.connections + 10 {
+		conn, err := tls.Dial("tcp", b.to.Address, unverifiedConfig(&tls.Certificate{}, "http/1.1"))
+		b.ok(err)
+		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: a\r\n\r\n", apiconnect.MembershipEnrolProcedure)
+		callers.Go(func() {
+			defer conn.Close()
+			if _, err := conn.Read(make([]byte, 1)); err != nil {
+				t.Errorf("a caller got no answer: %v", err)
+			}
+		})
+	}
+	callers.Wait()
 }
