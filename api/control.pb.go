@@ -2313,6 +2313,8 @@ type GetCommitResponse struct {
 	// The commit in every other service that has it, if the request named none. The fields above are about the service in
 	// which it has fared worst, so their stage is live only if it is live everywhere.
 	Others []*GetCommitResponse `protobuf:"bytes,13,rep,name=others,proto3" json:"others,omitempty"`
+	// If it was reverted because of a culprit: all that the revert took out, as in Notification.
+	LandAgain []*Commit `protobuf:"bytes,14,rep,name=land_again,json=landAgain,proto3" json:"land_again,omitempty"`
 	// For a service with stages: how far the commit has come in each, in order.
 	Stages        []*CommitInStage `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2436,6 +2438,13 @@ func (x *GetCommitResponse) GetBakeMs() int64 {
 func (x *GetCommitResponse) GetOthers() []*GetCommitResponse {
 	if x != nil {
 		return x.Others
+	}
+	return nil
+}
+
+func (x *GetCommitResponse) GetLandAgain() []*Commit {
+	if x != nil {
+		return x.LandAgain
 	}
 	return nil
 }
@@ -5275,7 +5284,7 @@ type ObserveCommitsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	After   string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	// Oldest first, with id, subject, author, merged, reverts and ignored.
+	// Oldest first, with id, subject, author, merged, merged_commits, reverts and ignored.
 	Commits []*Commit `protobuf:"bytes,3,rep,name=commits,proto3" json:"commits,omitempty"`
 	// The branch was rewritten: known commits after `fork` (all of them, if it is empty or unknown) are no longer on it.
 	Rewritten     bool   `protobuf:"varint,4,opt,name=rewritten,proto3" json:"rewritten,omitempty"`
@@ -5567,11 +5576,14 @@ func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
 
 // A culprit to revert. It is empty if there is none.
 type RevertJob struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Culprit       *Change                `protobuf:"bytes,2,opt,name=culprit,proto3" json:"culprit,omitempty"`
-	Because       string                 `protobuf:"bytes,3,opt,name=because,proto3" json:"because,omitempty"`
-	ProvedBy      []string               `protobuf:"bytes,4,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Service  *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Culprit  *Change                `protobuf:"bytes,2,opt,name=culprit,proto3" json:"culprit,omitempty"`
+	Because  string                 `protobuf:"bytes,3,opt,name=because,proto3" json:"because,omitempty"`
+	ProvedBy []string               `protobuf:"bytes,4,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
+	// The commits that have followed the culprit on the branch, oldest first. Git alone cannot tell which side of a merge was
+	// the branch.
+	Later         []string `protobuf:"bytes,5,rep,name=later,proto3" json:"later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5630,6 +5642,13 @@ func (x *RevertJob) GetBecause() string {
 func (x *RevertJob) GetProvedBy() []string {
 	if x != nil {
 		return x.ProvedBy
+	}
+	return nil
+}
+
+func (x *RevertJob) GetLater() []string {
+	if x != nil {
+		return x.Later
 	}
 	return nil
 }
@@ -6133,7 +6152,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xe5\x03\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\x9a\x04\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
@@ -6151,7 +6170,9 @@ const file_control_proto_rawDesc = "" +
 	"transferMs\x12\x19\n" +
 	"\bstart_ms\x18\v \x01(\x03R\astartMs\x12\x17\n" +
 	"\abake_ms\x18\f \x01(\x03R\x06bakeMs\x127\n" +
-	"\x06others\x18\r \x03(\v2\x1f.fleetwave.v1.GetCommitResponseR\x06others\x124\n" +
+	"\x06others\x18\r \x03(\v2\x1f.fleetwave.v1.GetCommitResponseR\x06others\x123\n" +
+	"\n" +
+	"land_again\x18\x0e \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\x124\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x1b.fleetwave.v1.CommitInStageR\x06stages\"\x97\x01\n" +
 	"\rCommitInStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -6417,12 +6438,13 @@ const file_control_proto_rawDesc = "" +
 	"\x06Change\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"\x14\n" +
-	"\x12ClaimRevertRequest\"\xa3\x01\n" +
+	"\x12ClaimRevertRequest\"\xb9\x01\n" +
 	"\tRevertJob\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12.\n" +
 	"\aculprit\x18\x02 \x01(\v2\x14.fleetwave.v1.ChangeR\aculprit\x12\x18\n" +
 	"\abecause\x18\x03 \x01(\tR\abecause\x12\x1b\n" +
-	"\tproved_by\x18\x04 \x03(\tR\bprovedBy\"{\n" +
+	"\tproved_by\x18\x04 \x03(\tR\bprovedBy\x12\x14\n" +
+	"\x05later\x18\x05 \x03(\tR\x05later\"{\n" +
 	"\x13FinishRevertRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\aculprit\x18\x02 \x01(\tR\aculprit\x12\x16\n" +
@@ -6663,160 +6685,161 @@ var file_control_proto_depIdxs = []int32{
 	0,   // 20: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
 	98,  // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	35,  // 22: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	36,  // 23: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	98,  // 24: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	92,  // 25: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	42,  // 26: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	96,  // 27: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	43,  // 28: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 29: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	88,  // 30: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	99,  // 31: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	92,  // 32: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	100, // 33: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	51,  // 34: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	91,  // 35: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	96,  // 36: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	2,   // 37: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	96,  // 38: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	63,  // 39: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	91,  // 40: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	97,  // 41: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	68,  // 42: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	69,  // 43: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	71,  // 44: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	19,  // 45: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	67,  // 46: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	66,  // 47: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	98,  // 48: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	98,  // 49: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	101, // 50: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	64,  // 51: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	65,  // 52: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	91,  // 53: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	102, // 54: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	68,  // 55: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	71,  // 56: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	70,  // 57: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	68,  // 58: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	96,  // 59: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	95,  // 60: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	98,  // 61: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	89,  // 62: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	90,  // 63: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	98,  // 64: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	80,  // 65: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	90,  // 66: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	80,  // 67: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	4,   // 68: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 69: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 70: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 71: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 72: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 73: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 74: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 75: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 76: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 77: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 78: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 79: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 80: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 81: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 82: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 83: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 84: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 85: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 86: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	38,  // 87: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	37,  // 88: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	40,  // 89: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	44,  // 90: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	46,  // 91: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	45,  // 92: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	103, // 93: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	104, // 94: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	48,  // 95: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	49,  // 96: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	55,  // 97: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	57,  // 98: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	56,  // 99: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	56,  // 100: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	52,  // 101: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	54,  // 102: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	58,  // 103: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	60,  // 104: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	61,  // 105: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	61,  // 106: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	72,  // 107: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	105, // 108: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	106, // 109: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	73,  // 110: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	76,  // 111: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 112: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	75,  // 113: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	77,  // 114: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	78,  // 115: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	84,  // 116: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	86,  // 117: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	81,  // 118: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	83,  // 119: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 120: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 121: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 122: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 123: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 124: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 125: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 126: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 127: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 128: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 129: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	107, // 130: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	97,  // 131: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	97,  // 132: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 133: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	97,  // 134: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 135: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	97,  // 136: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	97,  // 137: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 138: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	39,  // 139: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,   // 140: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	41,  // 141: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	96,  // 142: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	47,  // 143: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 144: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 145: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	108, // 146: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 147: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	50,  // 148: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 149: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	58,  // 150: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 151: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 152: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	53,  // 153: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 154: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	59,  // 155: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 156: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	62,  // 157: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	62,  // 158: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	74,  // 159: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	109, // 160: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	74,  // 161: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	74,  // 162: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	95,  // 163: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 164: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 165: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 166: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	79,  // 167: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	85,  // 168: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 169: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	82,  // 170: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 171: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	120, // [120:172] is the sub-list for method output_type
-	68,  // [68:120] is the sub-list for method input_type
-	68,  // [68:68] is the sub-list for extension type_name
-	68,  // [68:68] is the sub-list for extension extendee
-	0,   // [0:68] is the sub-list for field type_name
+	98,  // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	36,  // 24: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	98,  // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	92,  // 26: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	42,  // 27: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	96,  // 28: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	43,  // 29: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 30: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	88,  // 31: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	99,  // 32: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	92,  // 33: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	100, // 34: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	51,  // 35: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	91,  // 36: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	96,  // 37: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	2,   // 38: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	96,  // 39: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	63,  // 40: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	91,  // 41: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	97,  // 42: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	68,  // 43: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	69,  // 44: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	71,  // 45: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	19,  // 46: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	67,  // 47: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	66,  // 48: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	98,  // 49: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	98,  // 50: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	101, // 51: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	64,  // 52: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	65,  // 53: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	91,  // 54: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	102, // 55: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	68,  // 56: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	71,  // 57: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	70,  // 58: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	68,  // 59: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	96,  // 60: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	95,  // 61: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	98,  // 62: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	89,  // 63: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	90,  // 64: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	98,  // 65: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	80,  // 66: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	90,  // 67: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	80,  // 68: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	4,   // 69: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 70: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 71: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 72: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 73: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 74: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 75: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 76: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 77: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 78: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 79: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 80: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 81: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 82: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 83: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 84: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 85: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 86: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 87: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	38,  // 88: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	37,  // 89: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	40,  // 90: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	44,  // 91: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	46,  // 92: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	45,  // 93: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	103, // 94: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	104, // 95: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	48,  // 96: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	49,  // 97: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	55,  // 98: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	57,  // 99: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	56,  // 100: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	56,  // 101: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	52,  // 102: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	54,  // 103: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	58,  // 104: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	60,  // 105: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	61,  // 106: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	61,  // 107: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	72,  // 108: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	105, // 109: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	106, // 110: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	73,  // 111: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	76,  // 112: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 113: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	75,  // 114: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	77,  // 115: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	78,  // 116: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	84,  // 117: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	86,  // 118: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	81,  // 119: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	83,  // 120: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 121: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 122: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 123: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 124: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 125: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 126: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 127: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 128: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 129: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 130: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	107, // 131: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	97,  // 132: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	97,  // 133: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 134: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	97,  // 135: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 136: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	97,  // 137: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	97,  // 138: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 139: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	39,  // 140: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,   // 141: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	41,  // 142: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	96,  // 143: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	47,  // 144: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 145: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 146: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	108, // 147: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 148: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	50,  // 149: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 150: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	58,  // 151: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 152: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 153: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	53,  // 154: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 155: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	59,  // 156: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 157: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	62,  // 158: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	62,  // 159: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	74,  // 160: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	109, // 161: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	74,  // 162: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	74,  // 163: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	95,  // 164: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 165: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 166: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 167: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	79,  // 168: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	85,  // 169: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 170: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	82,  // 171: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 172: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	121, // [121:173] is the sub-list for method output_type
+	69,  // [69:121] is the sub-list for method input_type
+	69,  // [69:69] is the sub-list for extension type_name
+	69,  // [69:69] is the sub-list for extension extendee
+	0,   // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -4188,6 +4188,7 @@ type Notification struct {
 	Service string  `protobuf:"bytes,20,opt,name=service,proto3" json:"service,omitempty"`
 	Culprit *Commit `protobuf:"bytes,21,opt,name=culprit,proto3" json:"culprit,omitempty"`
 	// For commit.reverted: the commits that their authors must land again, oldest first. The first is the culprit.
+	// Each merge is followed by its merged_commits.
 	LandAgain []*Commit `protobuf:"bytes,22,rep,name=land_again,json=landAgain,proto3" json:"land_again,omitempty"`
 	// For incident.began and incident.ended, which also set service.
 	Incident      *Incident `protobuf:"bytes,23,opt,name=incident,proto3" json:"incident,omitempty"`

@@ -104,6 +104,7 @@ day and a 10 GB program.
 | | |
 |---|---|
 | [lab](lab.md) | How the lab avoids results that are too good, and when it failed to. |
+| [git-as-people-use-it](git-as-people-use-it.md) | Which side of a merge is the branch, what counts as a refusal, reverts in a shared repository, and the commits that Fleetwave makes to build. |
 | [lab-branch](lab-branch.md) | Commits that git can revert, and how the lab times those that sit on a fault. |
 | [lab-outages](lab-outages.md) | Outages and untidy people on real processes, and the eight sound commits that the first judge blamed in a day of incidents. |
 | [separate-machines](separate-machines.md) | Running the lab on many machines, with one history at the end. |

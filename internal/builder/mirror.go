@@ -1,12 +1,14 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -24,7 +26,9 @@ const (
 	maxMirrorFailures = 3
 
 	maxTextBytes = 200 // the limit for a commit's subject or author
-	maxMerged    = 250 // how many of the commits that one merge brings in are reported
+	// Of the commits that one merge brings in, the ids of the newest maxMerged are reported, and the subjects and authors of
+	// the newest maxMergedInFull.
+	maxMerged, maxMergedInFull = 250, 50
 
 	tipRef = "refs/heads/tip"
 )
@@ -174,7 +178,11 @@ func (m *mirror) since(ctx context.Context, src *api.Source, head, tip string) (
 		commits, err := m.log(ctx, "-1", tip)
 		return branchChange{commits: commits, rewritten: head != ""}, err
 	}
-	line, err := m.log(ctx, tip, "^"+head)
+	line, err := m.line(ctx, head, tip)
+	if err != nil || len(line) > 0 {
+		return branchChange{commits: line}, err
+	}
+	line, err = m.log(ctx, "--first-parent", tip, "^"+head)
 	switch {
 	case err != nil:
 		return branchChange{}, err
@@ -185,23 +193,38 @@ func (m *mirror) since(ctx context.Context, src *api.Source, head, tip string) (
 			return branchChange{}, err
 		}
 		return branchChange{commits: line, rewritten: true, fork: line[0].firstParent()}, nil
-	case line[0].firstParent() == head:
-		return branchChange{commits: line}, nil
-	}
-	// The head may be the second parent of a merge, as after a careless `git pull`. Then nothing was dropped. The
-	// commits before that merge do not contain the head, though, so they cannot ship after it and are skipped.
-	for i, c := range line {
-		if len(c.parents) < 2 {
-			continue
-		}
-		if contains, err := m.contains(ctx, c.Id, head); err != nil || contains {
-			return branchChange{commits: line[i:]}, err
-		}
 	}
 	if fork := line[0].firstParent(); fork != "" {
 		return branchChange{commits: line, rewritten: true, fork: fork}, nil
 	}
 	return branchChange{commits: line[len(line)-1:], rewritten: true}, nil
+}
+
+// line returns the commits through which a branch has gone from one commit to a later one, oldest first, or none if the
+// later does not contain the earlier. It follows first parents, except one that lacks the earlier commit: after a careless
+// `git pull`, the branch is the merge's second parent, and its commits must not be taken for part of that merge.
+func (m *mirror) line(ctx context.Context, from, to string) (line []commit, err error) {
+	descendants, err := m.descendants(ctx, from, to)
+	for next := []string{to}; ; {
+		i := slices.IndexFunc(next, func(id string) bool { return id == from || descendants[id].Commit != nil })
+		if i < 0 || next[i] == from {
+			break
+		}
+		c := descendants[next[i]]
+		line, next = append(line, c), c.parents
+	}
+	slices.Reverse(line)
+	return line, err
+}
+
+// descendants returns, by id, the commits that come after one commit and lead to another.
+func (m *mirror) descendants(ctx context.Context, from, to string) (map[string]commit, error) {
+	commits, err := m.log(ctx, "--ancestry-path", to, "^"+from)
+	byID := map[string]commit{}
+	for _, c := range commits {
+		byID[c.Id] = c
+	}
+	return byID, err
 }
 
 func (m *mirror) contains(ctx context.Context, descendant, ancestor string) (bool, error) {
@@ -212,10 +235,10 @@ func (m *mirror) contains(ctx context.Context, descendant, ancestor string) (boo
 	return err == nil, err
 }
 
-// log lists a first-parent line, oldest first.
+// log lists commits, parents before their children.
 func (m *mirror) log(ctx context.Context, revisions ...string) ([]commit, error) {
 	out, err := m.git(ctx, slices.Concat(
-		[]string{"log", "-z", "--first-parent", "--reverse", "--no-show-signature", "--format=%H %P%n%an%n%s%n%b"},
+		[]string{"log", "-z", "--topo-order", "--reverse", "--no-show-signature", "--format=%H %P%n%an%n%s%n%b"},
 		revisions, []string{"--"})...)
 	if err != nil {
 		return nil, err
@@ -234,47 +257,48 @@ func (m *mirror) log(ctx context.Context, revisions ...string) ([]commit, error)
 	return commits, nil
 }
 
-// merged lists the commits that the merge c brings in, beyond those that the commit before already contains.
-func (m *mirror) merged(ctx context.Context, c commit, before string) ([]string, error) {
+// merged lists the commits that the merge c brings in, beyond those that the commit before already contains, oldest first.
+func (m *mirror) merged(ctx context.Context, c commit, before string) ([]commit, error) {
 	if len(c.parents) < 2 {
 		return nil, nil
 	}
-	if before == "" {
-		before = c.firstParent()
-	}
-	out, err := m.git(ctx, slices.Concat(
-		[]string{"rev-list", fmt.Sprint("--max-count=", maxMerged), "^" + before}, c.parents, []string{"--"})...)
-	return strings.Fields(out), err
+	return m.log(ctx, append([]string{"^" + cmp.Or(before, c.firstParent())}, c.parents...)...)
 }
 
 // describe fills in what the controllers need to know about a commit that follows another on the branch.
-func (m *mirror) describe(ctx context.Context, c commit, before string) (err error) {
+func (m *mirror) describe(ctx context.Context, c commit, before string) error {
+	merged, err := m.merged(ctx, c, before)
+	// A merge also reverts whatever the commits that it brings in do, unless a later one of them takes that back.
 	c.Reverts = revertedIn(c.body)
-	if c.Merged, err = m.merged(ctx, c, before); err != nil || len(c.Merged) == 0 || before == "" {
-		return err
-	}
-	// A merge also reverts whatever the commits that it brings in do.
-	reverts, err := m.revertsBetween(ctx, before, c.Id)
-	c.Reverts = nil
-	for _, revert := range reverts {
-		c.Reverts = append(c.Reverts, revert.Reverts...)
+	for _, one := range slices.Backward(merged) {
+		if !slices.Contains(c.Reverts, one.Id) {
+			c.Reverts = append(c.Reverts, revertedIn(one.body)...)
+		}
+		if len(c.Merged) < maxMerged {
+			c.Merged = append(c.Merged, one.Id)
+		}
+		if len(c.MergedCommits) < maxMergedInFull {
+			c.MergedCommits = append(c.MergedCommits, one.Commit)
+		}
 	}
 	return err
 }
 
-// touches reports whether two commits differ in any file that the paths match.
-func (m *mirror) touches(ctx context.Context, paths []string, from, to string) (bool, error) {
-	args := []string{"diff-tree", "-r", "--quiet", from, to, "--"}
-	for _, path := range paths {
-		if excluded, found := strings.CutPrefix(path, "!"); found {
-			args = append(args, ":(glob,exclude)"+excluded)
-		} else {
-			args = append(args, ":(glob)"+path)
+// changedFiles lists the files in which two commits or trees differ. If there are paths, it lists only those that they cover.
+func (m *mirror) changedFiles(ctx context.Context, paths []string, from, to string) (files []string, err error) {
+	args := []string{"diff-tree", "-r", "-z", "--name-status", from, to, "--"}
+	for _, pattern := range paths {
+		magic := ":(glob)"
+		if excluded, found := strings.CutPrefix(pattern, "!"); found {
+			magic, pattern = ":(glob,exclude)", excluded
 		}
+		// To git, a pattern with a wildcard matches only files, and not what is in a folder.
+		args = append(args, magic+pattern, magic+path.Join(pattern, "**"))
 	}
-	_, err := m.git(ctx, args...)
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
-		return true, nil
+	out, err := m.git(ctx, args...)
+	fields := strings.Split(out, "\x00") // A letter for the kind of change comes before each name.
+	for i := 1; i < len(fields); i += 2 {
+		files = append(files, fields[i])
 	}
-	return false, err
+	return files, err
 }

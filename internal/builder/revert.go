@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -19,10 +22,14 @@ import (
 const (
 	// pushTimeout bounds one push.
 	pushTimeout = 30 * time.Second
-	// revertTries is how often a revert may fail here, a retryPause apart, before the controllers are told. Losing a race
-	// with somebody's push does not count.
+	// revertTries is how often a revert must be refused, a retryPause apart, before the controllers are told.
 	revertTries = 3
 	retryPause  = time.Second
+	// revertBackoff is the pause after a revert has failed without being refused. It outlasts the claim, so that a builder that
+	// can reach the repository gets the job.
+	revertBackoff = 5 * time.Second
+	// maxFilesNamed bounds the examples in a refusal.
+	maxFilesNamed = 3
 )
 
 var (
@@ -30,114 +37,173 @@ var (
 	errMustWait    = errors.New("a commit that may be the fix has yet to be tried")
 )
 
-// revertLine is the line with which git says what a commit reverts. For a merge, git goes on after a comma.
-var revertLine = regexp.MustCompile(`(?m)^This reverts commit ([0-9a-f]{40,64})\b`)
+// A refusal is a reason not to revert that only a person can remove, so the controllers are told of it. After any other error
+// they are told nothing, and hand the job out again for as long as they want the revert.
+type refusal struct{ error }
+
+func refuse(format string, args ...any) error { return refusal{fmt.Errorf(format, args...)} }
+
+// signsOfAnOutage match what git, curl and ssh say when a server has given no answer, or has asked for patience.
+var signsOfAnOutage = regexp.MustCompile(`(?i)(returned error:|HTTP) (5\d\d|408|429)|internal server error|could not resolve|` +
+	`failed to connect|connection (refused|reset|closed|timed out)|operation timed out|empty reply|RPC failed; curl|` +
+	`no route to host|network is unreachable`)
+
+// serverMessage matches what a server has sent for people to read, in which its hooks may say anything.
+var serverMessage = regexp.MustCompile(`remote: .*`)
 
 // keepReverting pushes the reverts that the controllers ask for. It is no part of a job, since a revert must not wait for a
 // build to end.
 func (b *builder) keepReverting(ctx context.Context) {
-	failures := retryLog{log: b.log, what: "asking for a culprit to revert"}
+	failures := retryLog{log: b.log, what: "reverting culprits"}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		job, err := call(ctx, b.controllers.ClaimRevert, &api.ClaimRevertRequest{})
+		pause = idleGap
 		if job.GetCulprit() != nil {
-			err = b.runRevert(ctx, job)
+			if err = b.runRevert(ctx, job); err == nil {
+				pause = 0
+			} else if !errors.Is(err, errClaimLost) && connect.CodeOf(err) == connect.CodeUnknown { // not the controllers' error
+				pause = revertBackoff
+			}
 		}
 		failures.note(ctx, err)
-		pause = 0
-		if err != nil || job.GetCulprit() == nil {
-			pause = idleGap
-		}
 	}
 }
 
-// runRevert reverts a culprit, and tells the controllers how that went.
+// runRevert reverts a culprit, and tells the controllers once that has been done or refused.
 func (b *builder) runRevert(ctx context.Context, job *api.RevertJob) error {
 	space, release := b.workspace(job.Service.Name)
 	defer release()
 	log := b.log.With("service", job.Service.Name, "culprit", fleet.Short(job.Culprit.Commit))
-
-	var revert string
-	var err error
-	for failed := 0; failed < revertTries; {
-		revert, err = b.tryRevert(ctx, space.mirror, job)
-		if errors.Is(err, errMustWait) {
+	result := &api.FinishRevertRequest{Service: job.Service.Name, Culprit: job.Culprit.Commit}
+	for refusals := 0; result.Commit == "" && result.Refusal == ""; {
+		revert, err := b.tryRevert(ctx, space.mirror, job)
+		_, refused := errors.AsType[refusal](err)
+		switch {
+		case err == nil:
+			log.Info("the culprit is reverted", "revert", fleet.Short(revert))
+			result.Commit = revert
+		case errors.Is(err, errBranchMoved):
+		case errors.Is(err, errMustWait):
 			// The controllers hand the job out again, and it then starts from the branch as it is by then.
 			wait.Sleep(ctx, retryPause)
 			return nil
-		}
-		if err == nil || errors.Is(err, errClaimLost) || ctx.Err() != nil {
-			break
-		}
-		if !errors.Is(err, errBranchMoved) {
-			failed++
+		case !refused:
+			return err
+		case refusals+1 < revertTries:
+			refusals++
 			wait.Sleep(ctx, retryPause)
+		default:
+			log.Error("cannot revert the culprit", "err", err)
+			result.Refusal = fleet.Clip(err.Error(), tailBytes)
 		}
-	}
-	if errors.Is(err, errClaimLost) || ctx.Err() != nil {
-		return err
 	}
 
 	// Report the branch now: the revert's build should not wait for the next poll.
-	pollErr := b.poll(ctx, &watcher{service: job.Service.Name, source: job.Service.Source}, space.mirror)
-	result := &api.FinishRevertRequest{Service: job.Service.Name, Culprit: job.Culprit.Commit, Commit: revert}
-	switch {
-	case err != nil:
-		log.Error("cannot revert the culprit", "err", err)
-		result.Refusal = fleet.Clip(err.Error(), tailBytes)
-	case pollErr != nil:
-		return pollErr
-	default:
-		log.Info("the culprit is reverted", "revert", fleet.Short(revert))
+	err := b.poll(ctx, &watcher{service: job.Service.Name, source: job.Service.Source}, space.mirror)
+	if err == nil || result.Refusal != "" {
+		_, err = call(ctx, b.controllers.FinishRevert, result)
 	}
-	_, err = call(ctx, b.controllers.FinishRevert, result)
 	return err
 }
 
 // tryRevert returns the commit that reverts a culprit, which it makes and pushes unless the branch has one already.
 func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) (string, error) {
 	src := job.Service.Source
+	// A fetch from a server that hangs takes far longer to fail than this does.
+	if _, err := remoteTip(ctx, b.dir, src); err != nil {
+		return "", err
+	}
 	tip, err := m.fetch(ctx, src)
 	if err != nil {
 		return "", err
 	}
-	reverts, err := m.revertsBetween(ctx, job.Culprit.Commit, tip)
-	if existing := FindRevert(reverts, job.Culprit.Commit); err != nil || existing != "" {
+	later, err := m.commitsAfter(ctx, job, tip)
+	if existing := FindRevert(records(later), job.Culprit.Commit); err != nil || existing != "" {
 		return existing, err
 	}
-	address, login, err := b.pushLogin(src)
-	if err != nil {
-		return "", err
-	}
-	tree, conflicting, err := m.undoCulprit(ctx, src, job.Culprit, tip, reverts)
-	if err != nil {
-		return "", err
-	}
-	message, err := m.revertMessage(ctx, job, conflicting)
-	if err != nil {
-		return "", err
-	}
-	revert, err := m.commitTree(ctx, tree, tip, message)
+	tree, undone, err := m.undoCulprit(ctx, job.Culprit, later, tip)
 	if err != nil {
 		return "", err
 	}
 
 	// A fix may have passed since the job was handed out. If the controllers do not answer, nothing is pushed.
 	claim := &api.ExtendClaimRequest{Service: job.Service.Name, Commit: job.Culprit.Commit, Revert: true}
-	for _, c := range conflicting {
-		claim.Conflicting = append(claim.Conflicting, c.Id)
+	for _, change := range undone[1:] {
+		claim.Conflicting = append(claim.Conflicting, change.Commit)
 	}
+	revert, cannotRevert := m.commitRevert(ctx, job, undone, tip, tree)
 	if answer, err := call(ctx, b.controllers.ExtendClaim, claim); err != nil || answer.Lost {
 		return "", errors.Join(errClaimLost, err)
 	} else if answer.Wait {
 		return "", errMustWait
+	} else if cannotRevert != nil { // Only now is it worth calling a person.
+		return "", cannotRevert
 	}
-	if err = m.push(ctx, address, login, src.Branch, tip, revert); err == nil {
-		return revert, nil
+	return revert, b.pushRevert(ctx, m, job, tip, revert)
+}
+
+// commitRevert makes the commit that takes the branch from its tip to a tree without some changes.
+func (m *mirror) commitRevert(ctx context.Context, job *api.RevertJob, undone []*api.Change, tip, tree string) (string, error) {
+	changed, err := m.changedFiles(ctx, nil, tip, tree)
+	if err != nil {
+		return "", err
 	}
-	if now, _ := remoteTip(ctx, b.dir, src); now != tip && now != "" {
-		return "", errBranchMoved
+	if err := m.checkPaths(ctx, job.Service, undone, tip, tree, changed); err != nil {
+		return "", err
 	}
-	return "", fmt.Errorf("the repository did not accept the push to %s. If the branch is protected, let Fleetwave's account "+
+	message, err := m.revertMessage(ctx, job, undone, len(changed) == 0)
+	if err != nil {
+		return "", err
+	}
+	// The message of a large revert does not fit into an argument.
+	file := filepath.Join(m.dir, "REVERT_MSG")
+	if err := os.WriteFile(file, []byte(message), 0o644); err != nil {
+		return "", err
+	}
+	return m.commitTree(ctx, tree, tip, "-F", file)
+}
+
+// checkPaths refuses a revert that changes any file outside a service's paths. Such a file is another team's, whose own
+// service would ship the revert.
+func (m *mirror) checkPaths(ctx context.Context, service *api.Service, undone []*api.Change, tip, tree string, changed []string) error {
+	inside, err := m.changedFiles(ctx, service.Source.Paths, tip, tree)
+	if err != nil || len(inside) == len(changed) {
+		return err
+	}
+	var examples, newestFirst []string
+	for _, file := range changed {
+		if len(examples) < maxFilesNamed && !slices.Contains(inside, file) {
+			examples = append(examples, fleet.Line(file, maxTextBytes))
+		}
+	}
+	for _, change := range slices.Backward(undone) {
+		newestFirst = append(newestFirst, fleet.Short(change.Commit))
+	}
+	return refuse("the revert would change files outside the source.paths of %s, such as %s. Merge a fix or, if the owners of "+
+		"those files agree, a revert: git revert %s", service.Name, strings.Join(examples, ", "), strings.Join(newestFirst, " "))
+}
+
+// pushRevert pushes a revert that is a child of tip. If that fails, it works out whether the repository has refused.
+func (b *builder) pushRevert(ctx context.Context, m *mirror, job *api.RevertJob, tip, revert string) error {
+	src := job.Service.Source
+	address, login, err := b.pushLogin(src)
+	if err != nil {
+		return refusal{err}
+	}
+	pushing, cancel := context.WithTimeout(ctx, pushTimeout)
+	defer cancel()
+	if err = m.push(pushing, address, login, src.Branch, tip, revert); err == nil {
+		return nil
+	}
+	_, exited := errors.AsType[*exec.ExitError](err)
+	unanswered := !exited || pushing.Err() != nil || signsOfAnOutage.MatchString(serverMessage.ReplaceAllString(err.Error(), ""))
+	switch now, pollErr := remoteTip(ctx, b.dir, src); {
+	case pollErr == nil && now != tip:
+		return errBranchMoved
+	case pollErr != nil || unanswered:
+		return err
+	}
+	return refuse("the repository did not accept the push to %s. If the branch is protected, let Fleetwave's account "+
 		"push to it; if a login is missing, set source.push_credential. `fleetwave rebuild %s` tries again.\n%w",
 		src.Branch, fleet.Short(job.Culprit.Commit), err)
 }
@@ -151,49 +217,6 @@ func FindRevert(commits []*api.Commit, id string) string {
 		}
 	}
 	return ""
-}
-
-// revertsBetween returns the commits that revert others, among all that one commit contains and an earlier one does not.
-func (m *mirror) revertsBetween(ctx context.Context, from, to string) (reverts []*api.Commit, err error) {
-	out, err := m.git(ctx, "log", "-z", "--no-show-signature", "--grep=^This reverts commit ", "--format=%H%n%b", to, "^"+from, "--")
-	for entry := range strings.SplitSeq(out, "\x00") {
-		id, body, _ := strings.Cut(entry, "\n")
-		reverts = append(reverts, &api.Commit{Id: id, Reverts: revertedIn(body)})
-	}
-	return reverts, err
-}
-
-// revertedIn returns the commits that a commit message says are reverted.
-func revertedIn(message string) (ids []string) {
-	for _, match := range revertLine.FindAllStringSubmatch(message, -1) {
-		ids = append(ids, match[1])
-	}
-	return ids
-}
-
-// revertMessage says what is reverted and why. Text from elsewhere is kept to one line, so it cannot pass for a revertLine.
-func (m *mirror) revertMessage(ctx context.Context, job *api.RevertJob, conflicting []commit) (string, error) {
-	found, err := m.log(ctx, "-1", job.Culprit.Commit)
-	if err != nil {
-		return "", err
-	}
-	all := append(found, conflicting...)
-	var text strings.Builder
-	fmt.Fprintf(&text, "Revert \"%s\"\n\n", all[0].Subject)
-	for _, c := range all {
-		fmt.Fprintf(&text, "This reverts commit %s.\n", c.Id)
-	}
-	fmt.Fprintf(&text, "\nFleetwave found that %s is bad for the service %s. The evidence:\n\n  %s\n\nThe failure was seen on %s.\n",
-		fleet.Short(all[0].Id), job.Service.Name, fleet.Line(job.Because, maxSummaryBytes), strings.Join(job.ProvedBy, ", "))
-	if len(conflicting) > 0 {
-		text.WriteString("The other commits are not at fault, but it cannot be reverted without them.\n")
-	}
-	text.WriteString("\nTheir authors must land these again:\n")
-	for _, c := range all {
-		fmt.Fprintf(&text, "  %s %s (%s)\n", fleet.Short(c.Id), c.Subject, c.Author)
-	}
-	fmt.Fprintf(&text, "\n%s: %s\n", culpritTrailer, all[0].Id)
-	return text.String(), nil
 }
 
 // prePushHook stops a push unless the remote branch is still at $FLEETWAVE_TIP. A push without force already fails if
@@ -211,9 +234,7 @@ func (m *mirror) push(ctx context.Context, address string, login []string, branc
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
-	defer cancel()
-	account := m.account().with(login...).with("FLEETWAVE_TIP=" + tip)
+	account := m.account().with(login...).with("FLEETWAVE_TIP="+tip, "LC_ALL=C") // signsOfAnOutage are in English.
 	_, err = account.git(ctx, m.dir, "push", "--quiet", "--no-follow-tags", "--", address, child+":refs/heads/"+branch)
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -158,7 +159,7 @@ func TestNothingIsPushedOnceTheRevertIsNoLongerWanted(t *testing.T) {
 func TestARefusedRevertSaysWhy(t *testing.T) {
 	for want, obstruct := range map[string]func(revertWorld){
 		"main is protected": func(w revertWorld) {
-			os.WriteFile(filepath.Join(w.origin, "hooks", "pre-receive"), []byte("#!/bin/sh\necho main is protected; exit 1"), 0o755)
+			os.WriteFile(filepath.Join(w.origin, "hooks", "pre-receive"), []byte("#!/bin/sh\necho main is protected: could not resolve a ticket; exit 1"), 0o755)
 		},
 		"put it on every builder": func(w revertWorld) { w.service.Source.PushCredential = filepath.Join(w.origin, "missing") },
 		"could read it":           func(w revertWorld) { w.service.Source.PushCredential = filepath.Join(w.origin, "HEAD") },
@@ -218,10 +219,7 @@ func TestCommitsOutsideThePathsAreIgnored(t *testing.T) {
 
 func TestARevertIsPushedWithACredentialThatNoBuildCanRead(t *testing.T) {
 	w := newRevertWorld(t)
-	git, _ := exec.LookPath("git")
-	backend := cgi.Handler{Path: git, Args: []string{"http-backend"}, Env: []string{
-		"GIT_PROJECT_ROOT=" + w.origin, "GIT_HTTP_EXPORT_ALL=1", "REMOTE_USER=fleetwave",
-	}}
+	backend := w.httpBackend()
 	server := httptest.NewServer(http.HandlerFunc(func(answer http.ResponseWriter, req *http.Request) {
 		if _, token, _ := req.BasicAuth(); strings.Contains(req.URL.String(), "receive-pack") && token != "s3cret" {
 			answer.Header().Set("WWW-Authenticate", `Basic realm="git"`)
@@ -277,4 +275,46 @@ func TestARevertWaitsWhileAConflictingCommitMayBeTheFix(t *testing.T) {
 	w.change("c.txt", "newer")
 	w.revert(culprit)
 	w.expectBranch("sound newer", culprit, conflicts)
+}
+
+func (w revertWorld) httpBackend() http.Handler {
+	git, _ := exec.LookPath("git")
+	return &cgi.Handler{Path: git, Args: []string{"http-backend"}, Env: []string{
+		"GIT_PROJECT_ROOT=" + w.origin, "GIT_HTTP_EXPORT_ALL=1", "REMOTE_USER=fleetwave",
+	}}
+}
+
+func TestAServerThatIsAwayHasRefusedNothing(t *testing.T) {
+	unavailable := func(answer http.ResponseWriter) { answer.WriteHeader(http.StatusServiceUnavailable) }
+	hangUp := func(http.ResponseWriter) { panic(http.ErrAbortHandler) }
+	for name, outage := range map[string]struct {
+		requests string
+		answer   func(http.ResponseWriter)
+	}{
+		"altogether":           {"", unavailable},
+		"for pushes":           {"receive-pack", unavailable},
+		"hanging up on pushes": {"receive-pack", hangUp},
+		"in mid-push":          {"/git-receive-pack", hangUp},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newRevertWorld(t)
+			var back atomic.Bool
+			server := httptest.NewServer(http.HandlerFunc(func(answer http.ResponseWriter, req *http.Request) {
+				if !back.Load() && strings.Contains(req.URL.String(), outage.requests) {
+					outage.answer(answer)
+				} else {
+					w.httpBackend().ServeHTTP(answer, req)
+				}
+			}))
+			defer server.Close()
+			w.service.Source.Repository = server.URL
+			culprit := w.change("b.txt", "bad")
+			if err := w.builder(Config{}).runRevert(t.Context(), w.job(culprit)); err == nil || w.reverts != nil {
+				t.Errorf("the error is %v, and the controllers were told %v", err, w.reverts)
+			}
+			back.Store(true)
+			w.revert(culprit)
+			w.expectBranch("sound", culprit)
+		})
+	}
 }

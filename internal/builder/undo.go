@@ -15,9 +15,6 @@ import (
 // This file works out what a branch looks like without some of its commits. It does so in the mirror and not in a checkout,
 // so nothing that a build has written can take part.
 
-// culpritTrailer marks the message of a revert that Fleetwave made.
-const culpritTrailer = "Fleetwave-Culprit"
-
 var fleetwaveAsAuthor = []string{
 	"GIT_AUTHOR_NAME=Fleetwave", "GIT_AUTHOR_EMAIL=fleetwave@localhost",
 	"GIT_COMMITTER_NAME=Fleetwave", "GIT_COMMITTER_EMAIL=fleetwave@localhost",
@@ -25,39 +22,69 @@ var fleetwaveAsAuthor = []string{
 
 var errConflict = errors.New("the changes conflict")
 
-// undoCulprit returns the tree of the tip without a culprit, and the later commits that have to go with it. It is given the
-// reverts that have been merged since the culprit.
-func (m *mirror) undoCulprit(
-	ctx context.Context, src *api.Source, culprit *api.Change, tip string, reverts []*api.Commit,
-) (tree string, conflicting []commit, err error) {
-	if onBranch, err := m.contains(ctx, tip, culprit.Commit); err != nil || !onBranch {
-		return "", nil, errors.Join(err, errors.New("the culprit is no longer on the branch"))
+// commitsAfter returns the branch from a job's culprit to the tip, oldest first and described. It follows the commits that
+// the controllers know as far as they go, so that a revert speaks of the same commits as they do.
+func (m *mirror) commitsAfter(ctx context.Context, job *api.RevertJob, tip string) (later []commit, err error) {
+	last := job.Culprit.Commit
+	descendants, err := m.descendants(ctx, last, tip)
+	if err != nil {
+		return nil, err
+	} else if len(descendants) == 0 && tip != last {
+		return nil, refuse("the culprit is no longer on the branch")
 	}
-	if tree, err = m.applyChange(ctx, tip, culprit.Commit, culprit.Before); !errors.Is(err, errConflict) {
-		return tree, nil, err
+	for _, id := range job.Later {
+		if c, found := descendants[id]; found {
+			later, last = append(later, c), id
+		}
+	}
+	unreported, err := m.line(ctx, last, tip)
+	if err != nil {
+		return nil, err
+	}
+	later = append(later, unreported...)
+	before := job.Culprit.Commit
+	for _, c := range later {
+		if err := m.describe(ctx, c, before); err != nil {
+			return nil, err
+		}
+		before = c.Id
+	}
+	return later, nil
+}
+
+// undoCulprit returns the tree of the tip without a culprit, and the changes that this takes out: the culprit's, and then
+// those of the later commits that have to go with it.
+func (m *mirror) undoCulprit(ctx context.Context, culprit *api.Change, later []commit, tip string) (string, []*api.Change, error) {
+	undone := []*api.Change{culprit}
+	if tree, err := m.applyChange(ctx, tip, culprit.Commit, culprit.Before); !errors.Is(err, errConflict) {
+		return tree, undone, err
 	}
 
 	// Start again from before the culprit, and repeat each later commit. Those that no longer apply depend on the culprit, or
 	// on another that does.
-	later, err := m.since(ctx, src, culprit.Commit, tip)
-	if err != nil {
-		return "", nil, err
-	}
 	tree, before := culprit.Before+"^{tree}", culprit.Commit
-	for _, c := range later.commits {
+	for _, c := range later {
 		switch next, err := m.applyChange(ctx, tree, before, c.Id); {
 		case err == nil:
 			tree = next
 		case !errors.Is(err, errConflict):
 			return "", nil, err
-		case strings.Contains(c.body, culpritTrailer+": "):
-			return "", nil, fmt.Errorf("it conflicts with %s, which reverts another culprit: revert it by hand", fleet.Short(c.Id))
-		case FindRevert(reverts, c.Id) == "":
-			conflicting = append(conflicting, c)
+		case FindRevert(records(later), c.Id) != "": // It is gone already.
+		case c.revertedFor() != "":
+			return "", nil, refuse("it conflicts with %s, which reverts another culprit: revert it by hand", fleet.Short(c.Id))
+		default:
+			undone = append(undone, &api.Change{Commit: c.Id, Before: before})
 		}
 		before = c.Id
 	}
-	return tree, conflicting, nil
+	return tree, undone, nil
+}
+
+func records(commits []commit) (all []*api.Commit) {
+	for _, c := range commits {
+		all = append(all, c.Commit)
+	}
+	return all
 }
 
 // without returns a commit, on no branch, that is like the given one but lacks some changes. Every builder makes the same
@@ -90,26 +117,27 @@ func (m *mirror) without(ctx context.Context, src *api.Source, commit string, ch
 // applyChange makes in a tree the change that leads from one commit to another, and returns the new tree.
 func (m *mirror) applyChange(ctx context.Context, tree, from, to string) (string, error) {
 	// Git can be told a merge's base only from version 2.40, so both sides are made children of it.
-	ours, err := m.commitTree(ctx, tree, from, "ours")
+	ours, err := m.commitTree(ctx, tree, from, "-m", "ours")
 	if err != nil {
 		return "", err
 	}
-	theirs, err := m.commitTree(ctx, to, from, "theirs")
+	theirs, err := m.commitTree(ctx, to, from, "-m", "theirs")
 	if err != nil {
 		return "", err
 	}
 	merged, err := m.git(ctx, "merge-tree", "--write-tree", ours, theirs)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
 		return "", errConflict
-	} else if err != nil {
-		return "", fmt.Errorf("merging needs git 2.38 or later: %w", err)
+	} else if err != nil && strings.Contains(err.Error(), "unknown rev --write-tree") { // Older versions take the option for a commit.
+		return "", refuse("builders need git 2.38 or later")
 	}
-	return merged, nil
+	return merged, err
 }
 
-// commitTree makes a commit of a tree, or of another commit's tree. The builder's environment may name another author.
-func (m *mirror) commitTree(ctx context.Context, tree, parent, message string) (string, error) {
+// commitTree makes a commit of a tree, or of another commit's tree. The options give the message. The builder's environment
+// may name another author.
+func (m *mirror) commitTree(ctx context.Context, tree, parent string, options ...string) (string, error) {
 	account := m.account()
 	account.env = slices.Concat(fleetwaveAsAuthor, account.env)
-	return account.git(ctx, m.dir, "commit-tree", "-p", parent, "-m", message, tree+"^{tree}")
+	return account.git(ctx, m.dir, append([]string{"commit-tree", "-p", parent, tree + "^{tree}"}, options...)...)
 }

@@ -155,12 +155,14 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 				return err
 			}
 			// The first commit of a branch, or after a force push, is always built: what the fleet runs may differ from it.
-			if len(w.source.Paths) > 0 && before != "" && !(found.rewritten && before == found.fork) {
-				touched, err := m.touches(ctx, w.source.Paths, before, c.Id)
+			// So is the service's own revert, even an empty one, since the commits before it are waiting to ship with it.
+			first := before == "" || found.rewritten && before == found.fork
+			if len(w.source.Paths) > 0 && !first && c.revertedFor() != service {
+				changed, err := m.changedFiles(ctx, w.source.Paths, before, c.Id)
 				if err != nil {
 					return err
 				}
-				c.Ignored = !touched
+				c.Ignored = len(changed) == 0
 			}
 			req.Commits = append(req.Commits, c.Commit)
 			before = c.Id

@@ -69,12 +69,30 @@ func (building) ClaimRevert(ctx context.Context, _ *api.ClaimRevertRequest) (*ap
 	var job *api.RevertJob
 	err := t.await(waiting, func() bool {
 		job = t.leader.ClaimRevert(t.machine.now(), caller(ctx).Name)
+		if job != nil {
+			job.Later = commitsAfter(t, job)
+		}
 		return job != nil
 	})
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return nil, refusal(err)
 	}
 	return cmp.Or(job, &api.RevertJob{}), nil
+}
+
+// commitsAfter returns the ids of the commits that have followed a job's culprit on the branch.
+func commitsAfter(t *term, job *api.RevertJob) (ids []string) {
+	svc, err := t.state.Service(job.Service.Name)
+	if err != nil {
+		return nil
+	}
+	culprit := svc.CommitByID(job.Culprit.Commit)
+	for _, c := range svc.Commits {
+		if c.Seq > culprit.GetSeq() && !c.Dropped {
+			ids = append(ids, c.Id)
+		}
+	}
+	return ids
 }
 
 func (building) FinishRevert(ctx context.Context, req *api.FinishRevertRequest) (*api.Done, error) {

@@ -184,6 +184,11 @@ func (control) GetCommit(ctx context.Context, req *api.GetCommitRequest) (*api.G
 		if err != nil {
 			return nil, t.state.DecidedIndex(), err
 		}
+		for _, in := range append([]*api.GetCommitResponse{where}, where.Others...) {
+			if svc, err := t.state.Service(in.Service); err == nil && in.Commit.RevertedWith != "" {
+				in.LandAgain = landAgain(svc.RevertedWith(in.Commit.RevertedWith))
+			}
+		}
 		return where, restsOn(t, services...), nil
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
@@ -95,13 +96,25 @@ func (t *term) notification(svc *state.Service, notice *api.Notice) (body []byte
 			message.Service, message.Canary = svc.Name(), notice.Canary
 		} else if notice.Commit != "" {
 			message.Service, message.Culprit = svc.Name(), svc.CommitByID(notice.Commit)
-			message.LandAgain = svc.RevertedWith(notice.Commit)
+			message.LandAgain = landAgain(svc.RevertedWith(notice.Commit))
 		}
 		body, _ = protojson.Marshal(message) // It was parsed, so it is valid.
 		pending = slices.Contains(svc.Outbox, notice)
 		return true
 	})
 	return body, pending && t.ctx.Err() == nil
+}
+
+// landAgain returns copies of the commits that a revert has taken out, each followed by those that it merged, oldest first.
+func landAgain(reverted []*api.Commit) (all []*api.Commit) {
+	for _, c := range reverted {
+		c = proto.CloneOf(c)
+		all = append(all, c)
+		for _, merged := range slices.Backward(c.MergedCommits) {
+			all = append(all, merged)
+		}
+	}
+	return all
 }
 
 func (t *term) post(notice *api.Notice, body []byte) error {

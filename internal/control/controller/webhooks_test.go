@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -170,5 +171,16 @@ func TestAWebhookNamesTheCommitsThatMustLandAgain(t *testing.T) {
 	if n.Service != "s" || n.Culprit.GetAuthor() != "Bob" || n.Culprit.GetRevert().GetCommit() == "" ||
 		len(n.LandAgain) != 2 || n.LandAgain[1].Author != "Cat" {
 		t.Errorf("the webhook is %v", n)
+	}
+}
+
+func TestTheAuthorsOfARevertedMergeAreToldToLandAgain(t *testing.T) {
+	merge := &api.Commit{Author: "Bot", MergedCommits: []*api.Commit{{Author: "Bob"}, {Author: "Ann"}}}
+	var authors []string
+	for _, c := range landAgain([]*api.Commit{merge, {Author: "Cat"}}) {
+		authors = append(authors, c.Author)
+	}
+	if !slices.Equal(authors, []string{"Bot", "Ann", "Bob", "Cat"}) {
+		t.Errorf("the authors are %v", authors)
 	}
 }

@@ -96,6 +96,11 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 		t.add(label, line)
 		label = ""
 	}
+	if len(found.LandAgain) > 0 {
+		addCommitList(t, "Land again", found.LandAgain)
+	} else {
+		addCommitList(t, "Merges", commit.GetMergedCommits())
+	}
 	addCommitStages(t, found)
 	if run := commit.GetCanary(); run != nil {
 		t.add("Canaries", describeCanaryRun(run))
@@ -118,6 +123,13 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 			which += " --service " + found.Service
 		}
 		a.printf("\nSee `fleetwave logs build %[1]s`. If the commit is not at fault, run `fleetwave rebuild %[1]s`.", which)
+	}
+}
+
+func addCommitList(t *table, label string, commits []*api.Commit) {
+	for _, c := range commits {
+		t.addf(label, "%s %s (%s)", short(c.Id), c.Subject, c.Author)
+		label = ""
 	}
 }
 

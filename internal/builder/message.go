@@ -1,0 +1,89 @@
+package builder
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file writes the message of a revert, and reads those of other commits.
+
+// maxEvidenceBytes has room for what a trial says of both its rounds.
+const maxEvidenceBytes = 1000
+
+var (
+	// revertLine is the line with which git says what a commit reverts. For a merge, git goes on after a comma.
+	revertLine = regexp.MustCompile(`(?m)^This reverts commit ([0-9a-f]{40,64})\b`)
+	// ownTrailers end the message of a revert that Fleetwave made.
+	ownTrailers = regexp.MustCompile(`(?m)^Fleetwave-Service: (\S+)\nFleetwave-Culprit: `)
+	// coauthorLine is how hosting services, and git itself, name the authors of the commits that they squash.
+	coauthorLine = regexp.MustCompile(`(?mi)^(?:Co-authored-by|Author): *(.+?) *<`)
+)
+
+// revertedIn returns the commits that a commit message says are reverted.
+func revertedIn(message string) (ids []string) {
+	for _, match := range revertLine.FindAllStringSubmatch(message, -1) {
+		ids = append(ids, match[1])
+	}
+	return ids
+}
+
+// revertedFor returns the service for which Fleetwave made this commit as a revert, or "" if it did not.
+func (c commit) revertedFor() string {
+	if match := ownTrailers.FindStringSubmatch(c.body); match != nil {
+		return match[1]
+	}
+	return ""
+}
+
+// summary is one line with a commit's id, subject and authors.
+func (c commit) summary() string {
+	authors := []string{c.Author}
+	for _, match := range coauthorLine.FindAllStringSubmatch(c.body, -1) {
+		if name := fleet.Line(match[1], maxTextBytes); !slices.Contains(authors, name) {
+			authors = append(authors, name)
+		}
+	}
+	return fmt.Sprintf("%s %s (%s)", fleet.Short(c.Id), c.Subject, strings.Join(authors, ", "))
+}
+
+// revertMessage says what is reverted and why. Text from elsewhere never begins a line, so it cannot pass for a revertLine.
+func (m *mirror) revertMessage(ctx context.Context, job *api.RevertJob, undone []*api.Change, empty bool) (string, error) {
+	var text, landAgain strings.Builder
+	for i, change := range undone {
+		found, err := m.log(ctx, "-1", change.Commit)
+		if err != nil {
+			return "", err
+		}
+		merged, err := m.merged(ctx, found[0], change.Before)
+		if err != nil {
+			return "", err
+		}
+		if i == 0 {
+			fmt.Fprintf(&text, "Revert \"%s\"\n\n", found[0].Subject)
+		}
+		fmt.Fprintf(&text, "This reverts commit %s.\n", change.Commit)
+		fmt.Fprintf(&landAgain, "  %s\n", found[0].summary())
+		for _, c := range merged {
+			fmt.Fprintf(&landAgain, "    which merged %s\n", c.summary())
+		}
+	}
+
+	culprit := job.Culprit.Commit
+	fmt.Fprintf(&text, "\nFleetwave found that %s is bad for the service %s. The evidence:\n\n  %s\n\nThe failure was proved by %s.\n",
+		fleet.Short(culprit), job.Service.Name, fleet.Line(job.Because, maxEvidenceBytes), strings.Join(job.ProvedBy, ", "))
+	if len(undone) > 1 {
+		text.WriteString("The other commits are not at fault, but it cannot be reverted without them.\n")
+	}
+	if empty {
+		text.WriteString("This revert changes no file, because the branch has nothing of it left to undo.\n")
+	}
+	fmt.Fprintf(&text, "\nTheir authors must land these again:\n%s", &landAgain)
+	fmt.Fprintf(&text, "\nFleetwave-Service: %s\nFleetwave-Culprit: %s\n", job.Service.Name, culprit)
+	return text.String(), nil
+}
