@@ -176,13 +176,13 @@ type fleetStores struct {
 // commitRegistry adds the commit to each registration, so that hosts can fetch the build for the next train while it is
 // still being stored.
 type commitRegistry struct {
-	*client.Client
+	publish.Registry
 	job *api.ClaimCommitResponse
 }
 
 func (o commitRegistry) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
 	req.Commit, req.Attempt = o.job.Commit.Id, attemptNumber(o.job)
-	return o.Client.RegisterBuild(ctx, req)
+	return o.Registry.RegisterBuild(ctx, req)
 }
 
 func (f fleetStores) publish(

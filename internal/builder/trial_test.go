@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
 )
 
 // claim has a builder build a commit, beside a control if there is one, and without some earlier commits.
@@ -154,5 +156,19 @@ func TestOnlyOldRefsOfFleetwavesOwnAreRemoved(t *testing.T) {
 	}
 	if got := strings.Fields(w.git("-C", w.origin, "for-each-ref", "--format=%(refname)")); !slices.Equal(got, kept) {
 		t.Errorf("the refs are %v, want %v", got, kept)
+	}
+}
+
+type acceptingRegistry struct{ publish.Registry }
+
+func (acceptingRegistry) RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
+	return &api.RegisterBuildResponse{}, nil
+}
+
+func TestABuildIsRegisteredWithItsCommitAndAttempt(t *testing.T) {
+	registry := commitRegistry{acceptingRegistry{}, &api.ClaimCommitResponse{Commit: &api.Commit{Id: "abc", Rebuilds: 2}}}
+	req := &api.RegisterBuildRequest{}
+	if _, err := registry.RegisterBuild(t.Context(), req); err != nil || req.Commit != "abc" || req.Attempt != 3 {
+		t.Errorf("the request is %v, and the error %v", req, err)
 	}
 }
