@@ -27,6 +27,11 @@ kills of four canaries' programs. Other work shared the machine, which was 65% b
 | Health checks, for 30 s | 224 and 276 |
 | Git, for 12 s; starts, flapping; starts in one region | Nobody |
 
+`scenarios/faults/incidents.yaml` is a version of 90 s, for tests. That judge named five sound commits of 44 in it, and reverted four.
+
+`chaos --mixed` showed the opposite mistake. A build crashed on both hosts of a first wave, and got no verdict: twice its rollout ran to the
+deadline. One of the hosts had been through an outage two minutes before, still reported that the stable release kept failing, and so was no witness.
+
 ## How an outage is made
 
 | Way | Why not, or why |

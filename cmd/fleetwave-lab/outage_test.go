@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -22,7 +24,6 @@ func TestOutagesAndKilledProgramsHaveTheirEffects(t *testing.T) {
 	var refusing, crashing []string
 	var gitBack, firstSeen time.Duration
 	var merged string
-	var buildFailed bool
 	for _, e := range events {
 		switch {
 		case e.Probe != nil && e.Probe.Program != "" && e.Probe.Error != "":
@@ -33,11 +34,8 @@ func TestOutagesAndKilledProgramsHaveTheirEffects(t *testing.T) {
 			gitBack = e.Fault.Began
 		case e.Merge != nil && e.Merge.Step == 2 && e.Merge.Position == 1:
 			merged = e.Merge.Commit
-		case e.Commit != nil:
-			buildFailed = buildFailed || strings.Contains(string(e.Commit.Shown), "the package mirror cannot be reached")
-			if firstSeen == 0 && merged != "" && strings.Contains(string(e.Commit.Shown), merged) {
-				firstSeen = e.At
-			}
+		case e.Commit != nil && firstSeen == 0 && merged != "" && strings.Contains(string(e.Commit.Shown), merged):
+			firstSeen = e.At
 		}
 	}
 	if len(refusing) == 0 || slices.ContainsFunc(refusing, func(host string) bool { return !strings.HasPrefix(host, "us-east") }) {
@@ -50,7 +48,11 @@ func TestOutagesAndKilledProgramsHaveTheirEffects(t *testing.T) {
 	if firstSeen < gitBack {
 		t.Errorf("the first commit was seen at %v, but git was down until %v", firstSeen, gitBack)
 	}
-	if !buildFailed {
+	logs, _ := filepath.Glob(filepath.Join(dir, "logs", "builder-*"))
+	if !slices.ContainsFunc(logs, func(path string) bool {
+		text, _ := os.ReadFile(path)
+		return strings.Contains(string(text), "the package mirror cannot be reached")
+	}) {
 		t.Error("no build failed for the outage of builds")
 	}
 }

@@ -1,0 +1,30 @@
+//go:build trials
+
+// Only a judge that holds trials can pass these tests. The build tag goes away when the product has that judge.
+
+package main
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestOnlyTheBadCommitIsBlamedAmidIncidents(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	r := runLab(t, buildLab(t), "run", "../../scenarios/faults/incidents.yaml")
+	if !r.OK {
+		t.Error("want an ok run")
+	}
+	if s, bad := r.Steps[0], []int{30}; !slices.Equal(s.Culprits, bad) || !slices.Equal(s.Reverted, bad) {
+		t.Errorf("%v were named and %v reverted, want %v", s.Culprits, s.Reverted, bad)
+	}
+}
+
+func TestChaosWithEverythingMixed(t *testing.T) {
+	t.Parallel()
+	r := runLab(t, buildLab(t), "chaos", "--mixed", "--minutes", "1", "--seed", "1", "--hosts-per-region", "2")
+	if !r.OK || r.FaultsApplied == 0 {
+		t.Error("want an ok run, with faults")
+	}
+}
