@@ -144,9 +144,9 @@ func TestOnlyOldRefsOfFleetwavesOwnAreRemoved(t *testing.T) {
 	w := newRevertWorld(t)
 	daysAgo := func(n int) string { return time.Now().AddDate(0, 0, -n).Format(time.DateOnly) }
 	old := "refs/fleetwave/" + daysAgo(32) + "/a"
-	kept := []string{"refs/fleetwave/" + daysAgo(28) + "/a", "refs/fleetwave/notes", "refs/heads/main", "refs/heads/" + old}
+	kept := []string{"refs/fleetwave/" + daysAgo(28) + "/a", "refs/fleetwave/notes", "refs/heads/main", "refs/heads/" + old + "b"}
 	for _, ref := range append(kept, old) {
-		w.git("push", "origin", "HEAD:"+ref)
+		w.git("-C", w.origin, "update-ref", ref, "main")
 	}
 	b := w.builder(Config{})
 	space, release := b.workspace("web")
