@@ -29,6 +29,7 @@ func loadTestCommand() *cobra.Command {
 	flags.IntVar(&config.Watchers, "watchers", 2000, "how many people watch")
 	flags.DurationVar(&config.RoundTrip, "round-trip", 80*time.Millisecond, "the delay between regions")
 	flags.DurationVar(&config.Bake, "bake", 2*time.Second, "the bake after each of the three waves")
+	flags.DurationVar(&config.Outage, "outage", time.Minute, "how long the phase leaderless leaves the fleet without a leader")
 	flags.BoolVar(&config.Plain, "plain", false, "give all processes the same priority, and let hosts collect garbage during the phases")
 	flags.BoolVar(&config.Traffic, "traffic", false, "have hosts report their requests, for verdicts that are only observed")
 	flags.StringSliceVar(&config.Phases, "phases", nil, "run only these of "+strings.Join(load.AllPhases, ","))

@@ -61,6 +61,8 @@ type process struct {
 	argv    []string
 	env     []string
 	logFile string
+	// Only servers have a region, and an address at which they listen.
+	region, listen string
 
 	cmd    *exec.Cmd
 	pid    atomic.Int64 // zero while it is down
@@ -124,11 +126,11 @@ func (w *cluster) newAddress() string {
 }
 
 // server describes a process of Fleetwave's own, and returns the address at which others reach it.
-func (w *cluster) server(role, name string, cores int, far bool) (*process, string, error) {
+func (w *cluster) server(role, name, region string, cores int, far bool) (*process, string, error) {
 	ip := w.newAddress()
 	listen := net.JoinHostPort(ip, port)
 	p := &process{
-		name: name, logFile: w.newLog(name), env: []string{fmt.Sprint("GOMAXPROCS=", cores)},
+		name: name, region: region, listen: listen, logFile: w.newLog(name), env: []string{fmt.Sprint("GOMAXPROCS=", cores)},
 		argv: []string{
 			w.Fleetwave, role, "--identity", filepath.Join(w.Dir, "identity", name), "--data", filepath.Join(w.Dir, "data", name),
 			"--listen", listen, "--debug-listen", net.JoinHostPort(ip, debugPort),
@@ -142,7 +144,7 @@ func (w *cluster) server(role, name string, cores int, far bool) (*process, stri
 		return nil, "", err
 	}
 	w.listeners = append(w.listeners, listener)
-	go w.wan.serve(listener, listen)
+	go w.wan.serve(listener, p)
 	return p, listener.Addr().String(), nil
 }
 
@@ -154,12 +156,12 @@ func (w *cluster) startControllers() (err error) {
 	w.subnet = fmt.Sprintf("%d.%d", 128+rand.N(100), rand.N(256))
 	var nodes []*api.Node
 	for i := range controllers {
-		p, address, err := w.server("controller", fmt.Sprint("controller", i), controllerCores, true)
+		p, address, err := w.server("controller", fmt.Sprint("controller", i), regionName(i), controllerCores, true)
 		if err != nil {
 			return err
 		}
 		w.controllers = append(w.controllers, p)
-		nodes = append(nodes, &api.Node{Name: p.name, Role: api.Role_ROLE_CONTROLLER, Region: regionName(i), Address: address})
+		nodes = append(nodes, &api.Node{Name: p.name, Role: api.Role_ROLE_CONTROLLER, Region: p.region, Address: address})
 	}
 	dir := filepath.Join(w.Dir, "identity")
 	if err := identity.CreateFleet(dir, nodes); err != nil {
@@ -190,11 +192,11 @@ func (w *cluster) startServers(ctx context.Context, role api.Role, n int, list *
 		if !w.Plain {
 			cores = min(cores, max(2, runtime.NumCPU()/n))
 		}
-		p, address, err := w.server(kind, fmt.Sprint(kind, i), cores, role == api.Role_ROLE_STORE)
+		p, address, err := w.server(kind, fmt.Sprint(kind, i), regionName(i%regions), cores, role == api.Role_ROLE_STORE)
 		if err != nil {
 			return err
 		}
-		p.argv = append(p.argv, "--name", p.name, "--region", regionName(i%regions), "--advertise", address, "--token", token)
+		p.argv = append(p.argv, "--name", p.name, "--region", p.region, "--advertise", address, "--token", token)
 		if role == api.Role_ROLE_RELAY && !w.Plain {
 			p.argv = slices.Concat(lowPriority, p.argv)
 		}
@@ -293,19 +295,24 @@ func (w *cluster) callWorkers(ctx context.Context, method string, in any) error 
 
 // tookBy returns the wall time by which n hosts of these workers had taken a step, or false if fewer have.
 func tookBy(ctx context.Context, workers []*process, s step, n int) (unixMs int64, ok bool) {
-	var times []int64
-	for _, p := range workers {
-		var part []int64
-		if p.call(ctx, "Times", s, &part) != nil {
-			return 0, false
-		}
-		times = append(times, part...)
-	}
-	if len(times) < n {
+	times, err := timesOf(ctx, workers, s)
+	if err != nil || len(times) < n {
 		return 0, false
 	}
-	slices.Sort(times)
 	return times[n-1], true
+}
+
+// timesOf returns the wall times at which the hosts of these workers took a step, in order.
+func timesOf(ctx context.Context, workers []*process, s step) (unixMs []int64, err error) {
+	for _, p := range workers {
+		var part []int64
+		if err := p.call(ctx, "Times", s, &part); err != nil {
+			return nil, err
+		}
+		unixMs = append(unixMs, part...)
+	}
+	slices.Sort(unixMs)
+	return unixMs, nil
 }
 
 // leader returns the controller that leads, and what it says of the fleet.
@@ -313,7 +320,9 @@ func (w *cluster) leader(ctx context.Context) (leader *process, description *api
 	err = until(ctx, "a leader", func() bool {
 		for _, node := range w.admin.Servers(api.Role_ROLE_CONTROLLER) {
 			c := client.Pinned(w.admin, node)
-			description, _ = c.Describe(ctx, &api.DescribeRequest{})
+			brief, cancel := context.WithTimeout(ctx, statusTimeout) // It may be behind a partition.
+			description, _ = c.Describe(brief, &api.DescribeRequest{})
+			cancel()
 			c.Close()
 			if description.GetIsLeader() {
 				leader = w.controllers[slices.IndexFunc(w.controllers, func(p *process) bool { return p.name == node.Name })]

@@ -145,6 +145,11 @@ func (k *supervisor) Send(order *api.SupervisorOrder) {
 				}
 			}
 		default:
+			for _, p := range k.state.Programs {
+				if p.Id == order.GetStop() && p.Phase == api.Program_PHASE_SERVING {
+					k.timeline.note(step{Stage: stopped})
+				}
+			}
 			k.state.Programs = slices.DeleteFunc(k.state.Programs, func(p *api.Program) bool { return p.Id == order.GetStop() })
 		}
 	})

@@ -34,6 +34,8 @@ type Config struct {
 	// Relays is zero for the usual number. Fewer give a small fleet's relays the load of a large one's.
 	Relays          int
 	RoundTrip, Bake time.Duration
+	// Outage is how long the phase "leaderless" leaves the fleet without a leader.
+	Outage time.Duration
 	// Plain turns off the adjustments for sharing one machine: all processes get the same priority, and workers collect
 	// garbage during phases.
 	Plain bool
@@ -79,7 +81,7 @@ func (p *Phase) note(what string, value, target float64) {
 }
 
 // AllPhases names the experiments that Config.Phases can choose from, in the order in which they run.
-var AllPhases = []string{"idle", "leader", "relay", "reconnect", "missing"}
+var AllPhases = []string{"idle", "leader", "relay", "reconnect", "missing", "frozen", "partition", "leaderless"}
 
 // Run builds the fleet, enrols it, ships every service, times a rollout, and then runs the chosen phases.
 func Run(ctx context.Context, cfg Config) (*Result, error) {
@@ -110,6 +112,7 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	}{
 		{"enrol", t.enrol}, {"ship all", t.shipAll}, {"rollout", t.timeRollout}, {"idle", t.idle},
 		{"leader", t.killLeader}, {"relay", t.killRelay}, {"reconnect", t.killAllRelays}, {"missing", t.missing},
+		{"frozen", t.freezeRelay}, {"partition", t.partitionLeader}, {"leaderless", t.killMajority},
 	} {
 		if len(cfg.Phases) > 0 && slices.Contains(AllPhases, phase.name) && !slices.Contains(cfg.Phases, phase.name) {
 			continue

@@ -140,20 +140,29 @@ func (t *loadTest) timeRollout(ctx context.Context, p *Phase) error {
 	}
 	took := func(stage, hosts int) int64 { return tookAmong(t.workers, stage, hosts) }
 	all, last, earlier := most(t.Hosts), r.Waves[len(r.Waves)-1], 0
-	toAll := func(goal string, stage int, decided *api.Stamp) {
-		p.note("seconds for the goal of "+goal+" to reach 99.5% of all hosts", seconds(decided.WallUnixMs, took(stage, all)), 1)
-		p.note("  half of them", seconds(decided.WallUnixMs, took(stage, (t.Hosts+1)/2)), 0)
-		p.note("  99.5% of the scouts", seconds(decided.WallUnixMs, tookAmong(t.workers[reference:][:1], stage, most(t.referenceHosts()))), 1)
+	// A goal is sent only to the hosts for which it changes something. So it is timed among those that had not taken its
+	// stage when it was decided: for a wave, the hosts that it adds.
+	reach := func(workers []*process, hosts, stage int, decided *api.Stamp, enough func(int) int) float64 {
+		times, timesErr := timesOf(ctx, workers, step{r.Release.Build, stage})
+		err = cmp.Or(err, timesErr)
+		before, _ := slices.BinarySearch(times, decided.WallUnixMs)
+		return max(0, seconds(decided.WallUnixMs, tookAmong(workers, stage, before+enough(hosts-before))))
 	}
-	toAll("the start", staged, r.Accepted)
+	toAll := func(goal, whom string, stage int, decided *api.Stamp) {
+		half := func(hosts int) int { return (hosts + 1) / 2 }
+		p.note("seconds for the goal of "+goal+" to reach 99.5% of "+whom, reach(t.workers, t.Hosts, stage, decided, most), 1)
+		p.note("  half of them", reach(t.workers, t.Hosts, stage, decided, half), 0)
+		p.note("  99.5% of the scouts", reach(t.workers[reference:][:1], t.referenceHosts(), stage, decided, most), 1)
+	}
+	toAll("the start", "all hosts", staged, r.Accepted)
 	for i, wave := range r.Waves[:len(r.Waves)-1] {
 		added := int(wave.Size) - earlier
 		p.note(fmt.Sprintf("seconds for the goal of wave %d to reach 99.5%% of the %d hosts that it adds", i+1, added),
 			seconds(wave.Opened.WallUnixMs, took(assigned, earlier+most(added))), 1)
 		earlier += added
 	}
-	toAll("the last wave", lastWave, last.Opened)
-	toAll("the success", ended, r.Ending.Ended)
+	toAll("the last wave", "the hosts that it adds", assigned, last.Opened)
+	toAll("the success", "all hosts", ended, r.Ending.Ended)
 	switchedAt := took(switched, all)
 	p.note("seconds from opening the last wave until 99.5% have switched", seconds(last.Opened.WallUnixMs, switchedAt), 0)
 	p.note("seconds more for their reports to reach the leader", seconds(switchedAt, last.Reached.WallUnixMs), 1)
@@ -223,60 +232,6 @@ func (t *loadTest) missing(ctx context.Context, p *Phase) error {
 	p.note("seconds from that verdict until every host, those too, is back",
 		seconds(r.Ending.Decided.WallUnixMs, clock.Wall().UnixMilli()), 0)
 	return t.apply(ctx, mainService, patience)
-}
-
-// killLeader kills the leader just before the last wave is due, so that no bake hides any of the failover.
-func (t *loadTest) killLeader(ctx context.Context, p *Phase) error {
-	leader, _, err := t.leader(ctx)
-	if err != nil {
-		return err
-	}
-	if err := t.disturb(ctx, p, 5, 2, t.Bake-100*time.Millisecond, func() error { kill(leader); return nil }); err != nil {
-		return err
-	}
-	return start(leader)
-}
-
-func (t *loadTest) killRelay(ctx context.Context, p *Phase) error {
-	if err := t.disturb(ctx, p, 0, 3, t.Bake-100*time.Millisecond, func() error { kill(t.relays[0]); return nil }); err != nil {
-		return err
-	}
-	return start(t.relays[0])
-}
-
-// killAllRelays restarts every relay just after all hosts have switched, so that all reconnect at once to relays with no
-// state.
-func (t *loadTest) killAllRelays(ctx context.Context, p *Phase) error {
-	return t.disturb(ctx, p, 0, 3, t.Bake/2, func() error { kill(t.relays...); return start(t.relays...) })
-}
-
-// disturb causes a fault when the given wave has baked for the time into. The rollout must still succeed, and every host
-// must end healthy on it.
-func (t *loadTest) disturb(ctx context.Context, p *Phase, target float64, wave int, into time.Duration, fault func() error) error {
-	r, err := t.succeed(ctx, mainService, func(r *api.Rollout) error {
-		var reached *api.Stamp
-		err := t.awaitStatus(ctx, "the bake to begin", func(s *api.ServiceStatus) bool {
-			if s.Rollout.GetId() == r.Id && len(s.Rollout.Waves) >= wave {
-				reached = s.Rollout.Waves[wave-1].Reached
-			}
-			return reached != nil
-		})
-		if err != nil {
-			return err
-		}
-		wait.Sleep(ctx, time.UnixMilli(reached.WallUnixMs).Add(into).Sub(clock.Wall()))
-		return fault()
-	})
-	if err != nil {
-		return err
-	}
-	p.note("seconds longer than an undisturbed rollout, and a success", (duration(r) - t.undisturbed).Seconds(), target)
-	if wave < len(r.Waves) {
-		p.note("seconds by which the next wave was late",
-			seconds(r.Waves[wave-1].Reached.WallUnixMs+t.Bake.Milliseconds(), r.Waves[wave].Opened.WallUnixMs), target)
-	}
-	p.note("hosts that it lists as missing", float64(len(r.Ending.Missing)), 0)
-	return t.awaitHealth(ctx)
 }
 
 func (t *loadTest) apply(ctx context.Context, name string, deadline time.Duration) error {

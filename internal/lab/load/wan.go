@@ -20,26 +20,30 @@ const maxInFlight = 256
 type wan struct {
 	roundTrip time.Duration
 	up, down  traffic
+	// partition is the latest one, or nil if there has been none.
+	partition atomic.Pointer[partition]
 }
 
 // traffic is counted in TLS records, because messages are encrypted. A message takes one record for each 16 KiB or part of
 // it.
 type traffic struct{ records, bytes atomic.Int64 }
 
-func (w *wan) serve(listener net.Listener, back string) {
+func (w *wan) serve(listener net.Listener, callee *process) {
 	for {
 		caller, err := listener.Accept()
 		if err != nil {
 			return
 		}
-		go w.connect(caller, back)
+		go w.connect(caller, callee)
 	}
 }
 
-func (w *wan) connect(caller net.Conn, back string) {
+func (w *wan) connect(caller net.Conn, callee *process) {
 	defer caller.Close()
+	awaitRoute := func() { w.partition.Load().hold(caller, callee) }
+	awaitRoute()
 	time.Sleep(w.roundTrip) // TCP's own handshake
-	server, err := net.Dial("tcp", back)
+	server, err := net.Dial("tcp", callee.listen)
 	if err != nil {
 		return
 	}
@@ -52,11 +56,11 @@ func (w *wan) connect(caller net.Conn, back string) {
 	if hello, _ := fromCaller.Peek(fromCaller.Buffered()); bytes.Contains(hello, []byte(wire.LeaderLink)) {
 		up, down = &w.up, &w.down
 	}
-	go w.carry(server, fromCaller, up)
-	w.carry(caller, bufio.NewReader(server), down)
+	go w.carry(server, fromCaller, up, awaitRoute)
+	w.carry(caller, bufio.NewReader(server), down, awaitRoute)
 }
 
-func (w *wan) carry(to net.Conn, from *bufio.Reader, count *traffic) {
+func (w *wan) carry(to net.Conn, from *bufio.Reader, count *traffic, awaitRoute func()) {
 	type record struct {
 		due  time.Time
 		data []byte
@@ -81,9 +85,11 @@ func (w *wan) carry(to net.Conn, from *bufio.Reader, count *traffic) {
 	}()
 	for r := range inFlight {
 		time.Sleep(time.Until(r.due))
+		awaitRoute()
 		if _, err := to.Write(r.data); err != nil {
 			to.Close() // which ends the other direction, and so this one's source
 		}
 	}
+	awaitRoute()
 	to.Close()
 }

@@ -152,14 +152,14 @@ type step = struct {
 	Stage int
 }
 
-// The first four stages are goals that a host receives in turn: fetch the build, run it, all hosts run it, and it has
-// succeeded. The last is the host's own switch of traffic, and is not ordered with them.
+// The first three stages are goals that a host receives in turn: fetch the build, run it, and it has succeeded. The others
+// are not ordered with them: the host switches its traffic to the build, or stops a program of any build while it serves.
 const (
 	staged = 1 + iota
 	assigned
-	lastWave
 	ended
 	switched
+	stopped
 )
 
 // A timeline records when a worker's hosts took each step.
@@ -196,8 +196,6 @@ func (d *timeline) stepOf(signed *api.Signed, host uint32) step {
 	}
 	g := known.(*parsedGoal)
 	switch a := g.shares.Of(host); {
-	case fleet.HasCandidate(&g.Goal, a) && a.AllHosts:
-		return step{a.Release.Build, lastWave}
 	case fleet.HasCandidate(&g.Goal, a):
 		return step{a.Release.Build, assigned}
 	case len(g.Stage) > 0 && g.Stage[0].Build != g.Stable.GetBuild():

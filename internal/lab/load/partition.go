@@ -1,0 +1,86 @@
+package load
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+// A partition separates some servers from all other users of the wan. As in a real one, no connection is refused or closed:
+// what is sent across it arrives only when it heals.
+type partition struct {
+	inside []*process
+	heal   func()
+	healed chan struct{}
+	// callerInside remembers the answer of isInside for each connection, because it is slow to find.
+	callerInside sync.Map
+}
+
+func newPartition(inside []*process) *partition {
+	healed := make(chan struct{})
+	return &partition{inside: inside, healed: healed, heal: sync.OnceFunc(func() { close(healed) })}
+}
+
+// hold blocks for as long as the partition, which may be nil, separates a caller from the server that it has called.
+func (p *partition) hold(caller net.Conn, callee *process) {
+	if p == nil || wait.Ready(p.healed) {
+		return
+	}
+	inside, known := p.callerInside.Load(caller)
+	if !known {
+		inside, _ = p.callerInside.LoadOrStore(caller, p.isInside(caller))
+	}
+	if inside != slices.Contains(p.inside, callee) {
+		<-p.healed
+	}
+}
+
+// isInside reports whether the other end of a connection belongs to one of the servers inside. All callers have the same
+// loopback address, so it has to look for the socket among their open files.
+func (p *partition) isInside(caller net.Conn) bool {
+	inode, err := inodeOfOtherEnd(caller)
+	if err != nil {
+		return false // The caller has gone.
+	}
+	name := fmt.Sprintf("socket:[%d]", inode)
+	return slices.ContainsFunc(p.inside, func(server *process) bool {
+		files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", server.pid.Load()))
+		return slices.ContainsFunc(files, func(file string) bool {
+			target, _ := os.Readlink(file)
+			return target == name
+		})
+	})
+}
+
+// inodeOfOtherEnd asks the kernel about the socket at the other end of a local connection: see sock_diag(7). The library's
+// SocketGet will not do, since it matches only the ports, and here thousands of connections have the same ones.
+func inodeOfOtherEnd(conn net.Conn) (uint32, error) {
+	from, to := conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)
+	query := struct {
+		Family, Protocol uint8
+		_                [6]byte
+		FromPort, ToPort uint16
+		From, To         [16]byte
+		Interface        uint32
+		Cookie           int64
+	}{Family: unix.AF_INET, Protocol: unix.IPPROTO_TCP, FromPort: uint16(from.Port), ToPort: uint16(to.Port), Cookie: -1}
+	copy(query.From[:], from.IP.To4())
+	copy(query.To[:], to.IP.To4())
+	request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, 0)
+	request.RawData, _ = binary.Append(nil, binary.BigEndian, query)
+	answers, err := request.Execute(unix.NETLINK_INET_DIAG, nl.SOCK_DIAG_BY_FAMILY)
+	if err != nil {
+		return 0, err
+	}
+	const inodeOffset = 68 // in struct inet_diag_msg
+	return binary.NativeEndian.Uint32(answers[0][inodeOffset:]), nil
+}
