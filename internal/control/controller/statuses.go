@@ -19,6 +19,9 @@ const (
 	// Decisions are shown at once.
 	statusGapPerHost = 8 * time.Microsecond
 	minStatusGap     = 20 * time.Millisecond
+	// Even finding out whether a status is stale takes time in proportion to the fleet, and steps can be a millisecond
+	// apart. So that is done only this many times in one gap.
+	looksPerGap = 4
 	// When one host leaves, every service's counts are stale. A step spends at most recountFor on them, because permits
 	// wait for the step.
 	recountFor = 2 * time.Millisecond
@@ -39,6 +42,9 @@ type status struct {
 	mark         rollout.StatusMark
 	changedIndex uint64
 	at           time.Time
+	// stale says that the mark has been found to differ. Until then, nextLook is when to compare it again.
+	stale    bool
+	nextLook time.Time
 	// unsent says that the relays have an older value. They get this one no sooner than relayAt.
 	unsent  bool
 	relayAt time.Time
@@ -75,6 +81,7 @@ func (all *statuses) refresh(current *state.State, leader *rollout.Leader) (chan
 			s.relayAt = time.Time{}
 		}
 		s.mark, s.changedIndex, s.at = leader.Mark(svc), svc.ChangedIndex, time.Now()
+		s.stale = false
 	}
 
 	var stale []*state.Service
@@ -84,8 +91,11 @@ func (all *statuses) refresh(current *state.State, leader *rollout.Leader) (chan
 		case !leader.MayShow(svc):
 		case s == nil || s.changedIndex != svc.ChangedIndex:
 			compute(svc)
-		case time.Since(s.at) >= gap && s.mark != leader.Mark(svc):
-			stale = append(stale, svc)
+		case time.Since(s.at) < gap || time.Now().Before(s.nextLook):
+		case s.stale || s.mark != leader.Mark(svc):
+			s.stale, stale = true, append(stale, svc)
+		default:
+			s.nextLook = time.Now().Add(gap / looksPerGap)
 		}
 	}
 	slices.SortFunc(stale, func(x, y *state.Service) int {

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fleetwave/fleetwave/api"
 )
 
@@ -71,7 +69,7 @@ func (a *Agent) serviceReports() (all []*api.ServiceReport) {
 	return all
 }
 
-// withFlows adds the progress of a service's downloads. It works on a copy, since the report may have been sent before.
+// withFlows adds the progress of a service's downloads. It makes a shallow copy, since the report may have been sent before.
 func (a *Agent) withFlows(report *api.ServiceReport) *api.ServiceReport {
 	var flows []*api.Flow
 	wants := a.service(report.Service).wants
@@ -80,11 +78,7 @@ func (a *Agent) withFlows(report *api.ServiceReport) *api.ServiceReport {
 			flows = append(flows, flow)
 		}
 	}
-	if len(flows) > 0 {
-		report = proto.CloneOf(report)
-		report.Flows = flows
-	}
-	return report
+	return &api.ServiceReport{Service: report.Service, Epoch: report.Epoch, Facts: report.Facts, Trouble: report.Trouble, Flows: flows}
 }
 
 // sameNews ignores the epoch. No decision waits for it, and otherwise every host would answer every goal at once.

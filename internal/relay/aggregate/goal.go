@@ -31,6 +31,7 @@ func (r *Relay) adoptGoal(signed *api.Signed) error {
 	regrouped := !maps.Equal(groupsOf(s.goal), groupsOf(goal))
 	s.goal, s.signed, s.shares = goal, signed, fleet.Partition(goal)
 	s.scopes, s.candidates = s.shares.Scopes(), comparedCandidates(goal)
+	s.compared = map[[2]*api.Assignment]bool{}
 
 	for h := range r.eachHost {
 		if reselect {
@@ -68,5 +69,17 @@ func (h *Host) needsGoal(p *part) bool {
 	case p.reported.GetEpoch() > p.sentEpoch: // It has a goal from another relay, which could say anything.
 		return true
 	}
-	return p.sentEpoch < s.commonSince || !fleet.SameOrders(p.sentAssignment, s.shares.Of(h.node.Number))
+	return p.sentEpoch < s.commonSince || !s.sameOrders(p.sentAssignment, s.shares.Of(h.node.Number))
+}
+
+// sameOrders compares each pair of assignments only once. Thousands of hosts share a pair, and the question comes up
+// with every message to or from a host that has been spared a goal.
+func (s *service) sameOrders(sent, present *api.Assignment) bool {
+	pair := [2]*api.Assignment{sent, present}
+	same, known := s.compared[pair]
+	if !known {
+		same = fleet.SameOrders(sent, present)
+		s.compared[pair] = same
+	}
+	return same
 }

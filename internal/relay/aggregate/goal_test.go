@@ -122,3 +122,17 @@ func TestAHostWithOldLabelsMustRenewBeforeItMayAsk(t *testing.T) {
 	b.want("the new certificate is told to renew", b.ToHost(b.now, renewed).Renew, false)
 	b.want("its asks", renewed.asks, 1)
 }
+
+func BenchmarkAReportFromAHostThatWasSparedAGoal(bm *testing.B) {
+	b := newBench(bm)
+	l, h := b.lead(1, sign(waveGoal(1, 1))), b.join(1, "us")
+	b.down(h)
+	b.must(b.FromLeader(b.now, l, &api.FromLeader{Goals: []*api.Signed{sign(waveGoal(2, 1, 2))}}))
+	b.report(h, healthy("web", 1, "new"))
+	for bm.Loop() {
+		_ = b.FromHost(b.now, h, &api.HostToRelay{Repeat: true})
+		for b.ToHost(b.now, h) != nil {
+		}
+		b.Woken()
+	}
+}

@@ -63,6 +63,8 @@ type service struct {
 	commonSince uint64
 	shares      fleet.Shares  // which hosts follow which of the goal's assignments
 	scopes      []fleet.Scope // the permits that the goal allows
+	// compared remembers the answers of sameOrders under the present goal.
+	compared map[[2]*api.Assignment]bool
 	// candidates are the rollouts and canary runs whose traffic is compared with the stable release's.
 	candidates []string
 }
