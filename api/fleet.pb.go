@@ -1676,7 +1676,7 @@ type Run struct {
 	ProxyProtocol uint32      `protobuf:"varint,10,opt,name=proxy_protocol,json=proxyProtocol,proto3" json:"proxy_protocol,omitempty"`
 	Limits        *Resources  `protobuf:"bytes,41,opt,name=limits,proto3" json:"limits,omitempty"`
 	Runtime       Run_Runtime `protobuf:"varint,42,opt,name=runtime,proto3,enum=fleetwave.v1.Run_Runtime" json:"runtime,omitempty"`
-	// Paths of the host that a container sees, at the same place.
+	// Paths of the host that a container sees, at the same place. Each is read-only unless ":rw" follows it.
 	Mounts []string `protobuf:"bytes,43,rep,name=mounts,proto3" json:"mounts,omitempty"`
 	// A folder that outlives builds: an absolute path, or the name of one that the agent keeps for the service.
 	Data string `protobuf:"bytes,160,opt,name=data,proto3" json:"data,omitempty"`

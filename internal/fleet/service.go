@@ -100,6 +100,14 @@ func orDefault[T comparable](field *T, value T) {
 	}
 }
 
+// ParseMount splits an entry of run.mounts, which is a path that may be followed by ":ro" or ":rw".
+func ParseMount(mount string) (path string, writable bool) {
+	if path, writable = strings.CutSuffix(mount, ":rw"); writable {
+		return path, true
+	}
+	return strings.TrimSuffix(mount, ":ro"), false
+}
+
 // CheckService returns everything that is wrong with a service whose defaults are filled in. It names fields as the
 // service file does.
 func CheckService(s *api.Service) error {
@@ -130,9 +138,10 @@ func CheckService(s *api.Service) error {
 	need(inContainer || run.GetRuntime() == api.Run_RUNTIME_PROCESS, "run.runtime must be process or container")
 	need(inContainer || len(run.GetCommand()) > 0, "run.command is missing: give the command that starts the program")
 	need(inContainer || len(run.GetMounts()) == 0, "run.mounts is only for containers: a process sees the whole host")
-	for _, path := range run.GetMounts() {
+	for _, mount := range run.GetMounts() {
+		path, _ := ParseMount(mount)
 		need(filepath.IsAbs(path) && path == filepath.Clean(path) && path != "/",
-			"run.mounts has %q, and must have absolute paths such as /srv/files", path)
+			"run.mounts has %q, and must have absolute paths such as /srv/files, or /srv/files:rw to allow writing", mount)
 	}
 	if run.GetFront() == api.Run_FRONT_NONE {
 		need(run.GetListen() == "" && (health.GetHttpPath() == "" || run.GetPort() != 0),

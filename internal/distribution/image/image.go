@@ -14,14 +14,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"unicode/utf8"
 )
 
@@ -95,8 +93,11 @@ func allowedXattr(name string) bool {
 
 // Write puts the description in a build's folder.
 func (d *Description) Write(build string) error {
-	if err := d.check(); err != nil {
+	if _, err := d.check(); err != nil {
 		return err
+	}
+	if d.MemoryBytes() > MaxMemoryBytes {
+		return tooLarge(MaxMemoryBytes)
 	}
 	var text bytes.Buffer
 	if err := json.NewEncoder(&text).Encode(d); err != nil {
@@ -107,50 +108,34 @@ func (d *Description) Write(build string) error {
 		os.WriteFile(filepath.Join(build, descriptionName), text.Bytes(), 0o644))
 }
 
-// Read returns the description of a build, which it does not trust: anyone who can ship can write one by hand.
-func Read(build string) (*Description, error) {
-	if info, err := os.Lstat(filepath.Join(build, RootFS)); err != nil || !info.IsDir() {
-		return nil, invalid("the build has no folder %s; ship an image with `fleetwave ship --image`", RootFS)
-	}
-	file, err := os.OpenFile(filepath.Join(build, descriptionName), os.O_RDONLY|syscall.O_NOFOLLOW, 0)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ELOOP) {
-		return nil, invalid("the build has no file %s; ship an image with `fleetwave ship --image`", descriptionName)
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	d := new(Description)
-	if err := json.NewDecoder(io.LimitReader(file, maxDescriptionBytes)).Decode(d); err != nil {
-		return nil, invalid("%s: %v", descriptionName, err)
-	}
-	return d, d.check()
-}
-
-// check makes sure that the entries can be created in order, by their paths, without ever passing through a link.
-func (d *Description) check() error {
+// check makes sure that the entries can be created in order, by their paths, without ever passing through a link. It returns
+// the type of each path.
+func (d *Description) check() (map[string]Type, error) {
 	if slices.Max(append([]uint32{d.Config.UID, d.Config.GID}, d.Config.Groups...)) > MaxID {
-		return invalid("its user or one of that user's groups has an id above %d", MaxID)
+		return nil, invalid("its user or one of that user's groups has an id above %d", MaxID)
 	}
 	types := map[string]Type{".": Folder}
 	for _, e := range d.Entries {
 		switch {
 		case !fs.ValidPath(e.Path) || !utf8.ValidString(e.Target) || strings.ContainsRune(e.Path+e.Target, 0):
-			return invalid("%q is not a clean relative path in UTF-8", e.Path)
+			return nil, invalid("%q is not a clean relative path in UTF-8", e.Path)
 		case types[e.Path] != "" || types[path.Dir(e.Path)] != Folder:
-			return invalid("%q is repeated, or is not in a folder of the image", e.Path)
+			return nil, invalid("%q is repeated, or is not in a folder of the image", e.Path)
 		case !slices.Contains([]Type{File, Folder, Symlink, HardLink}, e.Type), e.Mode > 0o7777, e.UID > MaxID, e.GID > MaxID:
-			return invalid("%q has an unknown type, mode or owner", e.Path)
+			return nil, invalid("%q has an unknown type, mode or owner", e.Path)
 		case e.Type == HardLink && types[e.Target] != File, e.Type == Symlink && e.Target == "":
-			return invalid("%q is a link to %q, which is not a file of the image", e.Path, e.Target)
+			return nil, invalid("%q is a link to %q, which is not a file of the image", e.Path, e.Target)
 		case e.Type != Folder && slices.Contains(kernelFolders, e.Path):
-			return invalid("/%s is not a folder", e.Path)
+			return nil, invalid("/%s is not a folder", e.Path)
+		case slices.Contains(kernelFolders, path.Dir(e.Path)):
+			return nil, invalid("%q is in a folder that the kernel fills", e.Path)
 		}
 		for name := range e.Xattrs {
 			if !allowedXattr(name) {
-				return invalid("%q has the extended attribute %q, which is not allowed", e.Path, name)
+				return nil, invalid("%q has the extended attribute %q, which is not allowed", e.Path, name)
 			}
 		}
 		types[e.Path] = e.Type
 	}
-	return nil
+	return types, nil
 }

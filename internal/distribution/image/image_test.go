@@ -49,7 +49,7 @@ func listing(t *testing.T, reference string) (lines []string, err error) {
 		}
 		return nil
 	}))
-	d, err := Read(build)
+	d, err := Read(build, MaxMemoryBytes)
 	check(t, err)
 	for _, e := range d.Entries {
 		content, _ := os.ReadFile(filepath.Join(build, RootFS, e.Path))
@@ -133,7 +133,7 @@ func TestAHandWrittenDescriptionIsNotTrusted(t *testing.T) {
 		} else {
 			check(t, os.Mkdir(filepath.Join(build, RootFS), 0o755))
 		}
-		if _, err := Read(build); !errors.Is(err, ErrInvalid) {
+		if _, err := Read(build, MaxMemoryBytes); !errors.Is(err, ErrInvalid) {
 			t.Errorf("%s: got the error %v", name, err)
 		}
 	}

@@ -25,8 +25,8 @@ const (
 	xattrPrefix = "SCHILY.xattr."
 	maxLinkHops = 40
 	maxNameLen  = 255
-	// maxEntries bounds the entries of all layers together, and so the memory that unpacking takes.
-	maxEntries = 10 * artifact.MaxFiles
+	// maxLayersMemoryBytes bounds the entries of all layers together, and so the memory that unpacking takes.
+	maxLayersMemoryBytes = 3 * MaxMemoryBytes
 )
 
 // A fileSystem is an image's file system, as the layers so far have left it. Its names and links exist only in memory, and the
@@ -36,6 +36,7 @@ type fileSystem struct {
 	contents string // the folder of numbered files
 	layer    int    // the number of the layer that is being applied
 	entries  int
+	memory   int64 // the memoryBytes of those entries
 	bytes    int64
 }
 
@@ -67,6 +68,7 @@ func (f *fileSystem) put(parent *node, name string, i *inode) *node {
 	}
 	parent.children[name] = n
 	f.entries++
+	f.memory += i.memoryBytes()
 	return n
 }
 
@@ -85,7 +87,7 @@ func (f *fileSystem) resolve(name string, create bool) *node {
 			return nil
 		case step == "..":
 			next = at.parent
-		case next == nil && create && f.entries < maxEntries:
+		case next == nil && create && f.memory < maxLayersMemoryBytes:
 			next = f.put(at, step, newFolder())
 		case next == nil:
 			return nil
@@ -107,7 +109,7 @@ func (f *fileSystem) resolve(name string, create bool) *node {
 
 // apply carries out one entry of a layer.
 func (f *fileSystem) apply(header *tar.Header, content io.Reader) error {
-	if f.entries >= maxEntries || len(header.Name) > artifact.MaxPathBytes || len(header.Linkname) > artifact.MaxPathBytes {
+	if f.memory >= maxLayersMemoryBytes || len(header.Name) > artifact.MaxPathBytes || len(header.Linkname) > artifact.MaxPathBytes {
 		return invalid("it has too many entries, or a path of over %d bytes", artifact.MaxPathBytes)
 	}
 	dir, name := path.Split(path.Clean("/" + header.Name))
@@ -129,6 +131,7 @@ func (f *fileSystem) apply(header *tar.Header, content io.Reader) error {
 		f.deleteEarlier(parent, deleted)
 	case header.Typeflag == tar.TypeDir && old != nil && old.Type == Folder:
 		old.inode, old.layer = inodeOf(header, Folder), f.layer
+		f.memory += old.memoryBytes()
 	case header.Typeflag == tar.TypeDir:
 		f.put(parent, name, inodeOf(header, Folder))
 	case header.Typeflag == tar.TypeSymlink:

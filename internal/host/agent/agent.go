@@ -41,6 +41,7 @@ const (
 	servicesDir = "services"
 	usersDir    = "users"
 	volumesDir  = "volumes"
+	lockName    = "agent.lock"
 
 	defaultLogBytes = 64 << 10
 	maxLogBytes     = 2 << 20
@@ -134,15 +135,16 @@ func lockData(path string) (abs string, unlock func() error, err error) {
 	if err := atomicfile.MkdirAll(abs, 0o755); err != nil {
 		return "", nil, fmt.Errorf("making the data folder: %w", err)
 	}
-	dir, err := os.Open(abs)
+	// Whoever can open a file can lock it, so the lock is not on the folder itself.
+	lock, err := os.OpenFile(filepath.Join(abs, lockName), os.O_RDONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return "", nil, fmt.Errorf("opening the data folder: %w", err)
 	}
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		dir.Close()
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		lock.Close()
 		return "", nil, fmt.Errorf("another agent is using %s (%w): stop it first", abs, err)
 	}
-	return abs, dir.Close, nil
+	return abs, lock.Close, nil
 }
 
 // StopPrograms drains and stops the programs that an agent has left running in a data folder, and their supervisors. An

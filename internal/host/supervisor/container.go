@@ -12,7 +12,6 @@ import (
 	"os/signal"
 	"path"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/image"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/oci"
 )
 
@@ -72,11 +72,15 @@ func (s *supervisor) prepareContainer(p *program, env map[string]string) (err er
 	if err != nil {
 		return err
 	}
-	if c.config, c.namespace, err = s.layers.Open(c.Build, c.FirstID); err != nil {
+	memory := cmp.Or(p.run.GetLimits().GetMemoryBytes(), image.MaxMemoryBytes)
+	if c.config, c.namespace, err = s.layers.Open(c.Build, c.FirstID, memory); err != nil {
 		return err
 	}
 	p.template.Container = c
-	p.template.Shared = append(p.template.Shared, p.run.GetMounts()...)
+	for _, mount := range p.run.GetMounts() {
+		path, writable := fleet.ParseMount(mount)
+		c.Mounts = append(c.Mounts, oci.Mount{Path: path, Writable: writable})
+	}
 	c.user = p.template.User
 	if c.FirstID != 0 {
 		c.user = &syscall.Credential{Uid: c.config.UID, Gid: c.config.GID, Groups: c.config.Groups}
@@ -164,7 +168,9 @@ func (s spec) execRunc() error {
 		return err
 	}
 	c := s.Container.Container
-	c.Shared = slices.Compact(slices.Sorted(slices.Values(s.Shared))) // A folder is mounted before what is in it.
+	for _, path := range s.Shared {
+		c.Mounts = append(c.Mounts, oci.Mount{Path: path, Writable: path != s.SecretsDir})
+	}
 	self, files := fmt.Sprint("/proc/self/fd/", selfFD), selfFD-2
 	if s.Container.Joins {
 		return c.Join(namespaceFD, oci.Command{Args: []string{self, "supervisor", "launch"}, Files: files})

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
@@ -19,6 +20,13 @@ func (p *program) prepareData() error {
 	}
 	p.template.filledIn["DATA"] = dir
 	p.template.Shared = append(p.template.Shared, dir)
+	if filepath.IsAbs(p.run.GetData()) {
+		parent, err := contain.FollowTrustedLinks(filepath.Dir(dir))
+		if err != nil {
+			return err
+		}
+		dir = filepath.Join(parent, filepath.Base(dir))
+	}
 	if err := errors.Join(atomicfile.MkdirAll(filepath.Dir(dir), 0o755), atomicfile.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fleetwave/fleetwave/internal/distribution/image"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/redact"
@@ -84,7 +85,9 @@ func launcherMain() int {
 	var err error
 	if s.Container != nil {
 		_ = send(launcherStatus{Entering: true})
-		err = hostError{fmt.Errorf("was not started: %w", s.execRunc())}
+		if err = fmt.Errorf("was not started: %w", s.execRunc()); !errors.Is(err, image.ErrInvalid) {
+			err = hostError{err}
+		}
 	} else {
 		err = s.exec(func() { _ = send(launcherStatus{Executing: true}) })
 	}
@@ -98,13 +101,18 @@ func (s spec) exec(announce func()) error {
 	if err := s.makeView(); err != nil {
 		return hostError{fmt.Errorf("was not started: %w", err)}
 	}
-	// The folder is entered before the user is changed, since the user may have no way through its parents.
-	if err := os.Chdir(s.Dir); err != nil {
-		return hostError{fmt.Errorf("was not started: %w", err)}
+	notEntered := s.enterFolderAsRoot()
+	if notEntered != nil && !s.Inside {
+		return hostError{fmt.Errorf("was not started: %w", notEntered)}
 	}
 	if err := setUser(s.User); err != nil {
 		return hostError{fmt.Errorf("could not change to user %d: %w; the agent must run as root for that, "+
 			"and if it is in a container that lacks this id, run.user must name another", s.uid(), err)}
+	}
+	if notEntered != nil {
+		if err := os.Chdir(s.Dir); err != nil {
+			return fmt.Errorf("could not be run in its working folder: %w", err)
+		}
 	}
 	if s.Passwd != "" {
 		// A set-uid program of the host must not give back what the change of user took away.
@@ -139,6 +147,20 @@ func (s spec) exec(announce func()) error {
 	return err
 }
 
+// enterFolderAsRoot enters the working folder before the user is changed, since the user may have no way through its parents. An
+// image chooses its own folder, so in a container this fails if the way leaves the image's own files.
+func (s spec) enterFolderAsRoot() error {
+	if !s.Inside {
+		return os.Chdir(s.Dir)
+	}
+	fd, err := unix.Openat2(unix.AT_FDCWD, s.Dir, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_XDEV})
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	return unix.Fchdir(fd)
+}
+
 // makeView arranges what the program can see of the host.
 func (s *spec) makeView() error {
 	if s.Inside {
@@ -167,8 +189,6 @@ func setUser(user *syscall.Credential) error {
 	if user == nil {
 		return nil
 	}
-	// Programs such as nginx open /dev/stdout again, which only the pipe's owner may do.
-	_ = unix.Fchown(unix.Stdout, int(user.Uid), int(user.Gid))
 	var groups []int
 	for _, gid := range user.Groups {
 		groups = append(groups, int(gid))

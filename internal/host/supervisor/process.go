@@ -63,6 +63,8 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 		return nil, fmt.Errorf("was not started: %w", err)
 	}
 	defer theirOutput.Close()
+	// Programs such as nginx open /dev/stdout again. The pipe has no name, so only those who have it open gain by this.
+	_ = theirOutput.Chmod(0o666)
 
 	launcher := launcherCommand(theirOutput, socket, theirControl)
 	release, err := addContainerFiles(launcher, s.Container)

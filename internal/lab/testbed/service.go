@@ -162,7 +162,7 @@ func (s *Service) Spec() *api.Service {
 	}
 	if s.InContainer() {
 		spec.Run.Runtime, spec.Run.User, spec.Run.Command = api.Run_RUNTIME_CONTAINER, "", nil
-		spec.Run.Mounts = []string{b.lab, b.processLog(), b.procLink(), string(b.outages())}
+		spec.Run.Mounts = []string{b.lab, b.processLog() + ":rw", b.procLink(), string(b.outages())}
 		env[program.EnvProc] = b.procLink()
 	}
 	if s.HasSource() {

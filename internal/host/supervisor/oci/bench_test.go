@@ -27,7 +27,7 @@ func BenchmarkAttributeLayer(b *testing.B) {
 		b.Fatal(err)
 	}
 	for b.Loop() {
-		made, err := makeLayer(build, 1<<30)
+		made, err := makeLayer(build, 1<<30, image.MaxMemoryBytes)
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -43,18 +44,21 @@ type Layers struct {
 type layer struct {
 	build     string
 	firstID   uint32
+	maxBytes  int64
 	config    image.Config
 	namespace *os.File
 }
 
 // Open returns how the image in a build's folder is run, and a mount namespace that has its attribute layer. The image's ids
-// are raised by firstID. The caller must close the namespace.
-func (l *Layers) Open(build string, firstID uint32) (image.Config, *os.File, error) {
+// are raised by firstID. The layer is not in the program's cgroup, so an image whose layer would take over maxBytes is refused.
+// The caller must close the namespace.
+func (l *Layers) Open(build string, firstID uint32, maxBytes int64) (image.Config, *os.File, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	i := slices.IndexFunc(l.kept, func(k layer) bool { return k.build == build && k.firstID == firstID })
+	i := slices.IndexFunc(l.kept, func(k layer) bool { return k.build == build && k.firstID == firstID && k.maxBytes <= maxBytes })
 	if i < 0 {
-		made, err := makeLayer(build, firstID)
+		made, err := makeLayer(build, firstID, maxBytes)
+		go debug.FreeOSMemory() // An idle supervisor would keep the memory of the description for minutes.
 		if err != nil {
 			return image.Config{}, nil, err
 		}
@@ -72,12 +76,12 @@ func (l *Layers) Open(build string, firstID uint32) (image.Config, *os.File, err
 	return l.kept[i].config, os.NewFile(uintptr(fd), "mount namespace"), nil
 }
 
-func makeLayer(build string, firstID uint32) (layer, error) {
-	description, err := image.Read(build)
+func makeLayer(build string, firstID uint32, maxBytes int64) (layer, error) {
+	description, err := image.Read(build, maxBytes)
 	if err != nil {
 		return layer{}, err
 	}
-	made := layer{build: build, firstID: firstID, config: description.Config}
+	made := layer{build: build, firstID: firstID, maxBytes: maxBytes, config: description.Config}
 	done := make(chan error)
 	go func() {
 		runtime.LockOSThread() // The thread changes its namespace, so it must end with this goroutine.

@@ -41,7 +41,7 @@ type Container struct {
 	Build string
 	// FirstID is the host's id for the container's root. If it is zero, the container has the host's own users.
 	FirstID uint32
-	Shared  []string // paths of the host, which appear at the same place in the container
+	Mounts  []Mount
 }
 
 // A Command is a process to run in a container. It inherits this process's first Files files after the standard three.
@@ -64,8 +64,8 @@ func (c Container) Start(namespace int, command Command) error {
 	}
 	// The container must stay in the cgroups that the supervisor has made. Told that it is rootless, runc does without
 	// cgroups of its own if it cannot make them.
-	if err := unix.MountSetattr(-1, "/sys", unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
-		return fmt.Errorf("making /sys read-only: %w; containers need Linux 5.12", err)
+	if err := makeReadOnly("/sys"); err != nil {
+		return err
 	}
 	return c.execRunc("run", "--bundle", bundle, "--no-new-keyring", "--preserve-fds", fmt.Sprint(command.Files), containerName)
 }
@@ -113,32 +113,15 @@ func (c Container) makeBundle(command Command) error {
 	if err := unix.Mount("overlay", "root", "overlay", unix.MS_NODEV, options); err != nil {
 		return fmt.Errorf("mounting the container's root with overlayfs: %w", err)
 	}
-	// runc mounts as the container's root, who may have no way to a shared path. So each is first mounted in the bundle.
-	for i, path := range c.Shared {
-		if err := bindInBundle(path, sharedName(i)); err != nil {
-			return fmt.Errorf("mounting %s: %w", path, err)
-		}
+	mounts, err := c.prepareMounts(bundle + "/root")
+	if err != nil {
+		return err
 	}
-	config, err := json.Marshal(c.config(command))
+	config, err := json.Marshal(c.config(command, mounts))
 	if err != nil {
 		return err
 	}
 	return os.WriteFile("config.json", config, 0o644)
-}
-
-func sharedName(i int) string { return fmt.Sprint(bundle, "/shared", i) }
-
-func bindInBundle(path, name string) error {
-	info, err := os.Stat(path)
-	if err != nil {
-		return err
-	}
-	if info.IsDir() {
-		err = os.Mkdir(name, 0o755)
-	} else {
-		err = os.WriteFile(name, nil, 0o644)
-	}
-	return errors.Join(err, unix.Mount(path, name, "", unix.MS_BIND|unix.MS_REC, ""))
 }
 
 // capabilities are those that Docker grants, without raw sockets and device files.
@@ -148,7 +131,7 @@ var capabilities = []string{
 }
 
 // config takes nothing from the image, so an image cannot ask for any privilege.
-func (c Container) config(command Command) *specs.Spec {
+func (c Container) config(command Command, mounts []specs.Mount) *specs.Spec {
 	config := &specs.Spec{
 		Version: "1.0.2",
 		Root:    &specs.Root{Path: "root"},
@@ -158,7 +141,7 @@ func (c Container) config(command Command) *specs.Spec {
 			// With the host's own users, an image's set-uid file would make its program the host's root.
 			NoNewPrivileges: c.FirstID == 0,
 		},
-		Mounts: c.mounts(),
+		Mounts: mounts,
 		Linux: &specs.Linux{
 			Namespaces: []specs.LinuxNamespace{
 				{Type: specs.PIDNamespace}, {Type: specs.MountNamespace}, {Type: specs.IPCNamespace}, {Type: specs.UTSNamespace},
@@ -177,28 +160,6 @@ func (c Container) config(command Command) *specs.Spec {
 		config.Linux.Namespaces = append(config.Linux.Namespaces, specs.LinuxNamespace{Type: specs.UserNamespace})
 	}
 	return config
-}
-
-func (c Container) mounts() []specs.Mount {
-	mounts := []specs.Mount{
-		{Destination: "/proc", Type: "proc", Source: "proc", Options: []string{"nosuid", "noexec", "nodev"}},
-		{Destination: "/dev", Type: "tmpfs", Source: "tmpfs", Options: []string{"nosuid", "mode=755", "size=65536k"}},
-		{Destination: "/dev/pts", Type: "devpts", Source: "devpts", Options: []string{"nosuid", "noexec", "newinstance", "ptmxmode=0666"}},
-		{Destination: "/dev/shm", Type: "tmpfs", Source: "shm", Options: []string{"nosuid", "noexec", "nodev", "mode=1777"}},
-	}
-	bind := func(source, path string, options ...string) {
-		mounts = append(mounts, specs.Mount{Destination: path, Type: "bind", Source: source, Options: append(options, "rbind")})
-	}
-	bind("/sys", "/sys")
-	for _, path := range []string{"/etc/hosts", "/etc/resolv.conf"} {
-		if _, err := os.Stat(path); err == nil {
-			bind(path, path, "ro")
-		}
-	}
-	for i, path := range c.Shared {
-		bind(sharedName(i), path)
-	}
-	return mounts
 }
 
 // systemCallFilter refuses the calls that need no capability and through which kernels are most often attacked. Above all it
