@@ -81,7 +81,7 @@ func (x Program_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Phase.Descriptor instead.
 func (Program_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{12, 0}
+	return file_host_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Program_Fault int32
@@ -137,7 +137,7 @@ func (x Program_Fault) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Fault.Descriptor instead.
 func (Program_Fault) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{12, 1}
+	return file_host_proto_rawDescGZIP(), []int{13, 1}
 }
 
 type Record_Fallback int32
@@ -186,7 +186,7 @@ func (x Record_Fallback) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Record_Fallback.Descriptor instead.
 func (Record_Fallback) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{14, 0}
+	return file_host_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type ContainmentRequest struct {
@@ -449,6 +449,7 @@ type SupervisorOrder struct {
 	//	*SupervisorOrder_Switch
 	//	*SupervisorOrder_Stop
 	//	*SupervisorOrder_Exit
+	//	*SupervisorOrder_Renew
 	Order isSupervisorOrder_Order `protobuf_oneof:"order"`
 	// Set on a stop order whose purpose is to let another program start.
 	MakeWay       *MakeWay `protobuf:"bytes,6,opt,name=make_way,json=makeWay,proto3" json:"make_way,omitempty"`
@@ -536,6 +537,15 @@ func (x *SupervisorOrder) GetExit() bool {
 	return false
 }
 
+func (x *SupervisorOrder) GetRenew() *RenewPermit {
+	if x != nil {
+		if x, ok := x.Order.(*SupervisorOrder_Renew); ok {
+			return x.Renew
+		}
+	}
+	return nil
+}
+
 func (x *SupervisorOrder) GetMakeWay() *MakeWay {
 	if x != nil {
 		return x.MakeWay
@@ -565,6 +575,10 @@ type SupervisorOrder_Exit struct {
 	Exit bool `protobuf:"varint,5,opt,name=exit,proto3,oneof"`
 }
 
+type SupervisorOrder_Renew struct {
+	Renew *RenewPermit `protobuf:"bytes,7,opt,name=renew,proto3,oneof"`
+}
+
 func (*SupervisorOrder_Start) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_Switch) isSupervisorOrder_Order() {}
@@ -572,6 +586,8 @@ func (*SupervisorOrder_Switch) isSupervisorOrder_Order() {}
 func (*SupervisorOrder_Stop) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_Exit) isSupervisorOrder_Order() {}
+
+func (*SupervisorOrder_Renew) isSupervisorOrder_Order() {}
 
 type MakeWay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -645,8 +661,12 @@ type StartProgram struct {
 	// The variables that come from secrets. The supervisor keeps their values out of the program's log and status.
 	Secrets []*SecretVariable `protobuf:"bytes,90,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	// The path of run.data on this host, and the address for clients of each named port that has one.
-	DataDir       string            `protobuf:"bytes,160,opt,name=data_dir,json=dataDir,proto3" json:"data_dir,omitempty"`
-	PortListens   map[string]string `protobuf:"bytes,161,rep,name=port_listens,json=portListens,proto3" json:"port_listens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	DataDir     string            `protobuf:"bytes,160,opt,name=data_dir,json=dataDir,proto3" json:"data_dir,omitempty"`
+	PortListens map[string]string `protobuf:"bytes,161,rep,name=port_listens,json=portListens,proto3" json:"port_listens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The folder of the host's table of ports, if it has one. Programs are then kept from each other's ports.
+	PortsDir string `protobuf:"bytes,162,opt,name=ports_dir,json=portsDir,proto3" json:"ports_dir,omitempty"`
+	// The agent answers a program that awaits a permit.
+	Renewable     bool `protobuf:"varint,163,opt,name=renewable,proto3" json:"renewable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,6 +778,20 @@ func (x *StartProgram) GetPortListens() map[string]string {
 	return nil
 }
 
+func (x *StartProgram) GetPortsDir() string {
+	if x != nil {
+		return x.PortsDir
+	}
+	return ""
+}
+
+func (x *StartProgram) GetRenewable() bool {
+	if x != nil {
+		return x.Renewable
+	}
+	return false
+}
+
 type SecretVariable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -819,6 +853,59 @@ func (x *SecretVariable) GetAsFile() bool {
 	return false
 }
 
+// A further permit to start a program that awaits one.
+type RenewPermit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Program       uint64                 `protobuf:"varint,1,opt,name=program,proto3" json:"program,omitempty"`
+	ByNs          int64                  `protobuf:"varint,2,opt,name=by_ns,json=byNs,proto3" json:"by_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewPermit) Reset() {
+	*x = RenewPermit{}
+	mi := &file_host_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewPermit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewPermit) ProtoMessage() {}
+
+func (x *RenewPermit) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewPermit.ProtoReflect.Descriptor instead.
+func (*RenewPermit) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RenewPermit) GetProgram() uint64 {
+	if x != nil {
+		return x.Program
+	}
+	return 0
+}
+
+func (x *RenewPermit) GetByNs() int64 {
+	if x != nil {
+		return x.ByNs
+	}
+	return 0
+}
+
 type SwitchProgram struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Program uint64                 `protobuf:"varint,1,opt,name=program,proto3" json:"program,omitempty"`
@@ -830,7 +917,7 @@ type SwitchProgram struct {
 
 func (x *SwitchProgram) Reset() {
 	*x = SwitchProgram{}
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +929,7 @@ func (x *SwitchProgram) String() string {
 func (*SwitchProgram) ProtoMessage() {}
 
 func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +942,7 @@ func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchProgram.ProtoReflect.Descriptor instead.
 func (*SwitchProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{9}
+	return file_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SwitchProgram) GetProgram() uint64 {
@@ -893,7 +980,7 @@ type SupervisorState struct {
 
 func (x *SupervisorState) Reset() {
 	*x = SupervisorState{}
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +992,7 @@ func (x *SupervisorState) String() string {
 func (*SupervisorState) ProtoMessage() {}
 
 func (x *SupervisorState) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1005,7 @@ func (x *SupervisorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupervisorState.ProtoReflect.Descriptor instead.
 func (*SupervisorState) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{10}
+	return file_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SupervisorState) GetVersion() uint32 {
@@ -976,7 +1063,7 @@ type ReleaseTraffic struct {
 
 func (x *ReleaseTraffic) Reset() {
 	*x = ReleaseTraffic{}
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1075,7 @@ func (x *ReleaseTraffic) String() string {
 func (*ReleaseTraffic) ProtoMessage() {}
 
 func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1088,7 @@ func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTraffic.ProtoReflect.Descriptor instead.
 func (*ReleaseTraffic) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{11}
+	return file_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReleaseTraffic) GetRelease() string {
@@ -1048,14 +1135,16 @@ type Program struct {
 	FaultNs        int64 `protobuf:"varint,10,opt,name=fault_ns,json=faultNs,proto3" json:"fault_ns,omitempty"`
 	Pid            int32 `protobuf:"varint,11,opt,name=pid,proto3" json:"pid,omitempty"`
 	// With FAULT_HOST: the build's own code had begun to run, so it may have caused what looks like the host's trouble.
-	Ran           bool `protobuf:"varint,20,opt,name=ran,proto3" json:"ran,omitempty"`
+	Ran bool `protobuf:"varint,20,opt,name=ran,proto3" json:"ran,omitempty"`
+	// Preparing it has used up its permit, and it will be started as soon as it is given another.
+	AwaitsPermit  bool `protobuf:"varint,21,opt,name=awaits_permit,json=awaitsPermit,proto3" json:"awaits_permit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1156,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1169,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{12}
+	return file_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Program) GetId() uint64 {
@@ -1167,6 +1256,13 @@ func (x *Program) GetRan() bool {
 	return false
 }
 
+func (x *Program) GetAwaitsPermit() bool {
+	if x != nil {
+		return x.AwaitsPermit
+	}
+	return false
+}
+
 // What an agent keeps on disk about one service.
 type HostMemory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1185,7 +1281,7 @@ type HostMemory struct {
 
 func (x *HostMemory) Reset() {
 	*x = HostMemory{}
-	mi := &file_host_proto_msgTypes[13]
+	mi := &file_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1293,7 @@ func (x *HostMemory) String() string {
 func (*HostMemory) ProtoMessage() {}
 
 func (x *HostMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[13]
+	mi := &file_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1306,7 @@ func (x *HostMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostMemory.ProtoReflect.Descriptor instead.
 func (*HostMemory) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{13}
+	return file_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HostMemory) GetGoal() *Signed {
@@ -1275,7 +1371,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_host_proto_msgTypes[14]
+	mi := &file_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1383,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[14]
+	mi := &file_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1396,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{14}
+	return file_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Record) GetRollout() string {
@@ -1406,18 +1502,19 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"ProgramLog\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12+\n" +
-	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\xfb\x01\n" +
+	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\xae\x02\n" +
 	"\x0fSupervisorOrder\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.fleetwave.v1.StartProgramH\x00R\x05start\x125\n" +
 	"\x06switch\x18\x03 \x01(\v2\x1b.fleetwave.v1.SwitchProgramH\x00R\x06switch\x12\x14\n" +
 	"\x04stop\x18\x04 \x01(\x04H\x00R\x04stop\x12\x14\n" +
-	"\x04exit\x18\x05 \x01(\bH\x00R\x04exit\x120\n" +
+	"\x04exit\x18\x05 \x01(\bH\x00R\x04exit\x121\n" +
+	"\x05renew\x18\a \x01(\v2\x19.fleetwave.v1.RenewPermitH\x00R\x05renew\x120\n" +
 	"\bmake_way\x18\x06 \x01(\v2\x15.fleetwave.v1.MakeWayR\amakeWayB\a\n" +
 	"\x05order\"F\n" +
 	"\aMakeWay\x12\x13\n" +
 	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
-	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xb3\x04\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xf0\x04\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -1429,7 +1526,9 @@ const file_host_proto_rawDesc = "" +
 	"\tusers_dir\x18( \x01(\tR\busersDir\x126\n" +
 	"\asecrets\x18Z \x03(\v2\x1c.fleetwave.v1.SecretVariableR\asecrets\x12\x1a\n" +
 	"\bdata_dir\x18\xa0\x01 \x01(\tR\adataDir\x12O\n" +
-	"\fport_listens\x18\xa1\x01 \x03(\v2+.fleetwave.v1.StartProgram.PortListensEntryR\vportListens\x1a6\n" +
+	"\fport_listens\x18\xa1\x01 \x03(\v2+.fleetwave.v1.StartProgram.PortListensEntryR\vportListens\x12\x1c\n" +
+	"\tports_dir\x18\xa2\x01 \x01(\tR\bportsDir\x12\x1d\n" +
+	"\trenewable\x18\xa3\x01 \x01(\bR\trenewable\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
@@ -1439,7 +1538,10 @@ const file_host_proto_rawDesc = "" +
 	"\x0eSecretVariable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x17\n" +
-	"\aas_file\x18\x03 \x01(\bR\x06asFile\">\n" +
+	"\aas_file\x18\x03 \x01(\bR\x06asFile\"<\n" +
+	"\vRenewPermit\x12\x18\n" +
+	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
 	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xe3\x01\n" +
@@ -1455,7 +1557,7 @@ const file_host_proto_rawDesc = "" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
-	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\"\xeb\x04\n" +
+	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\"\x90\x05\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -1470,7 +1572,8 @@ const file_host_proto_rawDesc = "" +
 	"\bfault_ns\x18\n" +
 	" \x01(\x03R\afaultNs\x12\x10\n" +
 	"\x03pid\x18\v \x01(\x05R\x03pid\x12\x10\n" +
-	"\x03ran\x18\x14 \x01(\bR\x03ran\"{\n" +
+	"\x03ran\x18\x14 \x01(\bR\x03ran\x12#\n" +
+	"\rawaits_permit\x18\x15 \x01(\bR\fawaitsPermit\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +
@@ -1529,7 +1632,7 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
@@ -1543,48 +1646,50 @@ var file_host_proto_goTypes = []any{
 	(*MakeWay)(nil),            // 9: fleetwave.v1.MakeWay
 	(*StartProgram)(nil),       // 10: fleetwave.v1.StartProgram
 	(*SecretVariable)(nil),     // 11: fleetwave.v1.SecretVariable
-	(*SwitchProgram)(nil),      // 12: fleetwave.v1.SwitchProgram
-	(*SupervisorState)(nil),    // 13: fleetwave.v1.SupervisorState
-	(*ReleaseTraffic)(nil),     // 14: fleetwave.v1.ReleaseTraffic
-	(*Program)(nil),            // 15: fleetwave.v1.Program
-	(*HostMemory)(nil),         // 16: fleetwave.v1.HostMemory
-	(*Record)(nil),             // 17: fleetwave.v1.Record
-	nil,                        // 18: fleetwave.v1.StartProgram.EnvEntry
-	nil,                        // 19: fleetwave.v1.StartProgram.PortListensEntry
-	(*Release)(nil),            // 20: fleetwave.v1.Release
-	(*RequestCounts)(nil),      // 21: fleetwave.v1.RequestCounts
-	(*Signed)(nil),             // 22: fleetwave.v1.Signed
+	(*RenewPermit)(nil),        // 12: fleetwave.v1.RenewPermit
+	(*SwitchProgram)(nil),      // 13: fleetwave.v1.SwitchProgram
+	(*SupervisorState)(nil),    // 14: fleetwave.v1.SupervisorState
+	(*ReleaseTraffic)(nil),     // 15: fleetwave.v1.ReleaseTraffic
+	(*Program)(nil),            // 16: fleetwave.v1.Program
+	(*HostMemory)(nil),         // 17: fleetwave.v1.HostMemory
+	(*Record)(nil),             // 18: fleetwave.v1.Record
+	nil,                        // 19: fleetwave.v1.StartProgram.EnvEntry
+	nil,                        // 20: fleetwave.v1.StartProgram.PortListensEntry
+	(*Release)(nil),            // 21: fleetwave.v1.Release
+	(*RequestCounts)(nil),      // 22: fleetwave.v1.RequestCounts
+	(*Signed)(nil),             // 23: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
 	6,  // 0: fleetwave.v1.ProgramLogRequest.after:type_name -> fleetwave.v1.LogPosition
 	6,  // 1: fleetwave.v1.ProgramLog.end:type_name -> fleetwave.v1.LogPosition
 	10, // 2: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
-	12, // 3: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
-	9,  // 4: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
-	20, // 5: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
-	18, // 6: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
-	11, // 7: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
-	19, // 8: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
-	15, // 9: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
-	14, // 10: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
-	21, // 11: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	21, // 12: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
-	20, // 13: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
-	0,  // 14: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
-	1,  // 15: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	22, // 16: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	20, // 17: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	17, // 18: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
-	2,  // 19: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
-	5,  // 20: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	3,  // 21: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
-	7,  // 22: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	4,  // 23: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
-	22, // [22:24] is the sub-list for method output_type
-	20, // [20:22] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 3: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
+	12, // 4: fleetwave.v1.SupervisorOrder.renew:type_name -> fleetwave.v1.RenewPermit
+	9,  // 5: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
+	21, // 6: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	19, // 7: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
+	11, // 8: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
+	20, // 9: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
+	16, // 10: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
+	15, // 11: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
+	22, // 12: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	22, // 13: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
+	21, // 14: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	0,  // 15: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
+	1,  // 16: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
+	23, // 17: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	21, // 18: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	18, // 19: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	2,  // 20: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
+	5,  // 21: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	3,  // 22: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	7,  // 23: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	4,  // 24: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	23, // [23:25] is the sub-list for method output_type
+	21, // [21:23] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -1598,6 +1703,7 @@ func file_host_proto_init() {
 		(*SupervisorOrder_Switch)(nil),
 		(*SupervisorOrder_Stop)(nil),
 		(*SupervisorOrder_Exit)(nil),
+		(*SupervisorOrder_Renew)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1605,7 +1711,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -49,6 +49,8 @@ const (
 	// PermitLife is how long a permit lasts on the host's boot clock, counted from just before the host asked for it. The
 	// leader grants it later than that, so it knows that the permit has expired PermitLife after the grant.
 	PermitLife = 2 * time.Second
+	// PermitMargin is the least that must be left of a permit for it to be worth using.
+	PermitMargin = 100 * time.Millisecond
 	// PermitDrain is how long the leader waits for a permit to expire. It allows for clock rates that differ by 2%.
 	PermitDrain = PermitLife + PermitLife/50
 	// ExtendedPermitLife is the life of a permit for a host whose link is too slow for an ordinary one. It is never

@@ -21,6 +21,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
 const (
@@ -119,6 +121,8 @@ func (d *Description) check() (map[string]Type, error) {
 		switch {
 		case !fs.ValidPath(e.Path) || !utf8.ValidString(e.Target) || strings.ContainsRune(e.Path+e.Target, 0):
 			return nil, invalid("%q is not a clean relative path in UTF-8", e.Path)
+		case max(len(e.Path), len(e.Target)) > artifact.MaxPathBytes || len(path.Base(e.Path)) > maxNameLen:
+			return nil, invalid("the path %.100q, or its link, is too long", e.Path)
 		case types[e.Path] != "" || types[path.Dir(e.Path)] != Folder:
 			return nil, invalid("%q is repeated, or is not in a folder of the image", e.Path)
 		case !slices.Contains([]Type{File, Folder, Symlink, HardLink}, e.Type), e.Mode > 0o7777, e.UID > MaxID, e.GID > MaxID:

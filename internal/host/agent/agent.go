@@ -5,6 +5,7 @@
 // In the agent's data folder, builds/ is the cache. services/NAME/ holds what the host remembers about a service, its
 // encrypted secrets, its supervisor's socket and its programs' log. users/ says which service has which user, and holds
 // their home folders. volumes/NAME/ holds the folders that a service names in run.data, which are never removed.
+// ports/ says which service has which fixed ports.
 package agent
 
 import (
@@ -27,6 +28,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/distribution/transfer"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/portguard"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
@@ -40,6 +42,7 @@ const (
 	buildsDir   = "builds"
 	servicesDir = "services"
 	usersDir    = "users"
+	portsDir    = "ports"
 	volumesDir  = "volumes"
 	lockName    = "agent.lock"
 
@@ -54,6 +57,8 @@ type Config struct {
 	Identity *identity.Identity
 	DataDir  string
 	Listen   string
+	// AlsoListens has the other addresses on which this process listens. No program may take their ports while it restarts.
+	AlsoListens []string
 	// Bind replaces an empty host in a service's listen address, so that many hosts can share one loopback.
 	Bind    string
 	Log     *slog.Logger
@@ -74,6 +79,15 @@ func Run(ctx context.Context, config Config) error {
 	services := filepath.Join(dir, servicesDir)
 
 	lacks := contain.Lacks()
+	var ports string
+	if os.Geteuid() == 0 {
+		if table, err := claimOwnPorts(filepath.Join(dir, portsDir), config); err != nil {
+			lacks = append(lacks, "programs can take each other's ports, which delays them, though no client is passed to the wrong one: "+err.Error())
+		} else {
+			defer table.Close()
+			ports = filepath.Join(dir, portsDir)
+		}
+	}
 	for _, lack := range lacks {
 		log.Warn(lack)
 	}
@@ -104,6 +118,7 @@ func Run(ctx context.Context, config Config) error {
 		Payload:    payload,
 		Memory:     &diskMemory{dir: services, log: log, beforeStep: config.beforeStep},
 		SecretsDir: services,
+		PortsDir:   ports,
 		VolumesDir: filepath.Join(dir, volumesDir),
 		Supervisor: func(ctx context.Context, service string, tell func(*api.SupervisorState)) Supervisor {
 			return supervisor.Connect(ctx, filepath.Join(services, service), tell)
@@ -124,6 +139,29 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	return nil
+}
+
+// claimOwnPorts opens the host's table of ports, and enters the agent's. A program that took one of those while the agent was restarting
+// would keep it from ever starting again.
+func claimOwnPorts(dir string, config Config) (*portguard.Table, error) {
+	if !contain.HasCgroupV2() {
+		return nil, errors.New("mount cgroup v2, and let the agent write to it")
+	}
+	table, err := portguard.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	filter, err := table.Filter(nil) // to find out whether the kernel has such filters
+	if err == nil {
+		filter.Close()
+		const owner = ".agent" // No service can have this name.
+		err = table.Claim(owner, portguard.PortsOf(append([]string{config.Listen}, config.AlsoListens...)...), nil)
+	}
+	if err != nil {
+		table.Close()
+		return nil, err
+	}
+	return table, nil
 }
 
 // lockData makes sure that this is the only agent in the data folder, and returns its absolute path.

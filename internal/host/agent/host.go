@@ -39,6 +39,8 @@ type Host struct {
 	Bind string
 	// UsersDir records which service has which user. If it is empty, programs get no users of their own.
 	UsersDir string
+	// PortsDir has the table of ports. If it is empty, programs are not kept from each other's.
+	PortsDir string
 	// VolumesDir has a folder for each service whose run.data is a name and not a path.
 	VolumesDir string
 	Log        *slog.Logger
@@ -173,7 +175,7 @@ func (s localSupervisor) Send(order *api.SupervisorOrder) {
 		if start.DataDir != "" && !filepath.IsAbs(start.DataDir) {
 			start.DataDir = filepath.Join(s.host.VolumesDir, s.service, start.DataDir)
 		}
-		start.UsersDir = s.host.UsersDir
+		start.UsersDir, start.PortsDir = s.host.UsersDir, s.host.PortsDir
 		var secrets map[string]*api.SecretRef
 		start.Env, secrets = fleet.Variables(run, me)
 		start.Secrets = s.secrets.variables(s.service, secrets)

@@ -15,6 +15,8 @@ import (
 // A Backend is the address at which one program listens, with the connections that the proxy has to it.
 type Backend struct {
 	Address string
+	// Connect makes a bare connection to Address. It may be replaced before the backend is used.
+	Connect func(context.Context) (net.Conn, error)
 	// Meter counts the requests that the http front passes to the program. It may be nil.
 	Meter *Meter
 
@@ -31,6 +33,7 @@ type Backend struct {
 // NewBackend returns the backend of a program with the given settings.
 func NewBackend(address string, run *api.Run) *Backend {
 	b := &Backend{Address: address, run: run, byAddress: map[string]*Backend{}}
+	b.Connect = func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", address) }
 	b.http1, b.http2 = b.newTransport(), b.newTransport()
 	b.http2.Protocols = new(http.Protocols)
 	b.http2.Protocols.SetUnencryptedHTTP2(true)
@@ -72,7 +75,7 @@ func withClient(ctx context.Context, client net.Conn) context.Context {
 // Dial connects to the program. If the service asks for the PROXY protocol, the connection begins with the addresses of
 // the client that the context names. A health check has no client, and gives the supervisor's own address.
 func (b *Backend) Dial(ctx context.Context) (net.Conn, error) {
-	conn, err := dialer.DialContext(ctx, "tcp", b.Address)
+	conn, err := b.Connect(ctx)
 	version := b.run.GetProxyProtocol()
 	if err != nil || version == 0 {
 		return conn, err

@@ -25,7 +25,8 @@ func (m *Machine) advance() {
 	switch p.GetPhase() {
 	case api.Program_PHASE_UNSPECIFIED:
 		m.start()
-	case api.Program_PHASE_STARTING: // The supervisor will say when it is ready.
+	case api.Program_PHASE_STARTING:
+		m.renewPermit(p)
 	case api.Program_PHASE_READY:
 		m.switchTo(p)
 	case api.Program_PHASE_SERVING:
@@ -115,8 +116,20 @@ func (m *Machine) start() {
 	m.forgetVerification(c)
 	m.lastProgram = max(m.lastProgram+1, uint64(m.now))
 	m.order("start "+name(r)+": "+m.reason(), &api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
-		Program: m.lastProgram, Release: r, ByNs: int64(ends), StartTimeoutMs: m.startTimeout(r).Milliseconds(),
+		Program: m.lastProgram, Release: r, ByNs: int64(ends), StartTimeoutMs: m.startTimeout(r).Milliseconds(), Renewable: true,
 	}}})
+}
+
+// renewPermit gets a further permit for a program that took too long to prepare, as on a slow host.
+func (m *Machine) renewPermit(p *api.Program) {
+	if !p.AwaitsPermit {
+		return
+	}
+	if ends, permitted := m.mayActivate(m.want); permitted && m.goalIsDurable() {
+		m.order("go on starting "+name(m.want)+": it is prepared, and "+m.reason(), &api.SupervisorOrder{
+			Order: &api.SupervisorOrder_Renew{Renew: &api.RenewPermit{Program: p.Id, ByNs: int64(ends)}},
+		})
+	}
 }
 
 func (m *Machine) switchTo(p *api.Program) {

@@ -27,9 +27,7 @@ const (
 	// measure of the queue, so there every late answer also adds a random part of its own delay to the pause.
 	lateAfter                      = fleet.PermitLife / 2
 	firstAskBackoff, maxAskBackoff = 500 * time.Millisecond, 8 * time.Second
-	// permitMargin is the least that must be left of a permit for it to be worth using.
-	permitMargin = 100 * time.Millisecond
-	maxAsks      = 16
+	maxAsks                        = 16
 )
 
 // permits is the state of a host's requests for permits for one service.
@@ -76,7 +74,7 @@ type ask struct {
 func (m *Machine) permit(r *api.Release) (ends time.Duration, ok bool) {
 	p := &m.permits
 	if ends, ok := m.heldPermit(r.Id); ok {
-		m.reached(ends - permitMargin)
+		m.reached(ends - fleet.PermitMargin)
 		p.waiting = false
 		return ends, true
 	}
@@ -105,7 +103,7 @@ func (m *Machine) groupEpoch() uint64 { return fleet.GroupEpoch(m.goal, m.assign
 func (m *Machine) heldPermit(release string) (ends time.Duration, ok bool) {
 	life := fleet.Life(m.permits.grant, m.goal, fleet.Scope{Group: m.assigned.Group, Release: release})
 	ends = m.permits.grantFrom + life
-	return ends, life > 0 && m.now < ends-permitMargin
+	return ends, life > 0 && m.now < ends-fleet.PermitMargin
 }
 
 func (m *Machine) ask(r *api.Release) {

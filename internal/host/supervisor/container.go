@@ -191,21 +191,21 @@ func initMain() int {
 	}
 
 	control := os.NewFile(controlFD, "control")
-	var s spec
-	if err := json.NewDecoder(control).Decode(&s); err != nil {
+	s, err := receiveSpec(control)
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "fleetwave supervisor: only a supervisor can start a container:", err)
 		return 1
 	}
 	send := json.NewEncoder(control).Encode
 	_ = send(launcherStatus{Executing: true})
-	if err := s.runUnderInit(); err != nil {
+	if err := s.runUnderInit(func() { _ = send(launcherStatus{Started: true}) }); err != nil {
 		_ = send(launcherStatus{Why: err.Error(), HostFault: errors.As(err, new(hostError))})
 		return 1
 	}
 	return 0
 }
 
-func (s spec) runUnderInit() error {
+func (s spec) runUnderInit(started func()) error {
 	control, theirControl, err := controlPair()
 	if err != nil {
 		return hostError{err}
@@ -219,7 +219,7 @@ func (s spec) runUnderInit() error {
 		return hostError{fmt.Errorf("was not started: %w", err)}
 	}
 	go reapAllBut(launcher.Process.Pid)
-	return awaitExit(launcher.Process, control, s)
+	return awaitExit(launcher.Process, control, s, started)
 }
 
 // reapAllBut reaps the container's orphans as they end.

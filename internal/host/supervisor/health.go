@@ -40,11 +40,8 @@ func (s *supervisor) awaitReady(ctx context.Context, p *program) error {
 	why := errors.New("its check did not finish")
 	for began := time.Now(); ctx.Err() == nil; {
 		err := s.check(ctx, p)
-		if err == nil && p.port != nil && !p.port.heldBy(p.process.container) {
-			err = errors.New("its port is not held by its own processes")
-			if p.port.heldByOther(p.process.container) {
-				return err
-			}
+		if errors.Is(err, errNotItsListener) && p.takenPort() != nil {
+			return err
 		}
 		if ctx.Err() != nil {
 			break
@@ -136,7 +133,9 @@ func (s *supervisor) check(ctx context.Context, p *program) error {
 	ctx, cancel := withRunningTimeout(ctx, fleet.Millis(p.run.GetHealth().GetTimeoutMs()))
 	defer cancel()
 	for _, check := range s.checksFor(p) {
-		if err := check(ctx); err != nil {
+		if err := check(ctx); errors.Is(err, errNotItsListener) {
+			return err
+		} else if err != nil {
 			// An error can quote what the program answered.
 			return cmp.Or(context.Cause(ctx), errors.New(p.template.secrets.Hide(err.Error())))
 		}

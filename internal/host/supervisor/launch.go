@@ -17,6 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/image"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/portguard"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/redact"
@@ -25,7 +27,7 @@ import (
 // The launcher is a second run of this binary, which prepares a process and then executes the program in it. A process
 // can be frozen for any length of time between checking its permit and calling exec. So the launcher sets a timer that
 // makes the kernel kill it when the permit ends. A successful exec deletes the timer. A program therefore starts within
-// its permit or not at all.
+// its permit or not at all. If preparing takes longer than the permit lasts, the launcher first waits for another.
 
 // The file descriptors that a launcher inherits.
 const (
@@ -48,14 +50,19 @@ type spec struct {
 	SecretsDir string            // the folder with the program's secret files, if it has any
 	filledIn   map[string]string // the variables that are replaced in arguments: the ports and the data folder
 	secrets    redact.Secrets    // what is kept out of the command's output
+	portFilter portguard.Filter  // may be nil
+	// renewPermit waits for a further permit, and returns its end, or zero if there is none.
+	renewPermit func() time.Duration
 }
 
 // A launcherStatus tells the supervisor that the launcher is about to call exec, or why it cannot.
 type launcherStatus struct {
-	Executing bool
-	Entering  bool // it is about to become runc, and the container needs a spec of its own
-	Why       string
-	HostFault bool
+	NeedsPermit bool // it waits to be sent what renewPermit returns
+	Executing   bool
+	Started     bool // from a container's init: exec has succeeded
+	Entering    bool // it is about to become runc, and the container needs a spec of its own
+	Why         string
+	HostFault   bool
 }
 
 // A hostError is a failure that the host caused, and that does not count against the build.
@@ -73,16 +80,27 @@ func (s spec) command(args []string) spec {
 	return s
 }
 
+// receiveSpec reads the spec from a control connection, over which the spec then asks for further permits.
+func receiveSpec(control *os.File) (s spec, err error) {
+	in := json.NewDecoder(control)
+	err = in.Decode(&s)
+	s.renewPermit = func() (ends time.Duration) {
+		_ = json.NewEncoder(control).Encode(launcherStatus{NeedsPermit: true})
+		_ = in.Decode(&ends)
+		return ends
+	}
+	return s, err
+}
+
 func launcherMain() int {
 	syscall.CloseOnExec(controlFD)
 	control := os.NewFile(controlFD, "control")
-	var s spec
-	if err := json.NewDecoder(control).Decode(&s); err != nil {
+	s, err := receiveSpec(control)
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "fleetwave supervisor: only a supervisor can launch a program:", err)
 		return 1
 	}
 	send := json.NewEncoder(control).Encode
-	var err error
 	if s.Container != nil {
 		_ = send(launcherStatus{Entering: true})
 		if err = fmt.Errorf("was not started: %w", s.execRunc()); !errors.Is(err, image.ErrInvalid) {
@@ -128,6 +146,13 @@ func (s spec) exec(announce func()) error {
 		s.Env = append(s.Env, "LISTEN_FDS=1", "LISTEN_PID="+strconv.Itoa(os.Getpid()))
 	}
 	if s.PermitEnds != 0 {
+		for clock.Boot() >= s.PermitEnds-fleet.PermitMargin {
+			ends := s.renewPermit()
+			if ends == 0 {
+				break
+			}
+			s.PermitEnds = ends
+		}
 		if err := dieAt(s.PermitEnds); err != nil {
 			return hostError{fmt.Errorf("was not started: the kernel refused the permit's timer: %w", err)}
 		}

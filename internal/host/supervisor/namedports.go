@@ -10,20 +10,25 @@ import (
 )
 
 // reserveNamedPorts chooses the program's named ports, and routes the clients of their fronts to them.
-func (p *program) reserveNamedPorts() error {
+func (p *program) reserveNamedPorts(c *claims) error {
 	p.namedPorts = map[string]*port{}
 	if p.front != nil {
 		p.backend.Route(p.order.GetListen(), p.backend)
 	}
 	for name, settings := range p.run.GetPorts() {
-		port, err := reservePort(settings.GetPort())
+		port, err := c.reservePort(settings.GetPort())
 		if err != nil {
 			return err
 		}
 		p.namedPorts[name] = port
 		p.template.filledIn[fleet.PortVariable(name)] = strconv.Itoa(port.number)
 		if p.namedFronts[name] != nil {
-			p.backend.Route(p.order.PortListens[name], proxy.NewBackend(port.address(), nil))
+			// The http front tells the program its client's address in X-Forwarded-For instead.
+			passing := new(api.Run)
+			if !settings.GetHttp() {
+				passing.ProxyProtocol = p.run.GetProxyProtocol()
+			}
+			p.backend.Route(p.order.PortListens[name], p.backendOn(port, passing))
 		}
 	}
 	return nil

@@ -1,116 +1,192 @@
 package supervisor
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"os"
+	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/proxy"
 )
 
-// A program binds its $PORT some time after the supervisor has chosen it, so another process could take it first. To
-// make that rare, the ports lie above the range that Linux hands out, and each supervisor holds a lock that is named
-// after the port. To make it harmless, a program is ready only if the socket that listens on the port is its own.
+// A program binds its $PORT some time after the supervisor has chosen it, so another process could take it first. Three things
+// deal with that:
 //
-// Any process can take these ports or their locks. If none is free, the kernel chooses the port.
+//   - It is prevented. The ports lie outside the range that Linux hands out, each supervisor holds a lock that is named after the
+//     port, and the port is claimed, so that other services' programs cannot bind it (claims.go).
+//   - It leaks nothing. A connection is used only if it has reached a socket of the program's own (connect).
+//   - It is not held against the program (takenPort).
 const (
-	firstPort    = 61000
-	lastPort     = 65535
+	firstPort, lastPort = 61000, 65535
+	// Any process can take all of those ports, or their locks. These are then used, without a lock.
+	firstSparePort, lastSparePort = 20000, 32767
+
 	maxPortDraws = 200
 )
 
 type port struct {
-	number int
-	lock   net.PacketConn // nil if the port is fixed, or the kernel chose it
+	number  int
+	release func()
+	// own is the cookie of the last listening socket on this port that was found to be the program's.
+	own atomic.Uint64
 }
 
 // reservePort returns the fixed port or, if that is zero, a free one.
-func reservePort(fixed uint32) (*port, error) {
+func (c *claims) reservePort(fixed uint32) (*port, error) {
 	if fixed != 0 {
-		return &port{number: int(fixed)}, nil
+		return &port{number: int(fixed), release: func() {}}, nil
 	}
 	for range maxPortDraws {
 		number := firstPort + rand.IntN(lastPort-firstPort+1)
 		// An abstract socket has the same scope as the port, the network namespace, and goes when its process does.
-		lock, err := net.ListenPacket("unixgram", "@fleetwave/port/"+strconv.Itoa(number))
-		if err != nil {
-			continue
+		if lock, err := net.ListenPacket("unixgram", "@fleetwave/port/"+strconv.Itoa(number)); err == nil {
+			if p := c.tryPort(number, func() { lock.Close() }); p != nil {
+				return p, nil
+			}
 		}
-		if _, err = probePort(number); err == nil {
-			return &port{number: number, lock: lock}, nil
+	}
+	for range maxPortDraws {
+		if p := c.tryPort(firstSparePort+rand.IntN(lastSparePort-firstSparePort+1), func() {}); p != nil {
+			return p, nil
 		}
-		lock.Close()
 	}
-	number, err := probePort(0)
-	if err != nil {
-		return nil, fmt.Errorf("was not started: the host has no free port: %w", err)
-	}
-	return &port{number: number}, nil
+	return nil, errors.New("was not started: the host has no free port")
 }
 
-// probePort binds a port as the least careful program would: on every address, and without SO_REUSEADDR. It returns the
-// port's number, which the kernel chooses if it is given zero.
-func probePort(number int) (int, error) {
+// tryPort claims a port before it looks whether it is free, so that no program can take it in between. It returns nil if it is not.
+func (c *claims) tryPort(number int, unlock func()) *port {
+	c.add(number)
+	p := &port{number: number, release: func() {
+		c.remove(number)
+		unlock()
+	}}
+	if probePort(number) != nil {
+		p.release()
+		return nil
+	}
+	return p
+}
+
+// probePort binds a port as the least careful program would: on every address, and without SO_REUSEADDR.
+func probePort(number int) error {
 	// A child that was forked while the socket is open would hold the port until its exec.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return 0, err
-	}
-	defer unix.Close(fd)
-	if err := unix.Bind(fd, &unix.SockaddrInet4{Port: number}); err != nil {
-		return 0, err
-	}
-	bound, err := unix.Getsockname(fd)
-	if err != nil {
-		return 0, err
-	}
-	return bound.(*unix.SockaddrInet4).Port, nil
-}
-
-func (p *port) address() string { return "127.0.0.1:" + strconv.Itoa(p.number) }
-
-func (p *port) release() {
-	if p.lock != nil {
-		p.lock.Close()
-	}
-}
-
-// heldBy reports whether the port has listeners, and all of them are in the container. It returns true if the kernel
-// cannot list sockets, which leaves the lock as the only protection.
-func (p *port) heldBy(c contain.Container) bool {
-	sockets, err := p.listeners()
-	return err != nil || len(sockets) > 0 && holdsAll(c, sockets)
-}
-
-// heldByOther reports whether something outside the container listens on the port. It lists the sockets twice, because
-// the container's own sockets seem to have no owner while its processes are exiting.
-func (p *port) heldByOther(c contain.Container) bool {
-	sockets, _ := p.listeners()
-	if len(sockets) == 0 || holdsAll(c, sockets) {
-		return false
-	}
-	still, _ := p.listeners()
-	for socket := range still {
-		if sockets[socket] {
-			return true
+	// A socket of both address families also finds what is bound to an IPv6 address.
+	var address unix.Sockaddr = &unix.SockaddrInet6{Port: number}
+	fd, err := unix.Socket(unix.AF_INET6, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err == nil {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0)
+	} else {
+		address = &unix.SockaddrInet4{Port: number}
+		if fd, err = unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0); err != nil {
+			return err
 		}
 	}
-	return false
+	defer unix.Close(fd)
+	return unix.Bind(fd, address)
 }
 
-func (p *port) listeners() (map[string]bool, error) {
-	return socketsOn(p.number, 1<<unix.BPF_TCP_LISTEN)
+// ports returns the ports that the program is to bind.
+func (p *program) ports() []*port {
+	ports := slices.Collect(maps.Values(p.namedPorts))
+	if p.port != nil {
+		ports = append(ports, p.port)
+	}
+	return ports
 }
 
-// holdsAll reports whether each of the sockets is open in some process of the container.
-func holdsAll(c contain.Container, sockets map[string]bool) bool {
-	held, hidden := countHeld(c.Processes(), sockets)
-	// A program can hide its open files from a supervisor that is not root, and must still be able to run.
-	return held == len(sockets) || hidden
+// backendOn returns the way to one of the program's ports.
+func (p *program) backendOn(port *port, settings *api.Run) *proxy.Backend {
+	backend := proxy.NewBackend("127.0.0.1:"+strconv.Itoa(port.number), settings)
+	dial := backend.Connect
+	if kernelListsSockets() {
+		backend.Connect = func(ctx context.Context) (net.Conn, error) { return p.connect(ctx, port, dial) }
+	}
+	return backend
+}
+
+var errNotItsListener = errors.New("its port is not held by its own processes")
+
+// connect returns a connection to the program, and never one to another process that has its port. That can happen at any
+// time, since a program may close its socket or die. Only one socket listens on an address, so if the program's is there both
+// before and after the dial, the connection has reached it.
+func (p *program) connect(ctx context.Context, port *port, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	refused := func(why error) error {
+		return &net.OpError{Op: "dial", Net: "tcp", Addr: &net.TCPAddr{IP: loopback[:], Port: port.number}, Err: why}
+	}
+	before, err := findSocket(port.number, 0)
+	if err != nil {
+		return nil, refused(err)
+	}
+	if port.own.Load() != before.cookie && len(p.notItsOwn([]tcpSocket{before})) > 0 {
+		return nil, refused(errNotItsListener)
+	}
+	port.own.Store(before.cookie)
+	conn, err := dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if after, _ := findSocket(port.number, 0); after.cookie == before.cookie {
+		return conn, nil
+	}
+	// A program may close its listening socket as soon as it has accepted a client.
+	if accepted, _ := findSocket(port.number, conn.LocalAddr().(*net.TCPAddr).Port); accepted.inode != 0 && accepted.uid == before.uid {
+		return conn, nil
+	}
+	conn.Close()
+	return nil, refused(unix.ECONNREFUSED)
+}
+
+// notItsOwn returns those of the sockets that are open, but not in any of the program's processes or the further ones.
+func (p *program) notItsOwn(sockets []tcpSocket, further ...int) []tcpSocket {
+	held, hidden := findHeld(append(p.process.container.Processes(), further...), namesOf(sockets))
+	return slices.DeleteFunc(sockets, func(s tcpSocket) bool {
+		_, isHeld := held[s.name()]
+		// A program can hide its open files from a supervisor that is not root, and must still be able to run.
+		return s.inode == 0 || isHeld || hidden && (s.uid == 0 || p.hasUser(s.uid))
+	})
+}
+
+// hasUser reports whether the program's processes may run as the user.
+func (p *program) hasUser(uid uint32) bool {
+	return uid == p.template.uid() || sameBlock(uid, p.template.uid())
+}
+
+// takenPort returns an error if a process that is not the program's holds one of its ports, whether or not it listens there. If that
+// is another user's, the program cannot have arranged it, and the error is a hostError.
+func (p *program) takenPort() (err error) {
+	for _, port := range p.ports() {
+		sockets, _ := listSockets(port.number, anyState)
+		// Before Linux 6.8 a socket that is only bound is not listed.
+		if len(sockets) == 0 && len(p.process.container.Processes()) == 0 && probePort(port.number) == unix.EADDRINUSE {
+			return hostError{fmt.Errorf("could not have its port, %d, which another process has bound", port.number)}
+		}
+		others := p.notItsOwn(sockets, os.Getpid())
+		if len(others) == 0 {
+			continue
+		}
+		// The program's own sockets seem to have no owner while its processes are exiting, but they are soon gone.
+		still, _ := listSockets(port.number, anyState)
+		for _, s := range others {
+			switch {
+			case !slices.Contains(still, s):
+			case !p.hasUser(s.uid):
+				return hostError{fmt.Errorf("could not have its port, %d, which a process of user %d holds", port.number, s.uid)}
+			default:
+				err = fmt.Errorf("another process took its port, %d", port.number)
+			}
+		}
+	}
+	return err
 }

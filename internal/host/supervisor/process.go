@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,8 +29,6 @@ const selfPath = "/proc/self/exe"
 const (
 	// lastOutputWait bounds the wait for a dead process's output, which its children may be keeping open.
 	lastOutputWait = 20 * time.Millisecond
-	// dyingTime is the longest that a killed launcher takes from closing its files to being reaped.
-	dyingTime = 10 * time.Second
 
 	// emptyPoll is how often a container is checked for processes that have outlived its first one.
 	emptyPoll = 10 * time.Millisecond
@@ -46,6 +45,7 @@ type process struct {
 	limiter   contain.Limiter
 	untether  func()
 
+	started      context.Context // done once the launcher has become the command
 	exited       context.Context // done once the first process has exited
 	err          error           // why it exited; nil for status 0
 	outputClosed context.Context // done once nothing is left that could write to its output
@@ -84,6 +84,9 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 	p := &process{pid: launcher.Process.Pid, container: container, output: tail.Buffer{MaxBytes: tailBytes}}
 	// The launcher waits for its spec, so it starts nothing that is not contained, limited and tethered.
 	if p.limiter, err = contain.Limit(container, p.pid, s.Limits); err == nil {
+		err = applyFilter(s.portFilter, p.pid)
+	}
+	if err == nil {
 		p.untether, err = tether(p.pid)
 	}
 	if err != nil {
@@ -94,7 +97,8 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 		return nil, fmt.Errorf("was not started: %w", err)
 	}
 
-	var markExited, markOutputClosed context.CancelFunc
+	var markStarted, markExited, markOutputClosed context.CancelFunc
+	p.started, markStarted = context.WithCancel(context.Background())
 	p.exited, markExited = context.WithCancel(context.Background())
 	p.outputClosed, markOutputClosed = context.WithCancel(context.Background())
 	go func() {
@@ -104,7 +108,7 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 	}()
 	s.Inherits = socket != nil
 	go func() {
-		p.err = awaitExit(launcher.Process, control, s)
+		p.err = awaitExit(launcher.Process, control, s, markStarted)
 		markExited()
 	}()
 	return p, nil
@@ -131,20 +135,34 @@ func launcherCommand(output, socket, control *os.File) *exec.Cmd {
 	}
 }
 
-// awaitExit gives the launcher its spec, waits for the process to exit, and returns why it did.
-func awaitExit(child *os.Process, control *os.File, s spec) error {
-	_ = json.NewEncoder(control).Encode(s)
+// awaitExit gives the launcher its spec, waits for the process to exit, and returns why it did. Meanwhile it calls started if the
+// launcher becomes the command.
+func awaitExit(child *os.Process, control *os.File, s spec, started func()) error {
+	send := json.NewEncoder(control).Encode
+	_ = send(s)
 	var last launcherStatus
+	executing := false
 	for in := json.NewDecoder(control); in.Decode(&last) == nil; {
-		if last.Entering && s.Container != nil {
-			_ = json.NewEncoder(control).Encode(s.inside())
+		switch {
+		case last.Entering && s.Container != nil:
+			_ = send(s.inside())
+		case last.NeedsPermit:
+			ends := s.renewPermit()
+			s.PermitEnds = cmp.Or(ends, s.PermitEnds)
+			_ = send(ends)
+		case last.Executing:
+			executing = true
+		case last.Started:
+			started()
 		}
 	}
 	control.Close()
-	// Both exec and the permit's timer close the connection. If it closed before the permit ended, exec did. In a
-	// container it is the init that sees this, and reports it.
-	late := s.Container == nil && s.PermitEnds != 0 && clock.Boot() >= s.PermitEnds
-	closedAt := time.Now()
+	// Both exec and the permit's timer close the connection. If it closed before the permit ended, exec did. If not, the process
+	// shows which: a dying one gives up its memory before its files. In a container it is the init that sees this, and reports it.
+	late := s.Container == nil && s.PermitEnds != 0 && clock.Boot() >= s.PermitEnds && !hasMemory(child.Pid)
+	if s.Container == nil && last.Executing && !late {
+		started()
+	}
 
 	state, err := child.Wait()
 	if err != nil {
@@ -156,9 +174,9 @@ func awaitExit(child *os.Process, control *os.File, s spec) error {
 		return hostError{errors.New(last.Why)}
 	case last.Why != "":
 		return errors.New(last.Why)
-	case late && status.Signal() == syscall.SIGKILL && time.Since(closedAt) < dyingTime:
+	case late && status.Signal() == syscall.SIGKILL:
 		return errPermitEnded
-	case !last.Executing:
+	case !executing:
 		return hostError{fmt.Errorf("was not started: its launcher ended with %v", state)}
 	case status.Signaled():
 		return fmt.Errorf("was killed by %s", unix.SignalName(status.Signal()))
@@ -166,6 +184,13 @@ func awaitExit(child *os.Process, control *os.File, s spec) error {
 		return fmt.Errorf("exited with status %d", status.ExitStatus())
 	}
 	return nil
+}
+
+func hasMemory(pid int) bool {
+	var pages int
+	sizes, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	_, _ = fmt.Sscan(string(sizes), &pages)
+	return pages > 0
 }
 
 // exitError says how the process ended, and quotes the line of its output that best explains that, and its last line.

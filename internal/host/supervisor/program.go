@@ -35,6 +35,7 @@ type program struct {
 	retire   context.CancelFunc
 	grace    context.Context // ends if the program's drain is cut short
 	endGrace context.CancelFunc
+	permits  chan time.Duration // the end of a further permit, for a launcher that waits for one
 
 	// These are set by launch, before the program is ready, and do not change afterwards.
 	process    *process
@@ -58,6 +59,7 @@ func newProgram(order *api.StartProgram, now time.Duration) *program {
 	p := &program{
 		order:       order,
 		run:         order.GetRelease().GetRun(),
+		permits:     make(chan time.Duration, 1),
 		namedFronts: map[string]*proxy.Front{},
 		status: &api.Program{
 			Id: order.GetProgram(), Release: order.GetRelease(), Phase: api.Program_PHASE_STARTING, StartedNs: int64(now),
@@ -82,12 +84,14 @@ func (s *supervisor) run(p *program) {
 		s.update(func() { s.recordFault(p, fault, err.Error()) })
 		return
 	}
-	s.logf(p, "started as process %d", p.process.pid)
 
 	ctx, cancel := context.WithCancel(p.wanted)
 	defer cancel()
 	defer context.AfterFunc(p.process.exited, cancel)()
-	notReady := s.awaitReady(ctx, p)
+	notReady := s.awaitStart(ctx, p)
+	if notReady == nil {
+		notReady = s.awaitReady(ctx, p)
+	}
 	if notReady == nil {
 		s.monitor(ctx, p)
 	}
@@ -123,13 +127,16 @@ func (s *supervisor) launch(p *program) (err error) {
 		delete(env, secret.Name)
 	}
 
+	if err := s.claims.claimFixed(p); err != nil {
+		s.logf(p, "may lose its ports to other services: %v", err)
+	}
 	var socket *os.File
 	switch {
 	case !p.inherits() && (p.front != nil || p.run.GetPort() != 0):
-		if p.port, err = reservePort(p.run.GetPort()); err != nil {
+		if p.port, err = s.claims.reservePort(p.run.GetPort()); err != nil {
 			return err
 		}
-		p.backend = proxy.NewBackend(p.port.address(), p.run)
+		p.backend = p.backendOn(p.port, p.run)
 		p.backend.Meter = p.meter
 		env["PORT"] = strconv.Itoa(p.port.number)
 		if p.wantsSteering() {
@@ -152,8 +159,11 @@ func (s *supervisor) launch(p *program) (err error) {
 	if port := env["PORT"]; port != "" {
 		p.template.filledIn["PORT"] = port
 	}
-	if err := p.reserveNamedPorts(); err != nil {
+	if err := p.reserveNamedPorts(&s.claims); err != nil {
 		return err
+	}
+	if p.template.portFilter, err = s.claims.filterFor(p); err != nil {
+		s.logf(p, "is not kept from other services' ports: %v", err)
 	}
 	if err := p.prepareData(); err != nil {
 		return fmt.Errorf("was not started: run.data: %w", err)
@@ -169,6 +179,7 @@ func (s *supervisor) launch(p *program) (err error) {
 	command := p.template.command(p.commandLine())
 	command.Limits = limitsOf(p.run)
 	command.PermitEnds = time.Duration(p.order.GetByNs())
+	command.renewPermit = func() time.Duration { return s.awaitPermit(p) }
 	if p.process, err = startProcess(s.containers, command, socket, s.log); err != nil {
 		return err
 	}
@@ -216,12 +227,9 @@ func (p *program) hostCause(cause error) error {
 	if errors.As(cause, new(hostError)) {
 		return cause
 	}
-	if p.port != nil && p.status.ReadyNs == 0 && p.port.heldByOther(p.process.container) {
-		return fmt.Errorf("another process took its port, %d", p.port.number)
-	}
-	for _, port := range p.namedPorts {
-		if p.status.ReadyNs == 0 && port.heldByOther(p.process.container) {
-			return fmt.Errorf("another process took its port, %d", port.number)
+	if p.status.ReadyNs == 0 {
+		if err := p.takenPort(); err != nil {
+			return err
 		}
 	}
 	var disk unix.Statfs_t
@@ -264,12 +272,10 @@ func (s *supervisor) end(p *program) {
 	if p.backend != nil {
 		p.backend.CloseIdleConnections()
 	}
-	if p.port != nil {
-		p.port.release()
-	}
-	for _, port := range p.namedPorts {
+	for _, port := range p.ports() {
 		port.release()
 	}
+	p.template.portFilter.Close()
 	if p.notifier != nil {
 		p.notifier.Close()
 	}

@@ -6,10 +6,20 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
-// secretFilesRoot is in memory, so that a secret file never reaches a disk, and every user can pass through it.
-const secretFilesRoot = "/dev/shm"
+// secretFilesRoot is in memory, so that a secret file never reaches a disk, and every user can pass through it. Any program can fill
+// /dev/shm, so root prefers /run.
+var secretFilesRoot = sync.OnceValue(func() string {
+	var run unix.Statfs_t
+	if os.Geteuid() == 0 && unix.Statfs("/run", &run) == nil && run.Type == unix.TMPFS_MAGIC && run.Flags&unix.ST_RDONLY == 0 {
+		return "/run"
+	}
+	return "/dev/shm"
+})
 
 // secretFilesPattern matches the folders of secret files that belong to the supervisor of a service's folder.
 func secretFilesPattern(serviceDir string) string {
@@ -37,7 +47,7 @@ func (p *program) addSecrets(serviceDir string) (err error) {
 // program cannot put a link where the next file will be written.
 func (s *spec) writeSecretFile(serviceDir, name string, value []byte) (path string, err error) {
 	if s.SecretsDir == "" {
-		if s.SecretsDir, err = os.MkdirTemp(secretFilesRoot, secretFilesPattern(serviceDir)); err != nil {
+		if s.SecretsDir, err = os.MkdirTemp(secretFilesRoot(), secretFilesPattern(serviceDir)); err != nil {
 			return "", err
 		}
 		if err := os.Chmod(s.SecretsDir, 0o711); err != nil {
@@ -60,8 +70,11 @@ func (s *spec) removeSecretFiles() {
 
 // removeLeftSecretFiles removes the files of a supervisor that was killed. Its programs died with it.
 func removeLeftSecretFiles(serviceDir string) {
-	left, _ := filepath.Glob(filepath.Join(secretFilesRoot, secretFilesPattern(serviceDir)))
+	left, _ := filepath.Glob(filepath.Join(secretFilesRoot(), secretFilesPattern(serviceDir)))
 	for _, dir := range left {
-		os.RemoveAll(dir)
+		// A program could make a folder of this name that takes for ever to remove.
+		if info, err := os.Lstat(dir); err == nil && int(ownerOf(info)) == os.Geteuid() {
+			os.RemoveAll(dir)
+		}
 	}
 }

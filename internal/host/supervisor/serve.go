@@ -82,6 +82,12 @@ func serve(dir string) error {
 	for {
 		select {
 		case <-s.finished.Done():
+			s.mu.Lock()
+			leaving := s.leaving
+			s.mu.Unlock()
+			if leaving {
+				s.claims.giveUp()
+			}
 			return nil
 		case <-terminated:
 			s.update(s.shutDown)

@@ -4,34 +4,55 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strconv"
+	"sync"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
-// connected is the set of states in which a client may still be waiting for an answer.
-const connected = 1<<unix.BPF_TCP_ESTABLISHED | 1<<unix.BPF_TCP_CLOSE_WAIT
+// These are sets of a socket's states.
+const (
+	listening = 1 << unix.BPF_TCP_LISTEN
+	// connected has the states in which a client may still be waiting for an answer.
+	connected = 1<<unix.BPF_TCP_ESTABLISHED | 1<<unix.BPF_TCP_CLOSE_WAIT
+	anyState  = math.MaxUint32
+)
+
+var loopback = [4]byte{127, 0, 0, 1}
 
 // A tcpSocket is the kernel's description of one socket.
 type tcpSocket struct {
-	inode uint32 // zero until a process has accepted the connection
-	ends  string // both ports and both addresses, as the kernel encodes them
+	port   int
+	ends   string // both ports and both addresses, as the kernel encodes them
+	cookie uint64 // a number that no other socket ever has
+	uid    uint32
+	inode  uint32 // zero while no process has it open, as before a connection is accepted
 }
 
 // name is what the socket is called in /proc/PID/fd.
 func (s tcpSocket) name() string { return fmt.Sprintf("socket:[%d]", s.inode) }
 
-// socketsOn returns the names of a port's sockets that are in a set of states.
-func socketsOn(port int, states uint32) (map[string]bool, error) {
-	sockets, err := listSockets(port, states)
+func namesOf(sockets []tcpSocket) map[string]bool {
 	names := map[string]bool{}
 	for _, socket := range sockets {
 		names[socket.name()] = true
 	}
-	return names, err
+	return names
 }
+
+// socketsOn returns the names of a port's sockets that are in a set of states.
+func socketsOn(port int, states uint32) (map[string]bool, error) {
+	sockets, err := listSockets(port, states)
+	return namesOf(sockets), err
+}
+
+var kernelListsSockets = sync.OnceValue(func() bool {
+	_, err := socketsOf(unix.AF_INET, firstPort, listening)
+	return err == nil
+})
 
 // listSockets asks through sock_diag(7): /proc/net/tcp walks the table of all the machine's connections, which doubled
 // the time that a start takes.
@@ -42,25 +63,74 @@ func listSockets(port int, states uint32) ([]tcpSocket, error) {
 }
 
 func socketsOf(family uint8, port int, states uint32) (sockets []tcpSocket, err error) {
-	// These are struct inet_diag_req_v2, and where the fields are in struct inet_diag_msg.
-	filter := struct {
-		family, protocol uint8
-		_                uint16
-		states           uint32
-		port             [2]byte
-		_                [46]byte
-	}{family: family, protocol: unix.IPPROTO_TCP, states: states}
-	const endsAt, endsBytes, inodeAt = 4, 36, 68
-	binary.BigEndian.PutUint16(filter.port[:], uint16(port))
 	request := nl.NewNetlinkRequest(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP)
-	request.RawData, _ = binary.Append(nil, binary.NativeEndian, filter)
+	request.RawData = socketQuery(family, states, port, 0)
 	answers, err := request.Execute(unix.NETLINK_SOCK_DIAG, unix.SOCK_DIAG_BY_FAMILY)
 	for _, answer := range answers {
-		sockets = append(sockets, tcpSocket{
-			inode: binary.NativeEndian.Uint32(answer[inodeAt:]), ends: string(answer[endsAt : endsAt+endsBytes]),
-		})
+		// The kernel does not select by port among the sockets that are only bound.
+		if socket := parseSocket(answer); socket.port == port {
+			sockets = append(sockets, socket)
+		}
 	}
 	return sockets, err
+}
+
+// finder is the netlink socket of findSocket, which runs twice for each connection to a program, and so keeps it open.
+var finder struct {
+	sync.Mutex
+	fd int
+}
+
+// findSocket returns the socket to which the kernel would give a packet for a port of 127.0.0.1, from another port there. If that
+// other port has no connection to it, this is the listening socket.
+func findSocket(port, from int) (_ tcpSocket, err error) {
+	request := nl.NewNetlinkRequest(unix.SOCK_DIAG_BY_FAMILY, 0)
+	request.RawData = socketQuery(unix.AF_INET, anyState, port, from)
+	finder.Lock()
+	defer finder.Unlock()
+	if finder.fd <= 0 {
+		if finder.fd, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG); err != nil {
+			return tcpSocket{}, err
+		}
+	}
+	// The kernel has answered by the time that the write returns.
+	if _, err := unix.Write(finder.fd, request.Serialize()); err != nil {
+		return tcpSocket{}, err
+	}
+	var answer [256]byte
+	if _, err := unix.Read(finder.fd, answer[:]); err != nil {
+		return tcpSocket{}, err
+	}
+	const typeAt = 4
+	if binary.NativeEndian.Uint16(answer[typeAt:]) != unix.SOCK_DIAG_BY_FAMILY {
+		return tcpSocket{}, unix.ECONNREFUSED
+	}
+	return parseSocket(answer[unix.NLMSG_HDRLEN:]), nil
+}
+
+// socketQuery returns a struct inet_diag_req_v2. A request for a list looks only at its family, states and ports.
+func socketQuery(family uint8, states uint32, port, from int) []byte {
+	const loopbackDevice, anyCookie = 1, math.MaxUint64
+	var address [16]byte
+	copy(address[:], loopback[:])
+	query := binary.NativeEndian.AppendUint32([]byte{family, unix.IPPROTO_TCP, 0, 0}, states)
+	query = binary.BigEndian.AppendUint16(query, uint16(port))
+	query = binary.BigEndian.AppendUint16(query, uint16(from))
+	query = append(append(query, address[:]...), address[:]...)
+	query = binary.NativeEndian.AppendUint32(query, loopbackDevice)
+	return binary.NativeEndian.AppendUint64(query, anyCookie)
+}
+
+// parseSocket reads a struct inet_diag_msg.
+func parseSocket(answer []byte) tcpSocket {
+	const endsAt, endsBytes, cookieAt, uidAt, inodeAt = 4, 36, 44, 64, 68
+	return tcpSocket{
+		port:   int(binary.BigEndian.Uint16(answer[endsAt:])),
+		ends:   string(answer[endsAt : endsAt+endsBytes]),
+		cookie: binary.NativeEndian.Uint64(answer[cookieAt:]),
+		uid:    binary.NativeEndian.Uint32(answer[uidAt:]),
+		inode:  binary.NativeEndian.Uint32(answer[inodeAt:]),
+	}
 }
 
 // An openSocket is a socket that some process has open.

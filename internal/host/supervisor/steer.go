@@ -53,7 +53,7 @@ func (s *supervisor) prepareSteering(p *program) {
 }
 
 func (p *program) findListener() (*openSocket, error) {
-	sockets, err := p.port.listeners()
+	sockets, err := socketsOn(p.port.number, listening)
 	if err != nil {
 		return nil, err
 	}

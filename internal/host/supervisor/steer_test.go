@@ -54,7 +54,7 @@ func TestTheKernelSteersOnlyToTheProgramThatWasPermittedToServe(t *testing.T) {
 
 func TestTheKernelSteersClientsOfEveryAddress(t *testing.T) {
 	r := newSteeringRig(t)
-	port, err := reservePort(0)
+	port, err := new(claims).reservePort(0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -41,6 +41,7 @@ type supervisor struct {
 	log        *logFile
 	containers contain.Runtime
 	layers     oci.Layers
+	claims     claims
 	router     *proxy.Router
 	now        func() time.Duration // the boot clock
 	finished   context.Context
@@ -55,6 +56,8 @@ type supervisor struct {
 	fronts   map[string]*proxy.Front // by address
 	meters   meters
 	exiting  bool
+	// leaving is set if the supervisor exits with nothing left to run, and not because the host is being drained.
+	leaving bool
 }
 
 func newSupervisor(dir string) *supervisor {
@@ -71,6 +74,10 @@ func (s *supervisor) execute(order *api.SupervisorOrder) {
 		if p := s.find(o.Switch.GetProgram()); p != nil {
 			s.switchTo(p, time.Duration(o.Switch.GetByNs()))
 		}
+	case *api.SupervisorOrder_Renew:
+		if p := s.find(o.Renew.GetProgram()); p != nil {
+			p.renewPermit(time.Duration(o.Renew.GetByNs()))
+		}
 	case *api.SupervisorOrder_Stop:
 		if p := s.find(o.Stop); p != nil && order.MakeWay != nil {
 			s.makeWay(p, order.MakeWay)
@@ -78,6 +85,7 @@ func (s *supervisor) execute(order *api.SupervisorOrder) {
 			s.stop(p)
 		}
 	case *api.SupervisorOrder_Exit:
+		s.leaving = len(s.programs) == 0
 		s.shutDown()
 	}
 }

@@ -245,7 +245,7 @@ func TestADaemonIsNotMistakenForAnImpostor(t *testing.T) {
 func TestSupervisorsNeverChooseTheSamePort(t *testing.T) {
 	taken := map[int]bool{}
 	for range 500 {
-		p, err := reservePort(0)
+		p, err := new(claims).reservePort(0)
 		if err != nil || taken[p.number] {
 			t.Fatalf("got %v, %v", p, err)
 		}

@@ -23,21 +23,21 @@ import (
 
 // A node is what every role is started with.
 type node struct {
-	id              *identity.Identity
-	dataDir, listen string
-	log             *slog.Logger
-	metrics         *metrics.Registry
+	id                           *identity.Identity
+	dataDir, listen              string
+	metricsAddress, debugAddress string
+	log                          *slog.Logger
+	metrics                      *metrics.Registry
 }
 
 // nodeCommand makes the command that starts a role. The command enrols the node if it has no credentials, keeps its
 // certificate renewed, and calls run.
 func (a *app) nodeCommand(name string, role api.Role, short string, run func(context.Context, node) error) *cobra.Command {
 	var (
-		n                            node
-		asked                        = &api.Node{Role: role}
-		token                        string
-		metricsAddress, debugAddress string
-		verbose, enrolOnly           bool
+		n                  node
+		asked              = &api.Node{Role: role}
+		token              string
+		verbose, enrolOnly bool
 	)
 	c := command(name, short, func(ctx context.Context, _ []string) (err error) {
 		slog.SetDefault(a.newLogger(verbose))
@@ -51,13 +51,13 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 			}
 		}
 		n.metrics = new(metrics.Registry)
-		if metricsAddress != "" {
-			if err := servePlain("--metrics-listen", metricsAddress, n.metrics.Handler()); err != nil {
+		if n.metricsAddress != "" {
+			if err := servePlain("--metrics-listen", n.metricsAddress, n.metrics.Handler()); err != nil {
 				return err
 			}
 		}
-		if debugAddress != "" {
-			if err := serveDebug(debugAddress, n.metrics); err != nil {
+		if n.debugAddress != "" {
+			if err := serveDebug(n.debugAddress, n.metrics); err != nil {
 				return err
 			}
 		}
@@ -83,9 +83,9 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 	flags.StringVar(&n.dataDir, "data", "", "the `folder` for everything but the credentials")
 	flags.StringVar(&n.listen, "listen", "",
 		"the `address` to listen on (default: the advertised port, on every interface)")
-	flags.StringVar(&metricsAddress, "metrics-listen", "",
+	flags.StringVar(&n.metricsAddress, "metrics-listen", "",
 		"an `address` at which to serve /metrics and /healthz, to anybody, without TLS")
-	flags.StringVar(&debugAddress, "debug-listen", "", "a loopback `address` at which to serve /metrics, /healthz and /debug/pprof/")
+	flags.StringVar(&n.debugAddress, "debug-listen", "", "a loopback `address` at which to serve /metrics, /healthz and /debug/pprof/")
 	flags.BoolVar(&enrolOnly, "enrol-only", false, "exit once --identity has this node's credentials")
 	flags.BoolVarP(&verbose, "verbose", "v", false, "also log debug messages")
 	if role != api.Role_ROLE_CONTROLLER {

@@ -70,6 +70,13 @@ func openCgroups(dir string, h hierarchy) (Runtime, error) {
 	return r, nil
 }
 
+// HasCgroupV2 reports whether this process can give containers cgroups of version 2.
+func HasCgroupV2() bool { return v2.isUsable() }
+
+func (h hierarchy) isUsable() bool {
+	return (&cgroupRuntime{hierarchy: h, parent: ownCgroup(h)}).probe() == nil
+}
+
 // probe finds out whether containers can be made.
 func (r *cgroupRuntime) probe() error {
 	if r.parent == "" {
@@ -107,6 +114,16 @@ func ownCgroup(h hierarchy) string {
 	memberships, _ := os.ReadFile("/proc/self/cgroup")
 	mounts, _ := os.ReadFile("/proc/self/mountinfo")
 	return findCgroup(h, string(memberships), string(mounts))
+}
+
+// CgroupV2Of returns the folder of the cgroup of version 2 that a process was given as a container's first, or "" if it has none.
+func CgroupV2Of(pid int) string {
+	memberships, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
+	mounts, _ := os.ReadFile("/proc/self/mountinfo")
+	if path := findCgroup(v2, string(memberships), string(mounts)); strings.HasPrefix(filepath.Base(path), cgroupPrefix) {
+		return path
+	}
+	return ""
 }
 
 func findCgroup(h hierarchy, memberships, mounts string) string {

@@ -184,7 +184,7 @@ func sweepMarked(ctx context.Context, o owner) error {
 	list := func() []int {
 		roots := stillAlive(known)
 		for _, pid := range numbersIn("/proc") {
-			if m := markOf(pid); m != 0 && m.owner() == o {
+			if m := markOf(pid); m != 0 && m.owner() == o && !inAnothersCgroup(pid, o) {
 				roots = append(roots, pid)
 			}
 		}
@@ -192,4 +192,11 @@ func sweepMarked(ctx context.Context, o owner) error {
 		return pidsOf(known)
 	}
 	return killAll(ctx, list, func() bool { return true })
+}
+
+// inAnothersCgroup reports whether a process is of another service's program. Any process can give itself any mark, and one that kept
+// starting marked children would keep a sweep from ever ending.
+func inAnothersCgroup(pid int, o owner) bool {
+	memberships, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
+	return strings.Contains(string(memberships), cgroupPrefix) && !strings.Contains(string(memberships), o.cgroupPrefix())
 }

@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
 	"syscall"
 
@@ -127,11 +126,7 @@ func CanViewReadOnly() bool {
 
 // Lacks returns one sentence for each thing that keeps this process from containing programs fully, with the remedy.
 func Lacks() (lacks []string) {
-	var errs []error
-	for _, h := range []hierarchy{v2, v1} {
-		errs = append(errs, (&cgroupRuntime{hierarchy: h, parent: ownCgroup(h)}).probe())
-	}
-	if !slices.Contains(errs, nil) {
+	if !v2.isUsable() && !v1.isUsable() {
 		lacks = append(lacks, "programs get no cgroup, so a process that hides where it came from can outlive its program: "+
 			"run the agent as root with a writable /sys/fs/cgroup, or in a systemd unit with Delegate=yes")
 	}

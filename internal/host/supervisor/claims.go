@@ -1,0 +1,96 @@
+package supervisor
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/fleetwave/fleetwave/internal/host/portguard"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+)
+
+// claims is the service's entry in the host's table of ports, which keeps other services' programs from binding them. Where the
+// host has no such table its methods do nothing, and only the checks in port.go are left.
+type claims struct {
+	mu      sync.Mutex
+	table   *portguard.Table
+	service string
+	fixed   []int // the ports that the settings of the latest program name
+	drawn   []int // the ports that have been drawn for programs that have not ended
+}
+
+// claimFixed claims the ports that a program's settings name. They stay claimed while no program runs.
+func (c *claims) claimFixed(p *program) (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if dir := p.order.GetPortsDir(); c.table == nil && dir != "" {
+		if c.table, err = portguard.Open(dir); err != nil {
+			return err
+		}
+	}
+	c.service, c.fixed = p.order.GetEnv()["FLEETWAVE_SERVICE"], p.fixedPorts()
+	return c.publish()
+}
+
+func (c *claims) add(port int) { c.change(func() { c.drawn = append(c.drawn, port) }) }
+
+func (c *claims) remove(port int) {
+	c.change(func() { c.drawn = slices.DeleteFunc(c.drawn, func(drawn int) bool { return drawn == port }) })
+}
+
+// giveUp is for a service that leaves the host.
+func (c *claims) giveUp() { c.change(func() { c.fixed, c.drawn = nil, nil }) }
+
+func (c *claims) change(do func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do()
+	_ = c.publish() // claimFixed has reported what is wrong with the table.
+}
+
+func (c *claims) publish() error {
+	if c.table == nil {
+		return nil
+	}
+	return c.table.Claim(c.service, c.fixed, c.drawn)
+}
+
+// filterFor returns the filter that keeps a program to its own ports and those that nobody has claimed. It may be nil. A program that
+// runs as root gets none, since it could remove it.
+func (c *claims) filterFor(p *program) (portguard.Filter, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.table == nil || p.template.uid() == 0 {
+		return nil, nil
+	}
+	own := p.fixedPorts()
+	for _, port := range p.ports() {
+		own = append(own, port.number)
+	}
+	return c.table.Filter(own)
+}
+
+// applyFilter does nothing on a host that gives programs no cgroup of version 2.
+func applyFilter(filter portguard.Filter, pid int) error {
+	if filter == nil {
+		return nil
+	}
+	if cgroup := contain.CgroupV2Of(pid); cgroup != "" {
+		if err := filter.Attach(cgroup); err != nil {
+			return fmt.Errorf("keeping it from other services' ports: %w", err)
+		}
+	}
+	return nil
+}
+
+// fixedPorts returns the ports that the program's settings name, in order.
+func (p *program) fixedPorts() []int {
+	ports := portguard.PortsOf(append(slices.Collect(maps.Values(p.order.GetPortListens())), p.order.GetListen())...)
+	ports = append(ports, int(p.run.GetPort()))
+	for _, named := range p.run.GetPorts() {
+		ports = append(ports, int(named.GetPort()))
+	}
+	slices.Sort(ports)
+	return slices.DeleteFunc(ports, func(port int) bool { return port == 0 })
+}

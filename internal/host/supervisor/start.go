@@ -1,0 +1,48 @@
+package supervisor
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+// maxPermitWait bounds a launcher's wait for a further permit, because the build was verified before that wait.
+const maxPermitWait = fleet.ExtendedPermitLife
+
+// awaitStart returns nil once the launcher has become the program.
+func (s *supervisor) awaitStart(ctx context.Context, p *program) error {
+	// A short start_timeout is meant for the program, and not for a slow host's preparations.
+	limit := max(fleet.Millis(p.order.GetStartTimeoutMs()), time.Minute)
+	ctx, cancel := withRunningTimeout(ctx, limit)
+	defer cancel()
+	if wait.For(ctx, p.process.started.Done()); p.process.started.Err() == nil {
+		return hostError{fmt.Errorf("was not started: its launcher did not finish within %v", limit)}
+	}
+	s.logf(p, "started as process %d", p.process.pid)
+	return nil
+}
+
+// awaitPermit asks the agent for a further permit, for a launcher whose preparations have used up the last. Preparing again would take
+// just as long. It returns the permit's end, or zero if none comes.
+func (s *supervisor) awaitPermit(p *program) time.Duration {
+	if !p.order.GetRenewable() {
+		return 0
+	}
+	s.update(func() { p.status.AwaitsPermit = true })
+	defer s.update(func() { p.status.AwaitsPermit = false })
+	ctx, cancel := withRunningTimeout(p.wanted, maxPermitWait)
+	defer cancel()
+	ends, _ := wait.Receive(ctx, p.permits)
+	return ends
+}
+
+// renewPermit passes a further permit to a launcher that waits for one. The caller holds mu.
+func (p *program) renewPermit(ends time.Duration) {
+	if p.status.AwaitsPermit {
+		p.status.AwaitsPermit = false
+		wait.SendLatest(p.permits, ends)
+	}
+}
