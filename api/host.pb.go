@@ -229,9 +229,11 @@ func (*ContainmentRequest) Descriptor() ([]byte, []int) {
 type Containment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What the host lacks and what would cure it, a sentence for each. Empty if it has cgroups and mount namespaces.
-	Lacks         []string `protobuf:"bytes,1,rep,name=lacks,proto3" json:"lacks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lacks []string `protobuf:"bytes,1,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	// Why the host cannot enforce a limit, by its key under run.limits.
+	UnenforceableLimits map[string]string `protobuf:"bytes,2,rep,name=unenforceable_limits,json=unenforceableLimits,proto3" json:"unenforceable_limits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Containment) Reset() {
@@ -267,6 +269,13 @@ func (*Containment) Descriptor() ([]byte, []int) {
 func (x *Containment) GetLacks() []string {
 	if x != nil {
 		return x.Lacks
+	}
+	return nil
+}
+
+func (x *Containment) GetUnenforceableLimits() map[string]string {
+	if x != nil {
+		return x.UnenforceableLimits
 	}
 	return nil
 }
@@ -1489,9 +1498,13 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"host.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\x14\n" +
-	"\x12ContainmentRequest\"#\n" +
+	"\x12ContainmentRequest\"\xd2\x01\n" +
 	"\vContainment\x12\x14\n" +
-	"\x05lacks\x18\x01 \x03(\tR\x05lacks\"{\n" +
+	"\x05lacks\x18\x01 \x03(\tR\x05lacks\x12e\n" +
+	"\x14unenforceable_limits\x18\x02 \x03(\v22.fleetwave.v1.Containment.UnenforceableLimitsEntryR\x13unenforceableLimits\x1aF\n" +
+	"\x18UnenforceableLimitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"{\n" +
 	"\x11ProgramLogRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\x12/\n" +
@@ -1632,7 +1645,7 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
@@ -1653,43 +1666,45 @@ var file_host_proto_goTypes = []any{
 	(*Program)(nil),            // 16: fleetwave.v1.Program
 	(*HostMemory)(nil),         // 17: fleetwave.v1.HostMemory
 	(*Record)(nil),             // 18: fleetwave.v1.Record
-	nil,                        // 19: fleetwave.v1.StartProgram.EnvEntry
-	nil,                        // 20: fleetwave.v1.StartProgram.PortListensEntry
-	(*Release)(nil),            // 21: fleetwave.v1.Release
-	(*RequestCounts)(nil),      // 22: fleetwave.v1.RequestCounts
-	(*Signed)(nil),             // 23: fleetwave.v1.Signed
+	nil,                        // 19: fleetwave.v1.Containment.UnenforceableLimitsEntry
+	nil,                        // 20: fleetwave.v1.StartProgram.EnvEntry
+	nil,                        // 21: fleetwave.v1.StartProgram.PortListensEntry
+	(*Release)(nil),            // 22: fleetwave.v1.Release
+	(*RequestCounts)(nil),      // 23: fleetwave.v1.RequestCounts
+	(*Signed)(nil),             // 24: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
-	6,  // 0: fleetwave.v1.ProgramLogRequest.after:type_name -> fleetwave.v1.LogPosition
-	6,  // 1: fleetwave.v1.ProgramLog.end:type_name -> fleetwave.v1.LogPosition
-	10, // 2: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
-	13, // 3: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
-	12, // 4: fleetwave.v1.SupervisorOrder.renew:type_name -> fleetwave.v1.RenewPermit
-	9,  // 5: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
-	21, // 6: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
-	19, // 7: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
-	11, // 8: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
-	20, // 9: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
-	16, // 10: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
-	15, // 11: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
-	22, // 12: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	22, // 13: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
-	21, // 14: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
-	0,  // 15: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
-	1,  // 16: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	23, // 17: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	21, // 18: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	18, // 19: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
-	2,  // 20: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
-	5,  // 21: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	3,  // 22: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
-	7,  // 23: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	4,  // 24: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
-	23, // [23:25] is the sub-list for method output_type
-	21, // [21:23] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 0: fleetwave.v1.Containment.unenforceable_limits:type_name -> fleetwave.v1.Containment.UnenforceableLimitsEntry
+	6,  // 1: fleetwave.v1.ProgramLogRequest.after:type_name -> fleetwave.v1.LogPosition
+	6,  // 2: fleetwave.v1.ProgramLog.end:type_name -> fleetwave.v1.LogPosition
+	10, // 3: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
+	13, // 4: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
+	12, // 5: fleetwave.v1.SupervisorOrder.renew:type_name -> fleetwave.v1.RenewPermit
+	9,  // 6: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
+	22, // 7: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	20, // 8: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
+	11, // 9: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
+	21, // 10: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
+	16, // 11: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
+	15, // 12: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
+	23, // 13: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	23, // 14: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
+	22, // 15: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	0,  // 16: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
+	1,  // 17: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
+	24, // 18: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	22, // 19: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	18, // 20: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	2,  // 21: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
+	5,  // 22: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	3,  // 23: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	7,  // 24: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	4,  // 25: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	24, // [24:26] is the sub-list for method output_type
+	22, // [22:24] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -1711,7 +1726,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -219,7 +219,7 @@ func (h hostAPI) GetContainment(ctx context.Context, _ *api.ContainmentRequest) 
 	if !fleet.IsOperator(wire.Caller(ctx).GetRole()) {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("only an operator may ask what a host lacks"))
 	}
-	return &api.Containment{Lacks: h.lacks}, nil
+	return &api.Containment{Lacks: h.lacks, UnenforceableLimits: contain.UnenforceableLimits()}, nil
 }
 
 func (h hostAPI) GetProgramLog(ctx context.Context, r *api.ProgramLogRequest) (*api.ProgramLog, error) {

@@ -137,6 +137,8 @@ func (w *world) do(words []string) {
 		w.supervisor.Programs = slices.DeleteFunc(w.supervisor.Programs, func(p *api.Program) bool { return p == gone })
 	case "ready":
 		w.ready(w.program(args[0]))
+	case "prepared": // BUILD, whose permit has run out meanwhile
+		w.program(args[0]).AwaitsPermit = true
 	case "crash":
 		w.end(w.program(args[0]), api.Program_FAULT_CRASHED, "crashed")
 	case "kill-supervisor":
@@ -339,10 +341,13 @@ func (w *world) answerSlowAsks() {
 func (w *world) obey(order *api.SupervisorOrder) {
 	defer w.tell()
 	w.supervisor.Done = order.Number
-	if by := max(order.GetStart().GetByNs(), order.GetSwitch().GetByNs()); by != 0 {
+	if by := max(order.GetStart().GetByNs(), order.GetSwitch().GetByNs(), order.GetRenew().GetByNs()); by != 0 {
 		if left := time.Duration(by) - w.now; left != fleet.PermitLife {
 			w.say("(with %v of the permit left)", left)
 		}
+	}
+	for _, p := range w.supervisor.Programs {
+		p.AwaitsPermit = p.AwaitsPermit && p.Id != order.GetRenew().GetProgram()
 	}
 	if start := order.GetStart(); start != nil {
 		p := &api.Program{Id: start.Program, Release: start.Release, Phase: api.Program_PHASE_STARTING, StartedNs: int64(w.now)}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,5 +117,18 @@ func TestKeptAliveClientsOfTheHTTPFrontKeepTheirAddressesWhenProxyProtocolIsTurn
 		if _, got := r.ask(conn, "/"); got != conn.LocalAddr().String() {
 			t.Errorf("nginx sees %q, but the client is %v", got, conn.LocalAddr())
 		}
+	}
+}
+
+func TestANamedPortGetsTheClientsAddressByProxyProtocolToo(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_TCP)
+	r.run.ProxyProtocol = 2
+	admin := r.addNamedPort("admin")
+	command := r.nginx(proxyProtocolSettings+" listen 127.0.0.1:@ADMIN@ proxy_protocol;", "$remote_addr")
+	command[2] = strings.Replace(command[2], "$PORT/", "$PORT/; s/@ADMIN@/$PORT_ADMIN/", 1)
+	r.serve(command)
+	r.address = admin
+	if _, got := r.ask(r.dialAsStranger(), "/"); got != stranger {
+		t.Errorf("nginx sees %q", got)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -19,12 +18,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
-	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 const (
@@ -263,13 +260,7 @@ func (c *checkup) containment(ctx context.Context, name string) {
 		}
 	}
 
-	toHosts := wire.HTTPClient(c.id, api.Role_ROLE_HOST)
-	defer toHosts.CloseIdleConnections()
-	answers, errs := probeAll(ctx, probeTimeout, nodes, func(ctx context.Context, n *api.Node) (*api.Containment, error) {
-		agent := apiconnect.NewHostClient(toHosts, "https://"+n.Address, connect.WithReadMaxBytes(fleet.MaxRequestBytes))
-		return agent.GetContainment(ctx, &api.ContainmentRequest{})
-	})
-
+	answers, errs := c.askContainment(ctx, nodes)
 	lacking := map[string][]string{} // from each gap to the hosts that reported it
 	for i, n := range nodes {
 		lacks := answers[i].GetLacks()
@@ -277,7 +268,7 @@ func (c *checkup) containment(ctx context.Context, name string) {
 			lacks = []string{"the agent cannot be reached from here, so its containment is unknown"}
 		}
 		for _, lack := range lacks[:min(len(lacks), maxProblemsShown)] {
-			lack = strings.Join(strings.Fields(printable(fleet.Clip(lack, fleet.MaxTroubleBytes))), " ")
+			lack = hostsSentence(lack)
 			lacking[lack] = append(lacking[lack], n.Name)
 		}
 	}

@@ -51,6 +51,8 @@ type plan struct {
 	Stages []stagePlan `json:"stages,omitempty"`
 	// Settings lists how the run section differs from what hosts run.
 	Settings []settingChange `json:"settings"`
+	// Warnings says what some of the hosts lack for this service.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 func (a *app) planCommand() *cobra.Command {
@@ -79,6 +81,7 @@ func (a *app) planCommand() *cobra.Command {
 				return err
 			}
 			p := makePlan(service, current, hosts.Hosts, past.GetRollouts())
+			p.Warnings = a.limitWarnings(ctx, service.Run.GetLimits(), hosts.Hosts)
 			if len(args) > 1 {
 				source, err := cut(args[1])
 				if err != nil {
@@ -233,6 +236,9 @@ func (a *app) printPlan(p *plan) {
 	}
 	t.add("Deadline", millis(p.DeadlineMs))
 	a.printf("%s", t)
+	for _, warning := range p.Warnings {
+		a.printf("\n%s.", warning)
+	}
 	if p.Silent > p.MayBeMissing {
 		a.printf("\nA rollout cannot succeed with so many hosts silent. See `fleetwave hosts --troubled`.")
 	}

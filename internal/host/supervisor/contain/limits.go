@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // cpuPeriodMicros is the span over which the kernel measures a program's use of the CPU.
@@ -26,23 +28,24 @@ type setting struct {
 
 // A limit is one controller, and its settings in each version of cgroups.
 type limit struct {
+	key        string // under run.limits
 	controller string
 	v1, v2     []setting
 }
 
 func (l Limits) list() (limits []limit) {
 	if bytes := fmt.Sprint(l.MemoryBytes); l.MemoryBytes > 0 {
-		limits = append(limits, limit{"memory",
+		limits = append(limits, limit{"memory", "memory",
 			[]setting{{"memory.limit_in_bytes", bytes, false}, {"memory.memsw.limit_in_bytes", bytes, true}},
 			[]setting{{"memory.max", bytes, false}, {"memory.swap.max", "0", true}}})
 	}
 	if quota := l.CPUMillis * cpuPeriodMicros / 1000; quota > 0 {
-		limits = append(limits, limit{"cpu",
+		limits = append(limits, limit{"cpu", "cpu",
 			[]setting{{"cpu.cfs_period_us", fmt.Sprint(cpuPeriodMicros), false}, {"cpu.cfs_quota_us", fmt.Sprint(quota), false}},
 			[]setting{{"cpu.max", fmt.Sprint(quota, " ", cpuPeriodMicros), false}}})
 	}
 	if both := []setting{{"pids.max", fmt.Sprint(l.Processes), false}}; l.Processes > 0 {
-		limits = append(limits, limit{"pids", both, both})
+		limits = append(limits, limit{"processes", "pids", both, both})
 	}
 	return limits
 }
@@ -61,22 +64,54 @@ func Limit(c Container, pid int, limits Limits) (Limiter, error) {
 	name := t.runtime.owner.cgroupPrefix() + rand.Text()[:10]
 	for _, l := range limits.list() {
 		if err := t.limiter.add(l, name, pid); err != nil {
-			return nil, fmt.Errorf("this host cannot enforce run.limits: the %s controller of cgroups: %w; "+
-				"run the agent as root with a writable /sys/fs/cgroup", l.controller, err)
+			return nil, fmt.Errorf("this host cannot enforce run.limits.%s: %w", l.key, err)
 		}
 	}
 	return t.limiter, nil
 }
 
-// add enforces one limit, in whichever version of cgroups has its controller. In version 2 the cgroup is made at the top
-// of the tree, because a cgroup that has processes of its own, as the agent's does, cannot pass controllers on.
-func (l *Limiter) add(limit limit, name string, pid int) error {
-	parent, settings := ownCgroup(hierarchy(limit.controller)), limit.v1
-	if parent == "" {
-		parent, settings = topOfV2(), limit.v2
-		if parent == "" {
-			return errors.New("it is not mounted")
+// UnenforceableLimits says why this process cannot enforce a limit, by the limit's key under run.limits.
+func UnenforceableLimits() map[string]string {
+	reasons := map[string]string{}
+	for _, l := range (Limits{MemoryBytes: 1, CPUMillis: 1000, Processes: 1}).list() {
+		if _, _, err := l.place(); err != nil {
+			reasons[l.key] = err.Error()
 		}
+	}
+	return reasons
+}
+
+// place returns the cgroup under which a limit is enforced, in whichever version has its controller. In version 2 that is the
+// top of the tree, because a cgroup that has processes of its own, as the agent's does, cannot pass controllers on.
+func (l limit) place() (parent string, inV2 bool, err error) {
+	if parent = ownCgroup(hierarchy(l.controller)); parent == "" {
+		if parent, inV2 = topOfV2(), true; parent == "" {
+			return "", false, fmt.Errorf("no cgroups with the %s controller are mounted: mount cgroup v2 at /sys/fs/cgroup", l.controller)
+		}
+		if offered, _ := os.ReadFile(filepath.Join(parent, "cgroup.controllers")); !slices.Contains(strings.Fields(string(offered)), l.controller) {
+			return "", false, fmt.Errorf("%s lacks the %s controller: boot with cgroup_enable=%[2]s, or, if the host is a container, "+
+				"delegate that controller to it", parent, l.controller)
+		}
+	}
+	switch err := unix.Access(parent, unix.W_OK); {
+	case err == nil:
+		return parent, inV2, nil
+	case os.Geteuid() != 0:
+		return "", false, fmt.Errorf("the agent may not write to %s: run it as root", parent)
+	default:
+		return "", false, fmt.Errorf("%s cannot be written to (%w): mount it for writing", parent, err)
+	}
+}
+
+// add enforces one limit.
+func (l *Limiter) add(limit limit, name string, pid int) error {
+	parent, inV2, err := limit.place()
+	if err != nil {
+		return err
+	}
+	settings := limit.v1
+	if inV2 {
+		settings = limit.v2
 		if err := (&cgroup{parent}).set("cgroup.subtree_control", "+"+limit.controller); err != nil {
 			return err
 		}

@@ -1,0 +1,28 @@
+package supervisor
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+)
+
+func TestALauncherWhosePermitHasRunOutWaitsForOneThatHasNot(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	r.run.Command = []string{"sleep", "600"}
+	id := r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
+		Program: 1, Release: &api.Release{Run: r.run}, ByNs: int64(clock.Boot()), Renewable: true, Dir: r.build,
+		StartTimeoutMs: r.run.Health.StartTimeoutMs,
+	}}})
+	for _, ends := range []time.Duration{clock.Boot(), longPermit()} {
+		supervisortest.Eventually(t, "it awaits a permit", func() bool { return r.fresh(id).AwaitsPermit })
+		if strings.Contains(r.log(), "started as process") {
+			t.Fatal("it has started without a permit")
+		}
+		r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Renew{Renew: &api.RenewPermit{Program: id, ByNs: int64(ends)}}})
+	}
+	r.await(id, api.Program_PHASE_READY)
+}

@@ -1,0 +1,166 @@
+package breakin
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+)
+
+// A sharedHost is one host of a target, on which services run as users of their own.
+type sharedHost struct {
+	*target
+	node *api.Node
+	// mail is a folder that any user may write to. Programs and the test tell each other there how far they have got.
+	mail string
+}
+
+func newSharedHost(t *testing.T) sharedHost {
+	if os.Geteuid() != 0 {
+		t.Skip("services have users of their own only under a root agent")
+	}
+	devtest.Need(t, "python3")
+	f := newTarget(t)
+	return f.sharedHost(t, 0)
+}
+
+func (f target) sharedHost(t *testing.T, i int) sharedHost {
+	f.t = t
+	mail := must(os.MkdirTemp(filepath.Dir(f.Dir), "mail"))(t)
+	must(0, os.Chmod(mail, 0o777))(t)
+	return sharedHost{&f, f.Of(host)[i], mail}
+}
+
+func (h sharedHost) write(dir, name, text string) string {
+	path := filepath.Join(dir, name)
+	must(0, os.WriteFile(path, []byte(text), 0o755))(h.t)
+	return path
+}
+
+// await returns a file of the mail folder, once it has any text.
+func (h sharedHost) await(name string) (text string) {
+	h.t.Helper()
+	h.eventually("a program to write "+name, func() bool {
+		bytes, _ := os.ReadFile(filepath.Join(h.mail, name))
+		text = string(bytes)
+		return text != ""
+	})
+	return text
+}
+
+// define makes a service of this host alone, from the keys of its run section.
+func (h sharedHost) define(name, run string) {
+	h.Do(h.t, "apply", h.write(h.t.TempDir(), "service.yaml",
+		fmt.Sprintf("name: %s\nrun: {%s}\nhosts: {name: %s}\nrollout: {deadline: 1m}\n", name, run, h.node.Name)))
+}
+
+const pythonPrelude = `
+import fcntl, os, socket, time
+os.chdir(%q)
+def tell(name, text="yes"):
+    open(name + ".new", "w").write(text)
+    os.rename(name + ".new", name)
+def hear(name):
+    while not os.path.exists(name): time.sleep(0.01)
+    return open(name).read()
+def take(ip, port, listen=True):
+    s = socket.socket(socket.AF_INET6 if ":" in ip else socket.AF_INET)
+    s.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, listen)
+    try: s.bind((ip, int(port)))
+    except OSError: return None
+    if listen: s.listen()
+    return s
+`
+
+// shipPython ships a script, with some more keys for its run section.
+func (h sharedHost) shipPython(name, run, script string) {
+	h.t.Helper()
+	h.define(name, "command: [/usr/bin/python3, run.py], "+run)
+	build := h.t.TempDir()
+	h.write(build, "run.py", fmt.Sprintf(pythonPrelude, h.mail)+script+"\ntime.sleep(600)\n")
+	h.Do(h.t, "ship", build, "--service", name)
+}
+
+// restartsAgentDespite has a script do its worst while the agent is down. The script tells "done" when it has.
+func (h sharedHost) restartsAgentDespite(script string) {
+	h.shipPython("thief", "", "hear('agent is down')\n"+script+"\ntell('done')")
+	h.Halt(h.node)
+	h.write(h.mail, "agent is down", "yes")
+	h.await("done")
+	must(0, h.Restart(h.node))(h.t)
+	h.shipPython("other", "", "")
+}
+
+func TestAProgramCannotLockTheAgentOut(t *testing.T) {
+	h := newSharedHost(t)
+	h.restartsAgentDespite(fmt.Sprintf(`
+data = %q
+for path in [data] + [os.path.join(folder, name) for folder, folders, files in os.walk(data) for name in folders + files]:
+    try: fcntl.flock(os.open(path, os.O_RDONLY | os.O_NONBLOCK), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError: pass`, filepath.Join(h.Dir, "data", h.node.Name)))
+}
+
+func TestAProgramCannotTakeTheAgentsPorts(t *testing.T) {
+	h := newSharedHost(t)
+	h.restartsAgentDespite(fmt.Sprintf(`held = [take(*address.split(":")) for address in [%q, %q]]`, h.node.Address, h.MetricsAddress(h.node)))
+}
+
+// The thief lets go as soon as its victim has failed, so that looking at the ports afterwards would show nothing.
+func TestAProgramCannotTakeAnotherServicesPorts(t *testing.T) {
+	h := newSharedHost(t)
+	h.shipPython("thief", "", `
+port, admin = hear("ports").split()
+held = [take("127.0.0.1", port, listen=False), take("::", port, listen=False), take("127.0.0.1", admin)]
+tell("taken", str([s.getsockname() for s in held if s]))
+hear("failed")
+held = None
+tell("released")`)
+	main, admin := supervisortest.Address(), supervisortest.Address()
+	h.shipPython("victim", fmt.Sprintf("listen: %q, front: tcp, ports: {admin: {listen: %q}}", main, admin), `
+tell("ports", os.environ["PORT"] + " " + os.environ["PORT_ADMIN"])
+hear("taken")
+held = [take("127.0.0.1", os.environ[name]) for name in ["PORT", "PORT_ADMIN"]]
+if None in held:
+    tell("failed")
+    hear("released")
+    exit(1)`)
+	if taken := h.await("taken"); taken != "[]" {
+		t.Errorf("the thief has bound %s", taken)
+	}
+}
+
+func TestAProgramCannotTakeTheAddressOfAServiceThatIsDown(t *testing.T) {
+	h := newSharedHost(t)
+	address := supervisortest.Address()
+	h.shipPython("victim", fmt.Sprintf("listen: %q, front: tcp", address), `held = take("127.0.0.1", os.environ["PORT"])`)
+	ip, port, _ := net.SplitHostPort(address)
+	h.shipPython("thief", "", fmt.Sprintf(`
+hear("victim is down")
+tell("while down", str(take(%q, %s)))
+hear("victim is deleted")
+while not take(%[1]q, %s): time.sleep(0.01)
+tell("free")`, ip, port))
+
+	h.Halt(h.node)
+	must(0, supervisor.Stop(t.Context(), filepath.Join(h.Dir, "data", h.node.Name, "services", "victim")))(t)
+	h.write(h.mail, "victim is down", "yes")
+	if got := h.await("while down"); !strings.HasPrefix(got, "None") {
+		t.Fatalf("the thief has %s", got)
+	}
+
+	must(0, h.Restart(h.node))(t)
+	h.eventually("the victim to listen again", func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	})
+	h.Do(t, "delete", "victim", "--yes")
+	h.write(h.mail, "victim is deleted", "yes")
+	h.await("free")
+}
