@@ -32,7 +32,7 @@ func link(path, target string) []image.Entry {
 }
 
 // shipImage returns what ship printed, and whether it succeeded.
-func (h sharedHost) shipImage(name string, f forgery) (output string, shipped bool) {
+func (h sharedHost) shipImage(name string, f forgery, flags ...string) (output string, shipped bool) {
 	mounts := f.mounts
 	for _, path := range []string{"/usr", "/bin", "/lib", "/lib64"} {
 		if _, err := os.Stat(path); err == nil {
@@ -49,7 +49,7 @@ func (h sharedHost) shipImage(name string, f forgery) (output string, shipped bo
 		Config:  image.Config{Command: []string{"/bin/sh", "-c", f.script + "\necho the end; exec sleep 600"}, WorkingDir: f.workingDir},
 		Entries: f.entries,
 	}))(h.t)))
-	text, err := h.Command("ship", build, "--service", name).CombinedOutput()
+	text, err := h.Command(append([]string{"ship", build, "--service", name}, flags...)...).CombinedOutput()
 	return string(text), err == nil
 }
 
@@ -87,7 +87,7 @@ func TestAnImageCannotMakeRootTouchTheHost(t *testing.T) {
 		"by a link from a mounted file to the null device": func(h sharedHost) {
 			file := h.write(h.mail, "file", "root's")
 			defer h.expectUntouched(file, "root's")
-			h.expectRefused("null", forgery{settings: "user: nobody", mounts: []string{file}, entries: link(file, "/dev/null")}, "its links lead to /dev/null")
+			h.expectRefused("device", forgery{settings: "user: nobody", mounts: []string{file}, entries: link(file, "/dev/null")}, "its links lead to /dev/null")
 		},
 		"by a link from one mount into another": func(h sharedHost) {
 			file, folder := h.write(h.mail, "file", "root's"), must(os.MkdirTemp(h.mail, "a"))(h.t)
@@ -104,7 +104,7 @@ func TestAnImageCannotMakeRootTouchTheHost(t *testing.T) {
 			planted := filepath.Join(h.mail, "settings")
 			must(0, os.Symlink(h.Admin(), planted))(h.t)
 			must(0, os.Lchown(planted, 65534, 65534))(h.t)
-			go h.shipImage("planted", forgery{settings: "user: nobody", mounts: []string{planted}})
+			h.shipImage("planted", forgery{settings: "user: nobody", mounts: []string{planted}}, "--detach")
 			h.eventually("the host to refuse", func() bool {
 				hosts, _ := h.Command("hosts", "--service", "planted", "--json").CombinedOutput()
 				return strings.Contains(string(hosts), "only root's links are followed")

@@ -160,7 +160,7 @@ tell("free")`, ip, port))
 		conn, err := net.Dial("tcp", address)
 		return err == nil && conn.Close() == nil
 	})
-	h.Do(t, "delete", "victim", "--yes")
+	h.Do(t, "delete", "victim", "--reason", "test")
 	h.write(h.mail, "victim is deleted", "yes")
 	h.await("free")
 }
