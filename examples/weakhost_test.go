@@ -49,7 +49,7 @@ func TestAHostThatTakesLongerThanAPermitToPrepareAProgramStartsItOnce(t *testing
 
 	service := deployed{fleet: f, name: "slow"}
 	applyRun(t, f, service.name, "{runtime: container}\nrollout: {deadline: 1m}")
-	f.Do(t, "ship", "--image", imagetest.Save(t, withScript(t, must(tarball.ImageFromPath(archive, nil)), "root", "")), "--service", service.name)
+	service.runScript(t, imagetest.Save(t, withScript(t, must(tarball.ImageFromPath(archive, nil)), "root", "")))
 	if log := service.log(); strings.Count(log, "started as process") != 1 || strings.Contains(log, "permit ran out") {
 		t.Error(log)
 	}

@@ -77,6 +77,7 @@ day and a 10 GB program.
 | [swell](swell.md) | What broke under a very large fleet: rules that are right for one host, and ruinous for thousands. |
 | [status-to-relays](status-to-relays.md) | Status once crowded out permits, and is now paced. |
 | [reconcile](reconcile.md) | When a host blames a build, gives up, and comes back. |
+| [neighbours](neighbours.md) | Keeping one service from another's ports and clients, and an image from leading root to the host's files. |
 | [containment](containment.md) | Stopping all that a program started, and keeping it from writing to its build. |
 | [supervisor](supervisor.md) | Starting inside a permit, and switching without losing a request. |
 | [drain](drain.md) | What freezing an idle program saves, and two timeouts that ran at different speeds. |

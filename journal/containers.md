@@ -46,6 +46,11 @@ Making the attribute layer for 50,000 files took 1.06 s on one thread with whole
 change, and on 2 of 6 after it. The supervisor keeps the layer, so the second attempt succeeded each time, and the failure is never put
 down to the build. Making the layer while the build is staged would remove the cost, and has not been done.
 
+Trying again helped only because the layer was kept. On a very slow host one start failed eleven times, since each attempt began anew.
+A longer permit would have slowed every rollback. So a launcher that is prepared and finds its permit used up now says so, and the agent
+gets it another. Only arming the timer and `exec` must fit into a permit. On the same host a program without checks had been called ready
+four times while it was still a launcher. Readiness now waits for the `exec`.
+
 ## Users
 
 "The image's own user" and "never root unless the file asks" conflict for the many images that run as root. A user namespace

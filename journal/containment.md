@@ -50,4 +50,4 @@ also told not to write any.
 
 Supervisors lock a port by binding an abstract socket, and any user can bind those, or the 4,536 ports themselves. Moving the locks to
 a folder of root's would have cured only the first. Now neither is needed: after 200 draws the supervisor takes a port that the kernel
-chooses. What makes a port safe was always the check of who holds the socket.
+chooses. What makes a port safe was always the check of who holds the socket. (That was wrong too: see [neighbours](neighbours.md).)

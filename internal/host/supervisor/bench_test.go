@@ -76,3 +76,13 @@ func BenchmarkQuietSupervisor(b *testing.B) {
 	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 	b.ReportMetric(float64(len(threads)), "threads")
 }
+
+// BenchmarkConnection is a new client with one request, for which the tcp front makes a new connection to the program.
+func BenchmarkConnection(b *testing.B) {
+	r := newRig(b, api.Run_FRONT_TCP)
+	r.run.Health.IntervalMs = 500
+	r.serve(supervisortest.Command("v"))
+	for b.Loop() {
+		r.expect("/", "v")
+	}
+}
