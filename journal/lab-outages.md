@@ -54,7 +54,8 @@ A hook logs those pushes, since polling could miss a ref that is soon deleted.
 
 ## Two failures of `chaos` that had been unexplained
 
-Both came again at the first try, with the same seeds. We had guessed that both lay in the checker. Both begin in the product.
+Both came again at the first try, with the same seeds. We had guessed that both lay in the checker. Both begin in the product,
+and the lab made the second worse.
 
 - **A new host ran an old build** (`--stages --seed 463`). It enrolled in the first stage's region at 84.6 s, while a rollout was running in the
   second. A host follows the last stage until the leader regroups the stages, and the leader does not regroup while any rollout runs. So
@@ -65,3 +66,7 @@ Both came again at the first try, with the same seeds. We had guessed that both 
   Its authors landed it again. Built without the next culprit, the new commit gave the very build that had been barred, so it was blamed
   with no run at all, and reverted. A trial would have shown that the parent crashes too. The checker's words were misleading: it said that commit 17
   was reverted again, where it was the commit that had landed its change.
+
+  Two flaws of the lab turned that into a loop, which another run showed: a revert and a landing every 7 s, for as long as the run lasted. In `chaos` each
+  change carries a whole payload, so landing it again gave the barred build even on top of later commits, as no real tree would. And the authors
+  never tired of it. Now such a change gets new bytes when it lands again, and the authors land any one program again only once.

@@ -24,10 +24,15 @@ func TestOutagesAndKilledProgramsHaveTheirEffects(t *testing.T) {
 	var refusing, crashing []string
 	var gitBack, firstSeen time.Duration
 	var merged string
+	started := map[int]time.Duration{}
 	for _, e := range events {
 		switch {
 		case e.Probe != nil && e.Probe.Program != "" && e.Probe.Error != "":
 			refusing = append(refusing, e.Probe.Host)
+		case e.Process != nil && e.Process.What == history.Started:
+			started[e.Process.PID] = e.At
+		case e.Process != nil && e.Process.What == history.Ready && e.At-started[e.Process.PID] < time.Second/2:
+			t.Errorf("a program was ready after %v, which is sooner than the service's start_s", e.At-started[e.Process.PID])
 		case e.Process != nil && e.Process.Outage == scenario.OfStart:
 			crashing = append(crashing, e.Process.Host)
 		case e.Fault != nil && e.Fault.Undone && e.Fault.Spec.Of == scenario.OfGit:

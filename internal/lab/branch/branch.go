@@ -5,6 +5,7 @@
 package branch
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -110,7 +111,7 @@ func (b *Branch) ParentOf(plan *Plan) *Commit {
 }
 
 // Compose returns the tree that an author would push now. With a nil plan it only lands again what is overdue, and is nil
-// if nothing is.
+// if nothing is, or if the authors have landed that very program before: the changes then wait for the next commit.
 func (b *Branch) Compose(plan *Plan) program.Tree {
 	head, latest := b.ParentOf(plan).Tree, plan
 	if plan == nil {
@@ -143,7 +144,17 @@ func (b *Branch) Compose(plan *Plan) program.Tree {
 		amended.Amendments++
 		tree[p.indexIn(head)] = &amended
 	}
+	if plan == nil && b.hasLandedAgain(tree.Recipe().ID()) {
+		return nil
+	}
 	return tree
+}
+
+// hasLandedAgain reports whether some commit that only landed others again builds a program.
+func (b *Branch) hasLandedAgain(id string) bool {
+	return slices.ContainsFunc(b.Commits, func(c *Commit) bool {
+		return c.Program == id && c.Position == 0 && !c.ByFleetwave && len(c.Restores) > 0
+	})
 }
 
 // conflictsOf lists the culprits whose lines a plan changes, if it is merged now.
@@ -174,6 +185,10 @@ func (p *Plan) withoutFault(number int) *program.Change {
 	again.Number, again.Fault = number, nil
 	if again.Edit != nil {
 		again.Start = nil
+	} else if again.Start != nil {
+		// A whole payload hides the changes before it. With its old bytes, a different tree would give an old build.
+		again.Start = new(*again.Start)
+		again.Start.Key += fmt.Sprint("-", number)
 	}
 	return &again
 }

@@ -168,3 +168,30 @@ func TestAuthorsRevertAFaultButNotItsFix(t *testing.T) {
 		t.Error("commit 4 can be reverted twice")
 	}
 }
+
+func TestAuthorsDoNotLandTheSameProgramAgainAndAgain(t *testing.T) {
+	s := newStory(t, "count: 3")
+	s.mergeUpTo(2)
+	s.revert(t, "2")
+	s.Merged("again", 0, s.Compose(nil), nil)
+	s.revert(t, "again")
+	if s.Compose(nil) != nil {
+		t.Fatal("the authors push a third time what has been reverted twice")
+	}
+	s.mergeUpTo(3)
+	if next := s.Commit("3"); !slices.Equal(next.Restores, []string{"2"}) {
+		t.Errorf("the next commit is %+v", next.Merge)
+	}
+}
+
+func TestAWholePayloadThatLandsAgainIsANewProgram(t *testing.T) {
+	s := newStory(t, "count: 3")
+	for _, p := range s.toMerge {
+		p.Start, p.Edit = new(program.NewPayload(1000, 1)), nil
+	}
+	s.mergeUpTo(3)
+	s.revert(t, "2")
+	if again := s.Merged("again", 0, s.Compose(nil), nil); again.Program == s.Commit("2").Program {
+		t.Error("a tree with commit 3 builds the very program that commit 2 built without it")
+	}
+}
