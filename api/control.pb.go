@@ -318,9 +318,8 @@ type ApplyServiceResponse struct {
 	HostCount uint32                 `protobuf:"varint,1,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	// The run section differs from what hosts are running. It takes effect with the next rollout.
 	NeedsRollout bool `protobuf:"varint,2,opt,name=needs_rollout,json=needsRollout,proto3" json:"needs_rollout,omitempty"`
-	// The builds that were barred under the settings that this order replaces, oldest first. With retry, their bars have
-	// been lifted. If retry is set and the settings are unchanged, these are the builds barred under the previous
-	// settings.
+	// The builds that were barred under the settings that this order replaces, oldest first. With retry, all that were barred
+	// under other settings than the new ones: their bars have been lifted.
 	BarredBuilds []string `protobuf:"bytes,10,rep,name=barred_builds,json=barredBuilds,proto3" json:"barred_builds,omitempty"`
 	// If the settings that were applied last had been withdrawn: the rollout that they were withdrawn with.
 	SettingsWithdrawnWith string           `protobuf:"bytes,11,opt,name=settings_withdrawn_with,json=settingsWithdrawnWith,proto3" json:"settings_withdrawn_with,omitempty"`
@@ -1102,7 +1101,7 @@ type BarredBuild struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Build  string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The build is barred only with the settings that it failed with.
+	// Always false. Settings that fail on the stable build are rejected, and bar nothing.
 	OnlyWithItsSettings bool `protobuf:"varint,3,opt,name=only_with_its_settings,json=onlyWithItsSettings,proto3" json:"only_with_its_settings,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

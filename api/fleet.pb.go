@@ -420,9 +420,9 @@ const (
 	// The run has not ended.
 	CanaryRun_RESULT_UNSPECIFIED CanaryRun_Result = 0
 	CanaryRun_RESULT_PASSED      CanaryRun_Result = 1
-	// Two hosts proved that the build failed on them. The build is barred.
+	// The build is held back from the train. Only a trial can bar it.
 	CanaryRun_RESULT_FAILED CanaryRun_Result = 2
-	// The run showed nothing either way, and bars nothing.
+	// The run showed nothing either way.
 	CanaryRun_RESULT_CANCELLED CanaryRun_Result = 3
 )
 
@@ -2569,32 +2569,40 @@ func (x *Canaries) GetGroupSize() uint32 {
 	return 0
 }
 
-// One build's bake on one group of canaries. It is not a rollout, and never makes a good release. It ends once.
+// One bake of a release on canaries, which start its program afresh. It is not a rollout, and never makes a good release.
 type CanaryRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The commit for which the run was started. Its result holds for every commit that has the same build.
+	// The commit for which the run was started. Its result holds for every commit that has the same build. It is empty for a
+	// run of the stable release, which shows whether the hosts can run anything.
 	Commit string `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	Build  string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
 	// A digest of the settings that the build ran under. The result says nothing about other settings.
 	Settings string `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
-	// The group's number, from 1.
+	// The number, from 1, of the group that its first host is in.
 	Group uint32 `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
-	// When the group began to fetch the build, when it was told to run it, and when the run ended.
+	// When the hosts began to fetch the build, when they were told to run it, and when the run ended.
 	Started *Stamp           `protobuf:"bytes,6,opt,name=started,proto3" json:"started,omitempty"`
 	Opened  *Stamp           `protobuf:"bytes,7,opt,name=opened,proto3" json:"opened,omitempty"`
 	Ended   *Stamp           `protobuf:"bytes,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	Result  CanaryRun_Result `protobuf:"varint,9,opt,name=result,proto3,enum=fleetwave.v1.CanaryRun_Result" json:"result,omitempty"`
 	// The evidence for the result. After a failure it quotes the end of the program's output on one host.
 	Reason string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The regions in which hosts proved that the build passed or, for any other result, that it failed.
+	// The regions in which the build passed or, for any other result, failed.
 	Regions []string `protobuf:"bytes,11,rep,name=regions,proto3" json:"regions,omitempty"`
-	// The hosts that proved, in this run or an earlier one of the same release, that the build failed on them.
+	// The hosts on which the build failed.
 	FailedOn []string `protobuf:"bytes,12,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"`
-	// For a failed run: two hosts proved that the program never even became ready.
-	FailedAtStart bool `protobuf:"varint,13,opt,name=failed_at_start,json=failedAtStart,proto3" json:"failed_at_start,omitempty"`
-	// The regions in which hosts have proved that the program starts. It is recorded only if the next commit's does not.
-	StartedIn     []string `protobuf:"bytes,14,rep,name=started_in,json=startedIn,proto3" json:"started_in,omitempty"`
+	// For a failed run: the program never became healthy on those hosts.
+	FailedAtStart bool     `protobuf:"varint,13,opt,name=failed_at_start,json=failedAtStart,proto3" json:"failed_at_start,omitempty"`
+	Hosts         []string `protobuf:"bytes,15,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// For both runs of a trial's round: 1 or 2.
+	Round uint32 `protobuf:"varint,16,opt,name=round,proto3" json:"round,omitempty"`
+	// In a trial, this is the run of the suspect's parent.
+	Control bool `protobuf:"varint,17,opt,name=control,proto3" json:"control,omitempty"`
+	// For the suspect's failed run in a trial: its parent ran beside it for longer, and did not fail.
+	Outlasted bool `protobuf:"varint,18,opt,name=outlasted,proto3" json:"outlasted,omitempty"`
+	// For a failed run: the release had passed in those regions before, so the failure is not held against it.
+	HadPassed     bool `protobuf:"varint,19,opt,name=had_passed,json=hadPassed,proto3" json:"had_passed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2720,11 +2728,39 @@ func (x *CanaryRun) GetFailedAtStart() bool {
 	return false
 }
 
-func (x *CanaryRun) GetStartedIn() []string {
+func (x *CanaryRun) GetHosts() []string {
 	if x != nil {
-		return x.StartedIn
+		return x.Hosts
 	}
 	return nil
+}
+
+func (x *CanaryRun) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *CanaryRun) GetControl() bool {
+	if x != nil {
+		return x.Control
+	}
+	return false
+}
+
+func (x *CanaryRun) GetOutlasted() bool {
+	if x != nil {
+		return x.Outlasted
+	}
+	return false
+}
+
+func (x *CanaryRun) GetHadPassed() bool {
+	if x != nil {
+		return x.HadPassed
+	}
+	return false
 }
 
 type TrafficPolicy struct {
@@ -3053,7 +3089,7 @@ func (x *Build) GetUploadBase() string {
 // A build and the way to run it. This is what a host activates.
 type Release struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A digest of build and run.
+	// A digest of build and run. In a canary run it also covers the run's id, so that hosts start the program afresh.
 	Id        string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Build     string `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
 	Run       *Run   `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
@@ -3063,8 +3099,12 @@ type Release struct {
 	Commit  string `protobuf:"bytes,6,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The revision of the service's settings that run comes from.
 	SettingsRevision uint32 `protobuf:"varint,90,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
-	// Counts the releases of a service with stages as they enter the first stage, and stays the same in the later ones.
-	Sequence      uint64 `protobuf:"varint,170,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Counts a service's releases as they enter the first stage, and stays the same in the later ones.
+	Sequence uint64 `protobuf:"varint,170,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Set if the build leaves out commits that a later commit reverts: those, and the commit that it was built from, which
+	// the repository has under refs/fleetwave/.
+	Without       []string `protobuf:"bytes,20,rep,name=without,proto3" json:"without,omitempty"`
+	BuiltFrom     string   `protobuf:"bytes,21,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3153,6 +3193,20 @@ func (x *Release) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Release) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+func (x *Release) GetBuiltFrom() string {
+	if x != nil {
+		return x.BuiltFrom
+	}
+	return ""
 }
 
 // A build to fetch ahead of need.
@@ -3651,8 +3705,8 @@ type Rollout struct {
 	ChosenBecause string `protobuf:"bytes,16,opt,name=chosen_because,json=chosenBecause,proto3" json:"chosen_because,omitempty"`
 	// Time that is missing from the fleet's clock because log entries were lost. It still counts against the deadline.
 	LostMs int64 `protobuf:"varint,30,opt,name=lost_ms,json=lostMs,proto3" json:"lost_ms,omitempty"`
-	// The revision of the service's settings when the rollout was accepted. If that revision had been withdrawn, the
-	// release has the settings of the stable one instead.
+	// The revision of the service's settings when the rollout was accepted, and whether the release leaves out some of them
+	// because they have been rejected.
 	SettingsRevision uint32 `protobuf:"varint,50,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	SettingsWithheld bool   `protobuf:"varint,51,opt,name=settings_withheld,json=settingsWithheld,proto3" json:"settings_withheld,omitempty"`
 	// The leader started it, to bring new settings to the stable build.
@@ -4399,7 +4453,7 @@ func (x *Withdrawal) GetReason() string {
 type Revert struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Decided *Stamp                 `protobuf:"bytes,1,opt,name=decided,proto3" json:"decided,omitempty"`
-	// The two or more hosts or builders that proved the failure. Empty if the revert was refused without being tried.
+	// The hosts or builders on which the culprit failed its trial. Empty if it has had none.
 	ProvedBy []string `protobuf:"bytes,2,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
 	// The commit that reverts the culprit.
 	Commit string `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
@@ -4476,7 +4530,129 @@ func (x *Revert) GetRefusedOn() []string {
 	return nil
 }
 
-// One commit on the first-parent line of a service's branch.
+// What one attempt to build a commit showed. It has a build, a failure or a conflict.
+type BuildResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The commits that were left out, oldest first.
+	Without []string `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
+	Builder string   `protobuf:"bytes,2,opt,name=builder,proto3" json:"builder,omitempty"`
+	Ended   *Stamp   `protobuf:"bytes,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	TookMs  int64    `protobuf:"varint,4,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
+	Build   string   `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`
+	Failure string   `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The commit conflicts with leaving the others out.
+	Conflicts bool `protobuf:"varint,7,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// The commit under refs/fleetwave/ that was built. Without one, a build that leaves out commits never ships.
+	BuiltFrom string `protobuf:"bytes,8,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
+	// For a round of a trial: the commit that was built beside it, and whether that failed.
+	Control       string `protobuf:"bytes,9,opt,name=control,proto3" json:"control,omitempty"`
+	ControlFailed bool   `protobuf:"varint,10,opt,name=control_failed,json=controlFailed,proto3" json:"control_failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildResult) Reset() {
+	*x = BuildResult{}
+	mi := &file_fleet_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildResult) ProtoMessage() {}
+
+func (x *BuildResult) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
+func (*BuildResult) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *BuildResult) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+func (x *BuildResult) GetBuilder() string {
+	if x != nil {
+		return x.Builder
+	}
+	return ""
+}
+
+func (x *BuildResult) GetEnded() *Stamp {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *BuildResult) GetTookMs() int64 {
+	if x != nil {
+		return x.TookMs
+	}
+	return 0
+}
+
+func (x *BuildResult) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *BuildResult) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *BuildResult) GetConflicts() bool {
+	if x != nil {
+		return x.Conflicts
+	}
+	return false
+}
+
+func (x *BuildResult) GetBuiltFrom() string {
+	if x != nil {
+		return x.BuiltFrom
+	}
+	return ""
+}
+
+func (x *BuildResult) GetControl() string {
+	if x != nil {
+		return x.Control
+	}
+	return ""
+}
+
+func (x *BuildResult) GetControlFailed() bool {
+	if x != nil {
+		return x.ControlFailed
+	}
+	return false
+}
+
+// One commit on the first-parent line of a service's branch. The fields about its build, its canary run and its blame are
+// derived from the service's results.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4508,28 +4684,27 @@ type Commit struct {
 	RevertedWith string `protobuf:"bytes,63,opt,name=reverted_with,json=revertedWith,proto3" json:"reverted_with,omitempty"`
 	// Set on a culprit once Fleetwave has decided whether to revert it.
 	Revert *Revert `protobuf:"bytes,64,opt,name=revert,proto3" json:"revert,omitempty"`
-	// Set if it lies between reverted commits and their revert. It is then built without these, oldest first. Such a build
-	// can show whether the commit is bad too, but is not on the branch, and so never ships.
+	// Set if it is built without some earlier commits, oldest first: those that a later commit reverts, and suspects. Such a
+	// build ships only once all of them have been reverted.
 	Without []string `protobuf:"bytes,65,rep,name=without,proto3" json:"without,omitempty"`
-	// The results of earlier attempts to build it are ignored, because `without` has changed since.
-	FirstValidAttempt uint32 `protobuf:"varint,66,opt,name=first_valid_attempt,json=firstValidAttempt,proto3" json:"first_valid_attempt,omitempty"`
+	// The latest attempts to build it, oldest first.
+	Results []*BuildResult `protobuf:"bytes,67,rep,name=results,proto3" json:"results,omitempty"`
 	// The commits that a merge commit brought in.
 	Merged []string `protobuf:"bytes,15,rep,name=merged,proto3" json:"merged,omitempty"`
 	// The id, subject and author of the newest 50 of those.
 	MergedCommits []*Commit `protobuf:"bytes,21,rep,name=merged_commits,json=mergedCommits,proto3" json:"merged_commits,omitempty"`
 	// Set only until the commit has been built: the build that a builder most recently began to upload for it.
 	Storing string `protobuf:"bytes,16,opt,name=storing,proto3" json:"storing,omitempty"`
-	// The builders on which its build has failed, in order. After the first failure it is built again, and only the second
-	// sets build_failure.
+	// The builders on which its build has failed, in order.
 	FailedOn []string `protobuf:"bytes,17,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"`
 	// The error from the first of those builders, and its time.
 	FirstFailure string `protobuf:"bytes,18,opt,name=first_failure,json=firstFailure,proto3" json:"first_failure,omitempty"`
 	FirstFailed  *Stamp `protobuf:"bytes,20,opt,name=first_failed,json=firstFailed,proto3" json:"first_failed,omitempty"`
-	// How many times it has been sent back to the builders: by a first failure, a change of source, or an operator.
+	// How many times it has been sent back to the builders: by a failure, a change to `without` or to the source, or an operator.
 	Rebuilds uint32 `protobuf:"varint,19,opt,name=rebuilds,proto3" json:"rebuilds,omitempty"`
 	// The latest canary run of its build.
 	Canary *CanaryRun `protobuf:"bytes,100,opt,name=canary,proto3" json:"canary,omitempty"`
-	// For a culprit: the hosts that proved its failure in a way that no relay can forge, or the builders on which it failed.
+	// For a culprit that a trial has convicted: the hosts or builders on which it failed there.
 	CulpritProvedBy []string `protobuf:"bytes,101,rep,name=culprit_proved_by,json=culpritProvedBy,proto3" json:"culprit_proved_by,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -4537,7 +4712,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4549,7 +4724,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4562,7 +4737,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{45}
+	return file_fleet_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Commit) GetId() string {
@@ -4705,11 +4880,11 @@ func (x *Commit) GetWithout() []string {
 	return nil
 }
 
-func (x *Commit) GetFirstValidAttempt() uint32 {
+func (x *Commit) GetResults() []*BuildResult {
 	if x != nil {
-		return x.FirstValidAttempt
+		return x.Results
 	}
-	return 0
+	return nil
 }
 
 func (x *Commit) GetMerged() []string {
@@ -4999,7 +5174,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bCanaries\x12,\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xae\x04\n" +
+	"group_size\x18\x02 \x01(\rR\tgroupSize\"\x98\x05\n" +
 	"\tCanaryRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -5014,14 +5189,18 @@ const file_fleet_proto_rawDesc = "" +
 	" \x01(\tR\x06reason\x12\x18\n" +
 	"\aregions\x18\v \x03(\tR\aregions\x12\x1b\n" +
 	"\tfailed_on\x18\f \x03(\tR\bfailedOn\x12&\n" +
-	"\x0ffailed_at_start\x18\r \x01(\bR\rfailedAtStart\x12\x1d\n" +
+	"\x0ffailed_at_start\x18\r \x01(\bR\rfailedAtStart\x12\x14\n" +
+	"\x05hosts\x18\x0f \x03(\tR\x05hosts\x12\x14\n" +
+	"\x05round\x18\x10 \x01(\rR\x05round\x12\x18\n" +
+	"\acontrol\x18\x11 \x01(\bR\acontrol\x12\x1c\n" +
+	"\toutlasted\x18\x12 \x01(\bR\toutlasted\x12\x1d\n" +
 	"\n" +
-	"started_in\x18\x0e \x03(\tR\tstartedIn\"\\\n" +
+	"had_passed\x18\x13 \x01(\bR\thadPassed\"\\\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRESULT_PASSED\x10\x01\x12\x11\n" +
 	"\rRESULT_FAILED\x10\x02\x12\x14\n" +
-	"\x10RESULT_CANCELLED\x10\x03\"P\n" +
+	"\x10RESULT_CANCELLED\x10\x03J\x04\b\x0e\x10\x0f\"P\n" +
 	"\rTrafficPolicy\x12!\n" +
 	"\fobserve_only\x18\x01 \x01(\bR\vobserveOnly\x12\x1c\n" +
 	"\n" +
@@ -5059,7 +5238,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06stores\x18\x06 \x03(\tR\x06stores\x12\x18\n" +
 	"\aservice\x18\a \x01(\tR\aservice\x12\x1f\n" +
 	"\vupload_base\x18\x0f \x01(\tR\n" +
-	"uploadBase\"\xef\x01\n" +
+	"uploadBase\"\xa8\x02\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +
@@ -5069,7 +5248,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\arollout\x18\x05 \x01(\tR\arollout\x12\x16\n" +
 	"\x06commit\x18\x06 \x01(\tR\x06commit\x12+\n" +
 	"\x11settings_revision\x18Z \x01(\rR\x10settingsRevision\x12\x1b\n" +
-	"\bsequence\x18\xaa\x01 \x01(\x04R\bsequence\"\x85\x01\n" +
+	"\bsequence\x18\xaa\x01 \x01(\x04R\bsequence\x12\x18\n" +
+	"\awithout\x18\x14 \x03(\tR\awithout\x12\x1d\n" +
+	"\n" +
+	"built_from\x18\x15 \x01(\tR\tbuiltFrom\"\x85\x01\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
@@ -5202,7 +5384,20 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x1d\n" +
 	"\n" +
-	"refused_on\x18\x05 \x03(\tR\trefusedOn\"\x8e\b\n" +
+	"refused_on\x18\x05 \x03(\tR\trefusedOn\"\xb3\x02\n" +
+	"\vBuildResult\x12\x18\n" +
+	"\awithout\x18\x01 \x03(\tR\awithout\x12\x18\n" +
+	"\abuilder\x18\x02 \x01(\tR\abuilder\x12)\n" +
+	"\x05ended\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x05ended\x12\x17\n" +
+	"\atook_ms\x18\x04 \x01(\x03R\x06tookMs\x12\x14\n" +
+	"\x05build\x18\x05 \x01(\tR\x05build\x12\x18\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\x12\x1c\n" +
+	"\tconflicts\x18\a \x01(\bR\tconflicts\x12\x1d\n" +
+	"\n" +
+	"built_from\x18\b \x01(\tR\tbuiltFrom\x12\x18\n" +
+	"\acontrol\x18\t \x01(\tR\acontrol\x12%\n" +
+	"\x0econtrol_failed\x18\n" +
+	" \x01(\bR\rcontrolFailed\"\x99\b\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -5226,8 +5421,8 @@ const file_fleet_proto_rawDesc = "" +
 	"revertedBy\x12#\n" +
 	"\rreverted_with\x18? \x01(\tR\frevertedWith\x12,\n" +
 	"\x06revert\x18@ \x01(\v2\x14.fleetwave.v1.RevertR\x06revert\x12\x18\n" +
-	"\awithout\x18A \x03(\tR\awithout\x12.\n" +
-	"\x13first_valid_attempt\x18B \x01(\rR\x11firstValidAttempt\x12\x16\n" +
+	"\awithout\x18A \x03(\tR\awithout\x123\n" +
+	"\aresults\x18C \x03(\v2\x19.fleetwave.v1.BuildResultR\aresults\x12\x16\n" +
 	"\x06merged\x18\x0f \x03(\tR\x06merged\x12;\n" +
 	"\x0emerged_commits\x18\x15 \x03(\v2\x14.fleetwave.v1.CommitR\rmergedCommits\x12\x18\n" +
 	"\astoring\x18\x10 \x01(\tR\astoring\x12\x1b\n" +
@@ -5236,7 +5431,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\ffirst_failed\x18\x14 \x01(\v2\x13.fleetwave.v1.StampR\vfirstFailed\x12\x1a\n" +
 	"\brebuilds\x18\x13 \x01(\rR\brebuilds\x12/\n" +
 	"\x06canary\x18d \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\x12*\n" +
-	"\x11culprit_proved_by\x18e \x03(\tR\x0fculpritProvedBy*\xa2\x01\n" +
+	"\x11culprit_proved_by\x18e \x03(\tR\x0fculpritProvedByJ\x04\bB\x10C*\xa2\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROLE_CONTROLLER\x10\x01\x12\x0e\n" +
@@ -5277,7 +5472,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -5333,122 +5528,125 @@ var file_fleet_proto_goTypes = []any{
 	(*MissingHost)(nil),   // 51: fleetwave.v1.MissingHost
 	(*Withdrawal)(nil),    // 52: fleetwave.v1.Withdrawal
 	(*Revert)(nil),        // 53: fleetwave.v1.Revert
-	(*Commit)(nil),        // 54: fleetwave.v1.Commit
-	nil,                   // 55: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 56: fleetwave.v1.Scope.ServicesEntry
-	nil,                   // 57: fleetwave.v1.Run.EnvEntry
-	nil,                   // 58: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 59: fleetwave.v1.Run.PortsEntry
-	nil,                   // 60: fleetwave.v1.Override.EnvEntry
-	nil,                   // 61: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 62: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 63: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*BuildResult)(nil),   // 54: fleetwave.v1.BuildResult
+	(*Commit)(nil),        // 55: fleetwave.v1.Commit
+	nil,                   // 56: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 57: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 58: fleetwave.v1.Run.EnvEntry
+	nil,                   // 59: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 60: fleetwave.v1.Run.PortsEntry
+	nil,                   // 61: fleetwave.v1.Override.EnvEntry
+	nil,                   // 62: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 63: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 64: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
-	0,  // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	55, // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	12, // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
-	13, // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
-	0,  // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	56, // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
-	11, // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	17, // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	15, // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	10, // 9: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	16, // 10: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	18, // 11: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	22, // 12: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	23, // 13: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	29, // 14: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	31, // 15: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	20, // 16: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	29, // 17: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	21, // 18: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
-	3,  // 19: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	57, // 20: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	58, // 21: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	26, // 22: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	4,  // 23: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	28, // 24: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	5,  // 25: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	25, // 26: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	6,  // 27: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	59, // 28: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	29, // 29: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	60, // 30: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	61, // 31: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	62, // 32: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	38, // 33: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	36, // 34: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	34, // 35: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	32, // 36: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	32, // 37: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	33, // 38: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	32, // 39: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	29, // 40: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	10, // 41: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	10, // 42: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	10, // 43: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	7,  // 44: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	10, // 45: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	10, // 46: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	23, // 47: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	29, // 48: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	43, // 49: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	40, // 50: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	40, // 51: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	63, // 52: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	41, // 53: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	23, // 54: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	36, // 55: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	40, // 56: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	40, // 57: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	41, // 58: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	44, // 59: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	40, // 60: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	40, // 61: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	40, // 62: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	40, // 63: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	31, // 64: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	10, // 65: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	47, // 66: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	48, // 67: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	52, // 68: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	10, // 69: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	10, // 70: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,  // 71: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,  // 72: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	10, // 73: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	10, // 74: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	51, // 75: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	8,  // 76: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	10, // 77: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	10, // 78: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	46, // 79: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	35, // 80: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	54, // 81: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	54, // 82: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	49, // 83: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	10, // 84: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	10, // 85: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	10, // 86: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	10, // 87: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	10, // 88: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	10, // 89: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	53, // 90: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	54, // 91: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	10, // 92: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	35, // 93: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	0,  // 94: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	27, // 95: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	24, // 96: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	27, // 97: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	30, // 98: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	99, // [99:99] is the sub-list for method output_type
-	99, // [99:99] is the sub-list for method input_type
-	99, // [99:99] is the sub-list for extension type_name
-	99, // [99:99] is the sub-list for extension extendee
-	0,  // [0:99] is the sub-list for field type_name
+	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
+	56,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	12,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
+	13,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
+	0,   // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
+	57,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	11,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	17,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	15,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	10,  // 9: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	16,  // 10: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	18,  // 11: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	22,  // 12: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	23,  // 13: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	29,  // 14: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	31,  // 15: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	20,  // 16: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	29,  // 17: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	21,  // 18: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	3,   // 19: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
+	58,  // 20: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	59,  // 21: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	26,  // 22: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	4,   // 23: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	28,  // 24: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	5,   // 25: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	25,  // 26: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	6,   // 27: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	60,  // 28: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	29,  // 29: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	61,  // 30: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	62,  // 31: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	63,  // 32: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	38,  // 33: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	36,  // 34: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	34,  // 35: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	32,  // 36: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	32,  // 37: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	33,  // 38: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	32,  // 39: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	29,  // 40: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	10,  // 41: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	10,  // 42: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	10,  // 43: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	7,   // 44: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	10,  // 45: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	10,  // 46: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	23,  // 47: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	29,  // 48: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	43,  // 49: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	40,  // 50: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	40,  // 51: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	64,  // 52: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	41,  // 53: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	23,  // 54: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	36,  // 55: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	40,  // 56: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	40,  // 57: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	41,  // 58: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	44,  // 59: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	40,  // 60: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	40,  // 61: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	40,  // 62: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	40,  // 63: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	31,  // 64: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	10,  // 65: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	47,  // 66: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	48,  // 67: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	52,  // 68: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	10,  // 69: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	10,  // 70: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 71: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 72: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	10,  // 73: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	10,  // 74: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	51,  // 75: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	8,   // 76: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	10,  // 77: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	10,  // 78: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	46,  // 79: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	35,  // 80: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	55,  // 81: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	55,  // 82: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	49,  // 83: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	10,  // 84: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	10,  // 85: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	10,  // 86: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	10,  // 87: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	10,  // 88: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	10,  // 89: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	10,  // 90: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	53,  // 91: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	54,  // 92: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	55,  // 93: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	10,  // 94: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	35,  // 95: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	0,   // 96: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	27,  // 97: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	24,  // 98: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	27,  // 99: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	30,  // 100: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	101, // [101:101] is the sub-list for method output_type
+	101, // [101:101] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -5463,7 +5661,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -844,9 +844,7 @@ type Challenge struct {
 	NoFailureIn string `protobuf:"bytes,103,opt,name=no_failure_in,json=noFailureIn,proto3" json:"no_failure_in,omitempty"`
 	// With failed_in: hosts are to attest that its requests have gone worse than those of their past. With no_failure_in: that
 	// they have not.
-	ByTraffic bool `protobuf:"varint,70,opt,name=by_traffic,json=byTraffic,proto3" json:"by_traffic,omitempty"`
-	// With failed_in: the release's latest failure must have come before its program was ready.
-	AtStart       bool `protobuf:"varint,102,opt,name=at_start,json=atStart,proto3" json:"at_start,omitempty"`
+	ByTraffic     bool `protobuf:"varint,70,opt,name=by_traffic,json=byTraffic,proto3" json:"by_traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,13 +931,6 @@ func (x *Challenge) GetNoFailureIn() string {
 func (x *Challenge) GetByTraffic() bool {
 	if x != nil {
 		return x.ByTraffic
-	}
-	return false
-}
-
-func (x *Challenge) GetAtStart() bool {
-	if x != nil {
-		return x.AtStart
 	}
 	return false
 }
@@ -2015,7 +2006,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"\x8c\x02\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\xf1\x01\n" +
 	"\tChallenge\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -2025,8 +2016,7 @@ const file_link_proto_rawDesc = "" +
 	"\x05hosts\x18e \x01(\fR\x05hosts\x12\"\n" +
 	"\rno_failure_in\x18g \x01(\tR\vnoFailureIn\x12\x1d\n" +
 	"\n" +
-	"by_traffic\x18F \x01(\bR\tbyTraffic\x12\x19\n" +
-	"\bat_start\x18f \x01(\bR\aatStart\"/\n" +
+	"by_traffic\x18F \x01(\bR\tbyTraffic\"/\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"\x84\x02\n" +

@@ -23,6 +23,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SettingsChange_State int32
+
+const (
+	SettingsChange_STATE_WAITING  SettingsChange_State = 0
+	SettingsChange_STATE_SHIPPED  SettingsChange_State = 1
+	SettingsChange_STATE_REJECTED SettingsChange_State = 2
+)
+
+// Enum value maps for SettingsChange_State.
+var (
+	SettingsChange_State_name = map[int32]string{
+		0: "STATE_WAITING",
+		1: "STATE_SHIPPED",
+		2: "STATE_REJECTED",
+	}
+	SettingsChange_State_value = map[string]int32{
+		"STATE_WAITING":  0,
+		"STATE_SHIPPED":  1,
+		"STATE_REJECTED": 2,
+	}
+)
+
+func (x SettingsChange_State) Enum() *SettingsChange_State {
+	p := new(SettingsChange_State)
+	*p = x
+	return p
+}
+
+func (x SettingsChange_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SettingsChange_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_log_proto_enumTypes[0].Descriptor()
+}
+
+func (SettingsChange_State) Type() protoreflect.EnumType {
+	return &file_log_proto_enumTypes[0]
+}
+
+func (x SettingsChange_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SettingsChange_State.Descriptor instead.
+func (SettingsChange_State) EnumDescriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{16, 0}
+}
+
 // One entry of the log. With no kind, it only carries the fleet's clock forward.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -70,7 +119,7 @@ type Command struct {
 	//	*Command_BuildStored
 	//	*Command_ObserveCommits
 	//	*Command_FinishCommit
-	//	*Command_StageNext
+	//	*Command_PrefetchNext
 	//	*Command_Depart
 	//	*Command_Rebuild
 	//	*Command_FinishRevert
@@ -84,16 +133,16 @@ type Command struct {
 	//	*Command_Notified
 	//	*Command_LiftBar
 	//	*Command_GroupCanaries
-	//	*Command_StartCanaryRun
-	//	*Command_OpenCanaryRun
-	//	*Command_EndCanaryRun
-	//	*Command_CanariesStarted
+	//	*Command_StartCanaryRound
+	//	*Command_OpenCanaryRound
+	//	*Command_EndCanaryRound
 	//	*Command_LetSwitch
 	//	*Command_IgnoreHosts
 	//	*Command_Leave
 	//	*Command_Approve
 	//	*Command_EnterStage
 	//	*Command_RegroupStages
+	//	*Command_RestartSoak
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -415,10 +464,10 @@ func (x *Command) GetFinishCommit() *FinishCommitRequest {
 	return nil
 }
 
-func (x *Command) GetStageNext() *Pick {
+func (x *Command) GetPrefetchNext() *Pick {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_StageNext); ok {
-			return x.StageNext
+		if x, ok := x.Kind.(*Command_PrefetchNext); ok {
+			return x.PrefetchNext
 		}
 	}
 	return nil
@@ -541,37 +590,28 @@ func (x *Command) GetGroupCanaries() *GroupCanaries {
 	return nil
 }
 
-func (x *Command) GetStartCanaryRun() *StartCanaryRun {
+func (x *Command) GetStartCanaryRound() *StartCanaryRound {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_StartCanaryRun); ok {
-			return x.StartCanaryRun
+		if x, ok := x.Kind.(*Command_StartCanaryRound); ok {
+			return x.StartCanaryRound
 		}
 	}
 	return nil
 }
 
-func (x *Command) GetOpenCanaryRun() string {
+func (x *Command) GetOpenCanaryRound() string {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_OpenCanaryRun); ok {
-			return x.OpenCanaryRun
+		if x, ok := x.Kind.(*Command_OpenCanaryRound); ok {
+			return x.OpenCanaryRound
 		}
 	}
 	return ""
 }
 
-func (x *Command) GetEndCanaryRun() *EndCanaryRun {
+func (x *Command) GetEndCanaryRound() *EndCanaryRound {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_EndCanaryRun); ok {
-			return x.EndCanaryRun
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetCanariesStarted() *CanariesStarted {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_CanariesStarted); ok {
-			return x.CanariesStarted
+		if x, ok := x.Kind.(*Command_EndCanaryRound); ok {
+			return x.EndCanaryRound
 		}
 	}
 	return nil
@@ -629,6 +669,15 @@ func (x *Command) GetRegroupStages() *Done {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetRestartSoak() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RestartSoak); ok {
+			return x.RestartSoak
+		}
+	}
+	return 0
 }
 
 type isCommand_Kind interface {
@@ -714,7 +763,7 @@ type Command_DeleteSecret struct {
 }
 
 type Command_RollOutSettings struct {
-	// Starts a rollout of the stable build with this revision of the settings.
+	// Starts a rollout of the stable build with the changes that are due, if this is still the newest revision.
 	RollOutSettings uint32 `protobuf:"varint,93,opt,name=roll_out_settings,json=rollOutSettings,proto3,oneof"`
 }
 
@@ -734,8 +783,8 @@ type Command_FinishCommit struct {
 	FinishCommit *FinishCommitRequest `protobuf:"bytes,33,opt,name=finish_commit,json=finishCommit,proto3,oneof"`
 }
 
-type Command_StageNext struct {
-	StageNext *Pick `protobuf:"bytes,34,opt,name=stage_next,json=stageNext,proto3,oneof"`
+type Command_PrefetchNext struct {
+	PrefetchNext *Pick `protobuf:"bytes,34,opt,name=prefetch_next,json=prefetchNext,proto3,oneof"`
 }
 
 type Command_Depart struct {
@@ -791,21 +840,17 @@ type Command_GroupCanaries struct {
 	GroupCanaries *GroupCanaries `protobuf:"bytes,100,opt,name=group_canaries,json=groupCanaries,proto3,oneof"`
 }
 
-type Command_StartCanaryRun struct {
-	StartCanaryRun *StartCanaryRun `protobuf:"bytes,101,opt,name=start_canary_run,json=startCanaryRun,proto3,oneof"`
+type Command_StartCanaryRound struct {
+	StartCanaryRound *StartCanaryRound `protobuf:"bytes,101,opt,name=start_canary_round,json=startCanaryRound,proto3,oneof"`
 }
 
-type Command_OpenCanaryRun struct {
-	// The id of a canary run whose build has become ready, and which its group is now to run.
-	OpenCanaryRun string `protobuf:"bytes,102,opt,name=open_canary_run,json=openCanaryRun,proto3,oneof"`
+type Command_OpenCanaryRound struct {
+	// The id of the first run of a round whose hosts are now to start their builds.
+	OpenCanaryRound string `protobuf:"bytes,102,opt,name=open_canary_round,json=openCanaryRound,proto3,oneof"`
 }
 
-type Command_EndCanaryRun struct {
-	EndCanaryRun *EndCanaryRun `protobuf:"bytes,103,opt,name=end_canary_run,json=endCanaryRun,proto3,oneof"`
-}
-
-type Command_CanariesStarted struct {
-	CanariesStarted *CanariesStarted `protobuf:"bytes,104,opt,name=canaries_started,json=canariesStarted,proto3,oneof"`
+type Command_EndCanaryRound struct {
+	EndCanaryRound *EndCanaryRound `protobuf:"bytes,103,opt,name=end_canary_round,json=endCanaryRound,proto3,oneof"`
 }
 
 type Command_LetSwitch struct {
@@ -834,6 +879,11 @@ type Command_EnterStage struct {
 type Command_RegroupStages struct {
 	// Puts the hosts that have enrolled or changed their labels into their stages.
 	RegroupStages *Done `protobuf:"bytes,172,opt,name=regroup_stages,json=regroupStages,proto3,oneof"`
+}
+
+type Command_RestartSoak struct {
+	// The position of a stage. The newest release at its gate has failed in the stage before, during its soak.
+	RestartSoak uint32 `protobuf:"varint,173,opt,name=restart_soak,json=restartSoak,proto3,oneof"`
 }
 
 func (*Command_BeginTerm) isCommand_Kind() {}
@@ -884,7 +934,7 @@ func (*Command_ObserveCommits) isCommand_Kind() {}
 
 func (*Command_FinishCommit) isCommand_Kind() {}
 
-func (*Command_StageNext) isCommand_Kind() {}
+func (*Command_PrefetchNext) isCommand_Kind() {}
 
 func (*Command_Depart) isCommand_Kind() {}
 
@@ -912,13 +962,11 @@ func (*Command_LiftBar) isCommand_Kind() {}
 
 func (*Command_GroupCanaries) isCommand_Kind() {}
 
-func (*Command_StartCanaryRun) isCommand_Kind() {}
+func (*Command_StartCanaryRound) isCommand_Kind() {}
 
-func (*Command_OpenCanaryRun) isCommand_Kind() {}
+func (*Command_OpenCanaryRound) isCommand_Kind() {}
 
-func (*Command_EndCanaryRun) isCommand_Kind() {}
-
-func (*Command_CanariesStarted) isCommand_Kind() {}
+func (*Command_EndCanaryRound) isCommand_Kind() {}
 
 func (*Command_LetSwitch) isCommand_Kind() {}
 
@@ -931,6 +979,8 @@ func (*Command_Approve) isCommand_Kind() {}
 func (*Command_EnterStage) isCommand_Kind() {}
 
 func (*Command_RegroupStages) isCommand_Kind() {}
+
+func (*Command_RestartSoak) isCommand_Kind() {}
 
 // A leader's first command.
 type BeginTerm struct {
@@ -1538,7 +1588,7 @@ type Fail struct {
 	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Cause   Cause                  `protobuf:"varint,2,opt,name=cause,proto3,enum=fleetwave.v1.Cause" json:"cause,omitempty"`
 	Reason  string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// With a verdict: the hosts whose proofs of failure the leader verified.
+	// For an incident: the hosts on which it showed.
 	FailedHosts   []byte `protobuf:"bytes,100,opt,name=failed_hosts,json=failedHosts,proto3" json:"failed_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1602,10 +1652,12 @@ func (x *Fail) GetFailedHosts() []byte {
 	return nil
 }
 
-// Divides a service's canaries into groups. A run is cancelled if the hosts of its group change.
+// Divides a service's canaries into groups. A round is cancelled if the hosts of one of its groups change.
 type GroupCanaries struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        [][]byte               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups [][]byte               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// During an incident that no canary can follow: a counted host that is to be a group by itself.
+	BorrowedHost  uint32 `protobuf:"varint,2,opt,name=borrowed_host,json=borrowedHost,proto3" json:"borrowed_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1647,96 +1699,83 @@ func (x *GroupCanaries) GetGroups() [][]byte {
 	return nil
 }
 
-// Has a free group fetch a build, and run it at once if it is ready.
-type StartCanaryRun struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Commit        string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	Build         string                 `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StartCanaryRun) Reset() {
-	*x = StartCanaryRun{}
-	mi := &file_log_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StartCanaryRun) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StartCanaryRun) ProtoMessage() {}
-
-func (x *StartCanaryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+func (x *GroupCanaries) GetBorrowedHost() uint32 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StartCanaryRun.ProtoReflect.Descriptor instead.
-func (*StartCanaryRun) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *StartCanaryRun) GetGroup() uint32 {
-	if x != nil {
-		return x.Group
+		return x.BorrowedHost
 	}
 	return 0
 }
 
-func (x *StartCanaryRun) GetCommit() string {
-	if x != nil {
-		return x.Commit
-	}
-	return ""
-}
-
-func (x *StartCanaryRun) GetBuild() string {
-	if x != nil {
-		return x.Build
-	}
-	return ""
-}
-
-type EndCanaryRun struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Run    string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	Result CanaryRun_Result       `protobuf:"varint,2,opt,name=result,proto3,enum=fleetwave.v1.CanaryRun_Result" json:"result,omitempty"`
-	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The hosts whose proofs the leader verified: of their health through a whole bake, and of a failure.
-	HealthyHosts []byte `protobuf:"bytes,4,opt,name=healthy_hosts,json=healthyHosts,proto3" json:"healthy_hosts,omitempty"`
-	FailedHosts  []byte `protobuf:"bytes,5,opt,name=failed_hosts,json=failedHosts,proto3" json:"failed_hosts,omitempty"`
-	// The same group's next run, if one is waiting. It spares the group a return to the stable release in between.
-	Next          *StartCanaryRun `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`
-	FailedAtStart bool            `protobuf:"varint,7,opt,name=failed_at_start,json=failedAtStart,proto3" json:"failed_at_start,omitempty"`
+// Has hosts of free groups fetch a build for one run, or two builds for a trial: the suspect's, and then its parent's.
+type StartCanaryRound struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Sides         []*StartCanaryRound_Side `protobuf:"bytes,1,rep,name=sides,proto3" json:"sides,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *EndCanaryRun) Reset() {
-	*x = EndCanaryRun{}
+func (x *StartCanaryRound) Reset() {
+	*x = StartCanaryRound{}
+	mi := &file_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartCanaryRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartCanaryRound) ProtoMessage() {}
+
+func (x *StartCanaryRound) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartCanaryRound.ProtoReflect.Descriptor instead.
+func (*StartCanaryRound) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StartCanaryRound) GetSides() []*StartCanaryRound_Side {
+	if x != nil {
+		return x.Sides
+	}
+	return nil
+}
+
+type EndCanaryRound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The id of the round's first run.
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Sides []*EndCanaryRound_Side `protobuf:"bytes,2,rep,name=sides,proto3" json:"sides,omitempty"`
+	// The same group's next run, if one is waiting. It spares the group a return to the stable release in between.
+	Next          *StartCanaryRound `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndCanaryRound) Reset() {
+	*x = EndCanaryRound{}
 	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *EndCanaryRun) String() string {
+func (x *EndCanaryRound) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*EndCanaryRun) ProtoMessage() {}
+func (*EndCanaryRound) ProtoMessage() {}
 
-func (x *EndCanaryRun) ProtoReflect() protoreflect.Message {
+func (x *EndCanaryRound) ProtoReflect() protoreflect.Message {
 	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1748,83 +1787,56 @@ func (x *EndCanaryRun) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use EndCanaryRun.ProtoReflect.Descriptor instead.
-func (*EndCanaryRun) Descriptor() ([]byte, []int) {
+// Deprecated: Use EndCanaryRound.ProtoReflect.Descriptor instead.
+func (*EndCanaryRound) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *EndCanaryRun) GetRun() string {
+func (x *EndCanaryRound) GetRun() string {
 	if x != nil {
 		return x.Run
 	}
 	return ""
 }
 
-func (x *EndCanaryRun) GetResult() CanaryRun_Result {
+func (x *EndCanaryRound) GetSides() []*EndCanaryRound_Side {
 	if x != nil {
-		return x.Result
-	}
-	return CanaryRun_RESULT_UNSPECIFIED
-}
-
-func (x *EndCanaryRun) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
-func (x *EndCanaryRun) GetHealthyHosts() []byte {
-	if x != nil {
-		return x.HealthyHosts
+		return x.Sides
 	}
 	return nil
 }
 
-func (x *EndCanaryRun) GetFailedHosts() []byte {
-	if x != nil {
-		return x.FailedHosts
-	}
-	return nil
-}
-
-func (x *EndCanaryRun) GetNext() *StartCanaryRun {
+func (x *EndCanaryRound) GetNext() *StartCanaryRound {
 	if x != nil {
 		return x.Next
 	}
 	return nil
 }
 
-func (x *EndCanaryRun) GetFailedAtStart() bool {
-	if x != nil {
-		return x.FailedAtStart
-	}
-	return false
-}
-
-// The hosts that have proved that the program of a canary run has started and become healthy.
-type CanariesStarted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	Hosts         []byte                 `protobuf:"bytes,2,opt,name=hosts,proto3" json:"hosts,omitempty"`
+// Canary runs that begin and end together: a single one, or the suspect's and its parent's in a trial.
+type CanaryRound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sides []*CanaryRound_Side    `protobuf:"bytes,1,rep,name=sides,proto3" json:"sides,omitempty"`
+	// The numbers, from 1, of the groups that those hosts are in.
+	Groups        []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CanariesStarted) Reset() {
-	*x = CanariesStarted{}
+func (x *CanaryRound) Reset() {
+	*x = CanaryRound{}
 	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CanariesStarted) String() string {
+func (x *CanaryRound) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CanariesStarted) ProtoMessage() {}
+func (*CanaryRound) ProtoMessage() {}
 
-func (x *CanariesStarted) ProtoReflect() protoreflect.Message {
+func (x *CanaryRound) ProtoReflect() protoreflect.Message {
 	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1836,40 +1848,40 @@ func (x *CanariesStarted) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CanariesStarted.ProtoReflect.Descriptor instead.
-func (*CanariesStarted) Descriptor() ([]byte, []int) {
+// Deprecated: Use CanaryRound.ProtoReflect.Descriptor instead.
+func (*CanaryRound) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *CanariesStarted) GetRun() string {
+func (x *CanaryRound) GetSides() []*CanaryRound_Side {
 	if x != nil {
-		return x.Run
-	}
-	return ""
-}
-
-func (x *CanariesStarted) GetHosts() []byte {
-	if x != nil {
-		return x.Hosts
+		return x.Sides
 	}
 	return nil
 }
 
-// Canaries that run the same build.
+func (x *CanaryRound) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// Canaries that fetch their builds together, and are in one round at a time.
 type CanaryGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hosts []byte                 `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	// The run that has not ended, with its release and the build against which the group fetches it. Absent while the
-	// group is free.
-	Run     *CanaryRun `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
-	Release *Release   `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
-	Base    string     `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
+	// The build against which the group fetches those of its round.
+	Base string `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
 	// The release of the group's previous run, if that passed.
 	PassedRelease string `protobuf:"bytes,5,opt,name=passed_release,json=passedRelease,proto3" json:"passed_release,omitempty"`
-	// When the previous run ended.
+	// When the previous round ended.
 	Freed *Stamp `protobuf:"bytes,6,opt,name=freed,proto3" json:"freed,omitempty"`
 	// The build that the group ran last. The group keeps it, since the next is a smaller delta against it than against the stable one.
-	LastBuild     string `protobuf:"bytes,7,opt,name=last_build,json=lastBuild,proto3" json:"last_build,omitempty"`
+	LastBuild string `protobuf:"bytes,7,opt,name=last_build,json=lastBuild,proto3" json:"last_build,omitempty"`
+	// Its one host is no canary, and goes back to its stage when the incident ends or a rollout starts.
+	Borrowed      bool   `protobuf:"varint,8,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
+	Stage         uint32 `protobuf:"varint,9,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1911,20 +1923,6 @@ func (x *CanaryGroup) GetHosts() []byte {
 	return nil
 }
 
-func (x *CanaryGroup) GetRun() *CanaryRun {
-	if x != nil {
-		return x.Run
-	}
-	return nil
-}
-
-func (x *CanaryGroup) GetRelease() *Release {
-	if x != nil {
-		return x.Release
-	}
-	return nil
-}
-
 func (x *CanaryGroup) GetBase() string {
 	if x != nil {
 		return x.Base
@@ -1951,6 +1949,141 @@ func (x *CanaryGroup) GetLastBuild() string {
 		return x.LastBuild
 	}
 	return ""
+}
+
+func (x *CanaryGroup) GetBorrowed() bool {
+	if x != nil {
+		return x.Borrowed
+	}
+	return false
+}
+
+func (x *CanaryGroup) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+// One application of the run section, or one new version of a secret.
+type SettingsChange struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint32                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Author   string                 `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
+	Made     *Stamp                 `protobuf:"bytes,3,opt,name=made,proto3" json:"made,omitempty"`
+	// One of these is set.
+	Run    *Run       `protobuf:"bytes,4,opt,name=run,proto3" json:"run,omitempty"`
+	Secret *SecretRef `protobuf:"bytes,5,opt,name=secret,proto3" json:"secret,omitempty"`
+	// It does not roll out by itself, but waits for the next build.
+	Held  bool                 `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
+	State SettingsChange_State `protobuf:"varint,7,opt,name=state,proto3,enum=fleetwave.v1.SettingsChange_State" json:"state,omitempty"`
+	// The latest rollout that carried it, and the sequence of that rollout's release.
+	Rollout  string `protobuf:"bytes,8,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Sequence uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// It has failed together with other changes, and is to be tried without them.
+	Alone         bool `protobuf:"varint,10,opt,name=alone,proto3" json:"alone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingsChange) Reset() {
+	*x = SettingsChange{}
+	mi := &file_log_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingsChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingsChange) ProtoMessage() {}
+
+func (x *SettingsChange) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
+func (*SettingsChange) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SettingsChange) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *SettingsChange) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *SettingsChange) GetMade() *Stamp {
+	if x != nil {
+		return x.Made
+	}
+	return nil
+}
+
+func (x *SettingsChange) GetRun() *Run {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *SettingsChange) GetSecret() *SecretRef {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+func (x *SettingsChange) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *SettingsChange) GetState() SettingsChange_State {
+	if x != nil {
+		return x.State
+	}
+	return SettingsChange_STATE_WAITING
+}
+
+func (x *SettingsChange) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *SettingsChange) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SettingsChange) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 // The whole replicated state, as a snapshot stores it.
@@ -1983,7 +2116,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2128,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2141,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Snapshot) GetFormat() uint32 {
@@ -2129,10 +2262,8 @@ type ServiceRecord struct {
 	// Oldest first. Only the last can be running.
 	Rollouts []*Rollout `protobuf:"bytes,6,rep,name=rollouts,proto3" json:"rollouts,omitempty"`
 	// The hosts of the running rollout's early waves.
-	WaveHosts []byte `protobuf:"bytes,7,opt,name=wave_hosts,json=waveHosts,proto3" json:"wave_hosts,omitempty"`
-	// Releases that succeeded and were not withdrawn, newest first.
-	Good      []*Release `protobuf:"bytes,8,rep,name=good,proto3" json:"good,omitempty"`
-	Withdrawn []string   `protobuf:"bytes,9,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	WaveHosts []byte   `protobuf:"bytes,7,opt,name=wave_hosts,json=waveHosts,proto3" json:"wave_hosts,omitempty"`
+	Withdrawn []string `protobuf:"bytes,9,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// Oldest first.
 	Builds []*Build `protobuf:"bytes,10,rep,name=builds,proto3" json:"builds,omitempty"`
 	Bars   []*Bar   `protobuf:"bytes,11,rep,name=bars,proto3" json:"bars,omitempty"`
@@ -2145,29 +2276,27 @@ type ServiceRecord struct {
 	Next *Pick `protobuf:"bytes,15,opt,name=next,proto3" json:"next,omitempty"`
 	// The newest commit at the time of the last thaw.
 	ThawedSeq uint64 `protobuf:"varint,35,opt,name=thawed_seq,json=thawedSeq,proto3" json:"thawed_seq,omitempty"`
-	// The oldest culprit whose revert is pending, or zero. The train takes nothing from there on, since that would only
-	// expose more hosts to the fault.
-	RevertingSeq uint64 `protobuf:"varint,60,opt,name=reverting_seq,json=revertingSeq,proto3" json:"reverting_seq,omitempty"`
 	// The webhooks that have yet to be delivered, oldest first.
 	Outbox []*Notice `protobuf:"bytes,17,rep,name=outbox,proto3" json:"outbox,omitempty"`
 	// Counts the changes to the run section of spec.
 	SettingsRevision uint32 `protobuf:"varint,40,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
-	// Set if this revision has been withdrawn: the rollout whose rollback withdrew it.
-	SettingsWithdrawnWith string `protobuf:"bytes,41,opt,name=settings_withdrawn_with,json=settingsWithdrawnWith,proto3" json:"settings_withdrawn_with,omitempty"`
-	// Set while this revision has yet to roll out by itself: when that was asked for.
-	SettingsRequested *Stamp `protobuf:"bytes,90,opt,name=settings_requested,json=settingsRequested,proto3" json:"settings_requested,omitempty"`
-	// Who last applied the settings or changed one of their secrets.
-	SettingsAuthor string `protobuf:"bytes,91,opt,name=settings_author,json=settingsAuthor,proto3" json:"settings_author,omitempty"`
+	// The changes to the settings that wait, have been rejected, or could be withdrawn. Oldest first.
+	Changes []*SettingsChange `protobuf:"bytes,41,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The most recent rollbacks that hosts had to follow, oldest first.
 	Recalls      []*Recall      `protobuf:"bytes,42,rep,name=recalls,proto3" json:"recalls,omitempty"`
 	CanaryGroups []*CanaryGroup `protobuf:"bytes,100,rep,name=canary_groups,json=canaryGroups,proto3" json:"canary_groups,omitempty"`
 	// The most recent canary runs that have ended, oldest first.
-	CanaryRuns []*CanaryRun `protobuf:"bytes,101,rep,name=canary_runs,json=canaryRuns,proto3" json:"canary_runs,omitempty"`
+	CanaryRuns   []*CanaryRun   `protobuf:"bytes,101,rep,name=canary_runs,json=canaryRuns,proto3" json:"canary_runs,omitempty"`
+	CanaryRounds []*CanaryRound `protobuf:"bytes,102,rep,name=canary_rounds,json=canaryRounds,proto3" json:"canary_rounds,omitempty"`
+	// The canaries on which a sound release has failed, and that have passed no run since. Their failures are no evidence.
+	DoubtedHosts []string `protobuf:"bytes,103,rep,name=doubted_hosts,json=doubtedHosts,proto3" json:"doubted_hosts,omitempty"`
+	// The most recent incidents, oldest first.
+	Incidents []*Incident `protobuf:"bytes,104,rep,name=incidents,proto3" json:"incidents,omitempty"`
 	// Set while a rollout or a rollback is bounded by max_unavailable.
 	Turns *Turns `protobuf:"bytes,160,opt,name=turns,proto3" json:"turns,omitempty"`
 	// The hosts that the rule ignore_silent has taken out of the count.
 	IgnoredHosts []byte `protobuf:"bytes,161,opt,name=ignored_hosts,json=ignoredHosts,proto3" json:"ignored_hosts,omitempty"`
-	// One for each of the service's stages. The fields above, from good to shipped_seq, are about the first.
+	// One for each of the service's stages, and a single one if its file names none. Commits ship in the first.
 	Stages []*StageRecord `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The sequence of the newest release.
 	LastSequence  uint64 `protobuf:"varint,171,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
@@ -2177,7 +2306,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2318,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2331,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServiceRecord) GetSpec() *Service {
@@ -2257,13 +2386,6 @@ func (x *ServiceRecord) GetRollouts() []*Rollout {
 func (x *ServiceRecord) GetWaveHosts() []byte {
 	if x != nil {
 		return x.WaveHosts
-	}
-	return nil
-}
-
-func (x *ServiceRecord) GetGood() []*Release {
-	if x != nil {
-		return x.Good
 	}
 	return nil
 }
@@ -2324,13 +2446,6 @@ func (x *ServiceRecord) GetThawedSeq() uint64 {
 	return 0
 }
 
-func (x *ServiceRecord) GetRevertingSeq() uint64 {
-	if x != nil {
-		return x.RevertingSeq
-	}
-	return 0
-}
-
 func (x *ServiceRecord) GetOutbox() []*Notice {
 	if x != nil {
 		return x.Outbox
@@ -2345,25 +2460,11 @@ func (x *ServiceRecord) GetSettingsRevision() uint32 {
 	return 0
 }
 
-func (x *ServiceRecord) GetSettingsWithdrawnWith() string {
+func (x *ServiceRecord) GetChanges() []*SettingsChange {
 	if x != nil {
-		return x.SettingsWithdrawnWith
-	}
-	return ""
-}
-
-func (x *ServiceRecord) GetSettingsRequested() *Stamp {
-	if x != nil {
-		return x.SettingsRequested
+		return x.Changes
 	}
 	return nil
-}
-
-func (x *ServiceRecord) GetSettingsAuthor() string {
-	if x != nil {
-		return x.SettingsAuthor
-	}
-	return ""
 }
 
 func (x *ServiceRecord) GetRecalls() []*Recall {
@@ -2383,6 +2484,27 @@ func (x *ServiceRecord) GetCanaryGroups() []*CanaryGroup {
 func (x *ServiceRecord) GetCanaryRuns() []*CanaryRun {
 	if x != nil {
 		return x.CanaryRuns
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetCanaryRounds() []*CanaryRound {
+	if x != nil {
+		return x.CanaryRounds
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetDoubtedHosts() []string {
+	if x != nil {
+		return x.DoubtedHosts
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetIncidents() []*Incident {
+	if x != nil {
+		return x.Incidents
 	}
 	return nil
 }
@@ -2418,7 +2540,7 @@ func (x *ServiceRecord) GetLastSequence() uint64 {
 type StageRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hosts []byte                 `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	// The releases that succeeded here and were not withdrawn, newest first. The first stage's are in the ServiceRecord.
+	// The releases that succeeded here and were not withdrawn, newest first.
 	Good []*Release `protobuf:"bytes,2,rep,name=good,proto3" json:"good,omitempty"`
 	// The releases at the stage's gate, oldest first. One stays here until it, or a newer one, has succeeded in the stage.
 	Waiting       []*WaitingRelease `protobuf:"bytes,3,rep,name=waiting,proto3" json:"waiting,omitempty"`
@@ -2428,7 +2550,7 @@ type StageRecord struct {
 
 func (x *StageRecord) Reset() {
 	*x = StageRecord{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2562,7 @@ func (x *StageRecord) String() string {
 func (*StageRecord) ProtoMessage() {}
 
 func (x *StageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2575,7 @@ func (x *StageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRecord.ProtoReflect.Descriptor instead.
 func (*StageRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StageRecord) GetHosts() []byte {
@@ -2480,16 +2602,18 @@ func (x *StageRecord) GetWaiting() []*WaitingRelease {
 type WaitingRelease struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
-	// When it succeeded in the stage before.
-	Since         *Stamp `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
-	ApprovedBy    string `protobuf:"bytes,3,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
+	// When it succeeded in the stage before, or its soak last began again.
+	Since      *Stamp `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
+	ApprovedBy string `protobuf:"bytes,3,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
+	// Set if its soak has had to begin again. It then leaves the gate when the stage before moves on without it.
+	FailedSoak    bool `protobuf:"varint,4,opt,name=failed_soak,json=failedSoak,proto3" json:"failed_soak,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitingRelease) Reset() {
 	*x = WaitingRelease{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2625,7 @@ func (x *WaitingRelease) String() string {
 func (*WaitingRelease) ProtoMessage() {}
 
 func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2638,7 @@ func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRelease.ProtoReflect.Descriptor instead.
 func (*WaitingRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WaitingRelease) GetRelease() *Release {
@@ -2538,6 +2662,13 @@ func (x *WaitingRelease) GetApprovedBy() string {
 	return ""
 }
 
+func (x *WaitingRelease) GetFailedSoak() bool {
+	if x != nil {
+		return x.FailedSoak
+	}
+	return false
+}
+
 // Starts the rollout of a release that has passed a stage's gate.
 type EnterStage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2549,7 +2680,7 @@ type EnterStage struct {
 
 func (x *EnterStage) Reset() {
 	*x = EnterStage{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2692,7 @@ func (x *EnterStage) String() string {
 func (*EnterStage) ProtoMessage() {}
 
 func (x *EnterStage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2705,7 @@ func (x *EnterStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterStage.ProtoReflect.Descriptor instead.
 func (*EnterStage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EnterStage) GetStage() uint32 {
@@ -2607,7 +2738,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2750,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2763,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Turns) GetWaiting() []byte {
@@ -2687,7 +2818,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2830,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2843,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Recall) GetRollout() string {
@@ -2759,13 +2890,14 @@ type Notice struct {
 	// The commit that the event is about, and the canary run.
 	Commit        string     `protobuf:"bytes,100,opt,name=commit,proto3" json:"commit,omitempty"`
 	Canary        *CanaryRun `protobuf:"bytes,101,opt,name=canary,proto3" json:"canary,omitempty"`
+	Incident      *Incident  `protobuf:"bytes,102,opt,name=incident,proto3" json:"incident,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2909,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2922,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Notice) GetId() string {
@@ -2835,23 +2967,26 @@ func (x *Notice) GetCanary() *CanaryRun {
 	return nil
 }
 
-// Forbids rolling out a build. If the stable release has the same build, only_release limits the bar to the settings
-// that failed.
+func (x *Notice) GetIncident() *Incident {
+	if x != nil {
+		return x.Incident
+	}
+	return nil
+}
+
+// Forbids running a build. It records a rollout's verdict, an operator's rollback or a trial's conviction.
 type Bar struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Build       string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
-	OnlyRelease string                 `protobuf:"bytes,2,opt,name=only_release,json=onlyRelease,proto3" json:"only_release,omitempty"`
-	Cause       Cause                  `protobuf:"varint,3,opt,name=cause,proto3,enum=fleetwave.v1.Cause" json:"cause,omitempty"`
-	Reason      string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The settings revision of the rollout in which the build was rejected.
-	SettingsRevision uint32 `protobuf:"varint,10,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
-	// The build was rejected by a canary run, and not by a rollout.
-	ByCanaries bool `protobuf:"varint,100,opt,name=by_canaries,json=byCanaries,proto3" json:"by_canaries,omitempty"`
-	// The hosts that proved that it failed on them.
-	ProvedBy []string `protobuf:"bytes,101,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
-	// Set if the build was withdrawn after it had succeeded in the first of several stages. That stage may then be blind to
-	// the fault.
-	PassedFirstStage bool `protobuf:"varint,170,opt,name=passed_first_stage,json=passedFirstStage,proto3" json:"passed_first_stage,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Build  string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Cause  Cause                  `protobuf:"varint,3,opt,name=cause,proto3,enum=fleetwave.v1.Cause" json:"cause,omitempty"`
+	Reason string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Made   *Stamp                 `protobuf:"bytes,5,opt,name=made,proto3" json:"made,omitempty"`
+	// A digest of the settings under which the build was rejected, and the position of the stage.
+	Settings string `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
+	Stage    uint32 `protobuf:"varint,11,opt,name=stage,proto3" json:"stage,omitempty"`
+	// After a trial: the commit that it convicted, and the hosts that proved the failures.
+	Convicted string   `protobuf:"bytes,100,opt,name=convicted,proto3" json:"convicted,omitempty"`
+	ProvedBy  []string `protobuf:"bytes,101,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
 	// The build was not rejected itself, but came after one that was.
 	Inherited     bool `protobuf:"varint,171,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2860,7 +2995,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3007,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,19 +3020,12 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Bar) GetBuild() string {
 	if x != nil {
 		return x.Build
-	}
-	return ""
-}
-
-func (x *Bar) GetOnlyRelease() string {
-	if x != nil {
-		return x.OnlyRelease
 	}
 	return ""
 }
@@ -2916,18 +3044,32 @@ func (x *Bar) GetReason() string {
 	return ""
 }
 
-func (x *Bar) GetSettingsRevision() uint32 {
+func (x *Bar) GetMade() *Stamp {
 	if x != nil {
-		return x.SettingsRevision
+		return x.Made
+	}
+	return nil
+}
+
+func (x *Bar) GetSettings() string {
+	if x != nil {
+		return x.Settings
+	}
+	return ""
+}
+
+func (x *Bar) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
 	}
 	return 0
 }
 
-func (x *Bar) GetByCanaries() bool {
+func (x *Bar) GetConvicted() string {
 	if x != nil {
-		return x.ByCanaries
+		return x.Convicted
 	}
-	return false
+	return ""
 }
 
 func (x *Bar) GetProvedBy() []string {
@@ -2935,13 +3077,6 @@ func (x *Bar) GetProvedBy() []string {
 		return x.ProvedBy
 	}
 	return nil
-}
-
-func (x *Bar) GetPassedFirstStage() bool {
-	if x != nil {
-		return x.PassedFirstStage
-	}
-	return false
 }
 
 func (x *Bar) GetInherited() bool {
@@ -2964,7 +3099,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3111,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3124,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -3027,11 +3162,218 @@ func (x *OrderReceipt) GetRejection() string {
 	return ""
 }
 
+type StartCanaryRound_Side struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the stable release.
+	Commit        string `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	Build         string `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
+	Hosts         []byte `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartCanaryRound_Side) Reset() {
+	*x = StartCanaryRound_Side{}
+	mi := &file_log_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartCanaryRound_Side) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartCanaryRound_Side) ProtoMessage() {}
+
+func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartCanaryRound_Side.ProtoReflect.Descriptor instead.
+func (*StartCanaryRound_Side) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *StartCanaryRound_Side) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *StartCanaryRound_Side) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *StartCanaryRound_Side) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+type EndCanaryRound_Side struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Result CanaryRun_Result       `protobuf:"varint,1,opt,name=result,proto3,enum=fleetwave.v1.CanaryRun_Result" json:"result,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The hosts that proved their health, and those on which the build failed.
+	HealthyHosts  []byte `protobuf:"bytes,3,opt,name=healthy_hosts,json=healthyHosts,proto3" json:"healthy_hosts,omitempty"`
+	FailedHosts   []byte `protobuf:"bytes,4,opt,name=failed_hosts,json=failedHosts,proto3" json:"failed_hosts,omitempty"`
+	FailedAtStart bool   `protobuf:"varint,5,opt,name=failed_at_start,json=failedAtStart,proto3" json:"failed_at_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndCanaryRound_Side) Reset() {
+	*x = EndCanaryRound_Side{}
+	mi := &file_log_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndCanaryRound_Side) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndCanaryRound_Side) ProtoMessage() {}
+
+func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndCanaryRound_Side.ProtoReflect.Descriptor instead.
+func (*EndCanaryRound_Side) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *EndCanaryRound_Side) GetResult() CanaryRun_Result {
+	if x != nil {
+		return x.Result
+	}
+	return CanaryRun_RESULT_UNSPECIFIED
+}
+
+func (x *EndCanaryRound_Side) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *EndCanaryRound_Side) GetHealthyHosts() []byte {
+	if x != nil {
+		return x.HealthyHosts
+	}
+	return nil
+}
+
+func (x *EndCanaryRound_Side) GetFailedHosts() []byte {
+	if x != nil {
+		return x.FailedHosts
+	}
+	return nil
+}
+
+func (x *EndCanaryRound_Side) GetFailedAtStart() bool {
+	if x != nil {
+		return x.FailedAtStart
+	}
+	return false
+}
+
+type CanaryRound_Side struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Run     *CanaryRun             `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Release *Release               `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	Hosts   []byte                 `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// As in Assignment.
+	Follows       string `protobuf:"bytes,4,opt,name=follows,proto3" json:"follows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CanaryRound_Side) Reset() {
+	*x = CanaryRound_Side{}
+	mi := &file_log_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CanaryRound_Side) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CanaryRound_Side) ProtoMessage() {}
+
+func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CanaryRound_Side.ProtoReflect.Descriptor instead.
+func (*CanaryRound_Side) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *CanaryRound_Side) GetRun() *CanaryRun {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *CanaryRound_Side) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *CanaryRound_Side) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *CanaryRound_Side) GetFollows() string {
+	if x != nil {
+		return x.Follows
+	}
+	return ""
+}
+
 var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xa3\x18\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x93\x18\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -3073,9 +3415,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0eregister_build\x18\x1e \x01(\v2\".fleetwave.v1.RegisterBuildRequestH\x00R\rregisterBuild\x12>\n" +
 	"\fbuild_stored\x18\x1f \x01(\v2\x19.fleetwave.v1.BuildStoredH\x00R\vbuildStored\x12N\n" +
 	"\x0fobserve_commits\x18  \x01(\v2#.fleetwave.v1.ObserveCommitsRequestH\x00R\x0eobserveCommits\x12H\n" +
-	"\rfinish_commit\x18! \x01(\v2!.fleetwave.v1.FinishCommitRequestH\x00R\ffinishCommit\x123\n" +
-	"\n" +
-	"stage_next\x18\" \x01(\v2\x12.fleetwave.v1.PickH\x00R\tstageNext\x12,\n" +
+	"\rfinish_commit\x18! \x01(\v2!.fleetwave.v1.FinishCommitRequestH\x00R\ffinishCommit\x129\n" +
+	"\rprefetch_next\x18\" \x01(\v2\x12.fleetwave.v1.PickH\x00R\fprefetchNext\x12,\n" +
 	"\x06depart\x18# \x01(\v2\x12.fleetwave.v1.PickH\x00R\x06depart\x128\n" +
 	"\arebuild\x18$ \x01(\v2\x1c.fleetwave.v1.RebuildRequestH\x00R\arebuild\x12I\n" +
 	"\rfinish_revert\x18\x88\x01 \x01(\v2!.fleetwave.v1.FinishRevertRequestH\x00R\ffinishRevert\x12H\n" +
@@ -3089,11 +3430,10 @@ const file_log_proto_rawDesc = "" +
 	"\x05steer\x18. \x01(\v2\x1a.fleetwave.v1.SteerRequestH\x00R\x05steer\x12\x1c\n" +
 	"\bnotified\x18/ \x01(\tH\x00R\bnotified\x129\n" +
 	"\blift_bar\x18S \x01(\v2\x1c.fleetwave.v1.LiftBarRequestH\x00R\aliftBar\x12D\n" +
-	"\x0egroup_canaries\x18d \x01(\v2\x1b.fleetwave.v1.GroupCanariesH\x00R\rgroupCanaries\x12H\n" +
-	"\x10start_canary_run\x18e \x01(\v2\x1c.fleetwave.v1.StartCanaryRunH\x00R\x0estartCanaryRun\x12(\n" +
-	"\x0fopen_canary_run\x18f \x01(\tH\x00R\ropenCanaryRun\x12B\n" +
-	"\x0eend_canary_run\x18g \x01(\v2\x1a.fleetwave.v1.EndCanaryRunH\x00R\fendCanaryRun\x12J\n" +
-	"\x10canaries_started\x18h \x01(\v2\x1d.fleetwave.v1.CanariesStartedH\x00R\x0fcanariesStarted\x12 \n" +
+	"\x0egroup_canaries\x18d \x01(\v2\x1b.fleetwave.v1.GroupCanariesH\x00R\rgroupCanaries\x12N\n" +
+	"\x12start_canary_round\x18e \x01(\v2\x1e.fleetwave.v1.StartCanaryRoundH\x00R\x10startCanaryRound\x12,\n" +
+	"\x11open_canary_round\x18f \x01(\tH\x00R\x0fopenCanaryRound\x12H\n" +
+	"\x10end_canary_round\x18g \x01(\v2\x1c.fleetwave.v1.EndCanaryRoundH\x00R\x0eendCanaryRound\x12 \n" +
 	"\n" +
 	"let_switch\x18\xa0\x01 \x01(\fH\x00R\tletSwitch\x12$\n" +
 	"\fignore_hosts\x18\xa1\x01 \x01(\fH\x00R\vignoreHosts\x12+\n" +
@@ -3101,7 +3441,8 @@ const file_log_proto_rawDesc = "" +
 	"\aapprove\x18\xaa\x01 \x01(\v2\x1c.fleetwave.v1.ApproveRequestH\x00R\aapprove\x12<\n" +
 	"\venter_stage\x18\xab\x01 \x01(\v2\x18.fleetwave.v1.EnterStageH\x00R\n" +
 	"enterStage\x12<\n" +
-	"\x0eregroup_stages\x18\xac\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\rregroupStagesB\x06\n" +
+	"\x0eregroup_stages\x18\xac\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\rregroupStages\x12$\n" +
+	"\frestart_soak\x18\xad\x01 \x01(\rH\x00R\vrestartSoakB\x06\n" +
 	"\x04kind\"\xb8\x01\n" +
 	"\tBeginTerm\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
@@ -3158,33 +3499,59 @@ const file_log_proto_rawDesc = "" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12!\n" +
-	"\ffailed_hosts\x18d \x01(\fR\vfailedHosts\"'\n" +
+	"\ffailed_hosts\x18d \x01(\fR\vfailedHosts\"L\n" +
 	"\rGroupCanaries\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\fR\x06groups\"T\n" +
-	"\x0eStartCanaryRun\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
-	"\x05build\x18\x03 \x01(\tR\x05build\"\x92\x02\n" +
-	"\fEndCanaryRun\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\tR\x03run\x126\n" +
-	"\x06result\x18\x02 \x01(\x0e2\x1e.fleetwave.v1.CanaryRun.ResultR\x06result\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\x12#\n" +
-	"\rhealthy_hosts\x18\x04 \x01(\fR\fhealthyHosts\x12!\n" +
-	"\ffailed_hosts\x18\x05 \x01(\fR\vfailedHosts\x120\n" +
-	"\x04next\x18\x06 \x01(\v2\x1c.fleetwave.v1.StartCanaryRunR\x04next\x12&\n" +
-	"\x0ffailed_at_start\x18\a \x01(\bR\rfailedAtStart\"9\n" +
-	"\x0fCanariesStarted\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
-	"\x05hosts\x18\x02 \x01(\fR\x05hosts\"\x84\x02\n" +
+	"\x06groups\x18\x01 \x03(\fR\x06groups\x12#\n" +
+	"\rborrowed_host\x18\x02 \x01(\rR\fborrowedHost\"\x99\x01\n" +
+	"\x10StartCanaryRound\x129\n" +
+	"\x05sides\x18\x01 \x03(\v2#.fleetwave.v1.StartCanaryRound.SideR\x05sides\x1aJ\n" +
+	"\x04Side\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x14\n" +
+	"\x05build\x18\x02 \x01(\tR\x05build\x12\x14\n" +
+	"\x05hosts\x18\x03 \x01(\fR\x05hosts\"\xd8\x02\n" +
+	"\x0eEndCanaryRound\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x127\n" +
+	"\x05sides\x18\x02 \x03(\v2!.fleetwave.v1.EndCanaryRound.SideR\x05sides\x122\n" +
+	"\x04next\x18\x03 \x01(\v2\x1e.fleetwave.v1.StartCanaryRoundR\x04next\x1a\xc6\x01\n" +
+	"\x04Side\x126\n" +
+	"\x06result\x18\x01 \x01(\x0e2\x1e.fleetwave.v1.CanaryRun.ResultR\x06result\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
+	"\rhealthy_hosts\x18\x03 \x01(\fR\fhealthyHosts\x12!\n" +
+	"\ffailed_hosts\x18\x04 \x01(\fR\vfailedHosts\x12&\n" +
+	"\x0ffailed_at_start\x18\x05 \x01(\bR\rfailedAtStart\"\xf0\x01\n" +
+	"\vCanaryRound\x124\n" +
+	"\x05sides\x18\x01 \x03(\v2\x1e.fleetwave.v1.CanaryRound.SideR\x05sides\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\x1a\x92\x01\n" +
+	"\x04Side\x12)\n" +
+	"\x03run\x18\x01 \x01(\v2\x17.fleetwave.v1.CanaryRunR\x03run\x12/\n" +
+	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x14\n" +
+	"\x05hosts\x18\x03 \x01(\fR\x05hosts\x12\x18\n" +
+	"\afollows\x18\x04 \x01(\tR\afollows\"\xda\x01\n" +
 	"\vCanaryGroup\x12\x14\n" +
-	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12)\n" +
-	"\x03run\x18\x02 \x01(\v2\x17.fleetwave.v1.CanaryRunR\x03run\x12/\n" +
-	"\arelease\x18\x03 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x12\n" +
+	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x12\n" +
 	"\x04base\x18\x04 \x01(\tR\x04base\x12%\n" +
 	"\x0epassed_release\x18\x05 \x01(\tR\rpassedRelease\x12)\n" +
 	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12\x1d\n" +
 	"\n" +
-	"last_build\x18\a \x01(\tR\tlastBuild\"\xf9\x04\n" +
+	"last_build\x18\a \x01(\tR\tlastBuild\x12\x1a\n" +
+	"\bborrowed\x18\b \x01(\bR\bborrowed\x12\x14\n" +
+	"\x05stage\x18\t \x01(\rR\x05stage\"\xa0\x03\n" +
+	"\x0eSettingsChange\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\rR\brevision\x12\x16\n" +
+	"\x06author\x18\x02 \x01(\tR\x06author\x12'\n" +
+	"\x04made\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x04made\x12#\n" +
+	"\x03run\x18\x04 \x01(\v2\x11.fleetwave.v1.RunR\x03run\x12/\n" +
+	"\x06secret\x18\x05 \x01(\v2\x17.fleetwave.v1.SecretRefR\x06secret\x12\x12\n" +
+	"\x04held\x18\x06 \x01(\bR\x04held\x128\n" +
+	"\x05state\x18\a \x01(\x0e2\".fleetwave.v1.SettingsChange.StateR\x05state\x12\x18\n" +
+	"\arollout\x18\b \x01(\tR\arollout\x12\x1a\n" +
+	"\bsequence\x18\t \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05alone\x18\n" +
+	" \x01(\bR\x05alone\"A\n" +
+	"\x05State\x12\x11\n" +
+	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
+	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\xf9\x04\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
@@ -3202,7 +3569,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12.\n" +
 	"\asecrets\x18Z \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\x12,\n" +
 	"\x06access\x18\x0e \x01(\v2\x14.fleetwave.v1.AccessR\x06access\x12,\n" +
-	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xff\t\n" +
+	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xdd\t\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -3213,8 +3580,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0efrozen_because\x18\x05 \x01(\tR\rfrozenBecause\x121\n" +
 	"\brollouts\x18\x06 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\x12\x1d\n" +
 	"\n" +
-	"wave_hosts\x18\a \x01(\fR\twaveHosts\x12)\n" +
-	"\x04good\x18\b \x03(\v2\x15.fleetwave.v1.ReleaseR\x04good\x12\x1c\n" +
+	"wave_hosts\x18\a \x01(\fR\twaveHosts\x12\x1c\n" +
 	"\twithdrawn\x18\t \x03(\tR\twithdrawn\x12+\n" +
 	"\x06builds\x18\n" +
 	" \x03(\v2\x13.fleetwave.v1.BuildR\x06builds\x12%\n" +
@@ -3225,17 +3591,17 @@ const file_log_proto_rawDesc = "" +
 	"shippedSeq\x12&\n" +
 	"\x04next\x18\x0f \x01(\v2\x12.fleetwave.v1.PickR\x04next\x12\x1d\n" +
 	"\n" +
-	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12#\n" +
-	"\rreverting_seq\x18< \x01(\x04R\frevertingSeq\x12,\n" +
+	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12,\n" +
 	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\x12+\n" +
 	"\x11settings_revision\x18( \x01(\rR\x10settingsRevision\x126\n" +
-	"\x17settings_withdrawn_with\x18) \x01(\tR\x15settingsWithdrawnWith\x12B\n" +
-	"\x12settings_requested\x18Z \x01(\v2\x13.fleetwave.v1.StampR\x11settingsRequested\x12'\n" +
-	"\x0fsettings_author\x18[ \x01(\tR\x0esettingsAuthor\x12.\n" +
+	"\achanges\x18) \x03(\v2\x1c.fleetwave.v1.SettingsChangeR\achanges\x12.\n" +
 	"\arecalls\x18* \x03(\v2\x14.fleetwave.v1.RecallR\arecalls\x12>\n" +
 	"\rcanary_groups\x18d \x03(\v2\x19.fleetwave.v1.CanaryGroupR\fcanaryGroups\x128\n" +
 	"\vcanary_runs\x18e \x03(\v2\x17.fleetwave.v1.CanaryRunR\n" +
-	"canaryRuns\x12*\n" +
+	"canaryRuns\x12>\n" +
+	"\rcanary_rounds\x18f \x03(\v2\x19.fleetwave.v1.CanaryRoundR\fcanaryRounds\x12#\n" +
+	"\rdoubted_hosts\x18g \x03(\tR\fdoubtedHosts\x124\n" +
+	"\tincidents\x18h \x03(\v2\x16.fleetwave.v1.IncidentR\tincidents\x12*\n" +
 	"\x05turns\x18\xa0\x01 \x01(\v2\x13.fleetwave.v1.TurnsR\x05turns\x12$\n" +
 	"\rignored_hosts\x18\xa1\x01 \x01(\fR\fignoredHosts\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageRecordR\x06stages\x12$\n" +
@@ -3243,12 +3609,14 @@ const file_log_proto_rawDesc = "" +
 	"\vStageRecord\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12)\n" +
 	"\x04good\x18\x02 \x03(\v2\x15.fleetwave.v1.ReleaseR\x04good\x126\n" +
-	"\awaiting\x18\x03 \x03(\v2\x1c.fleetwave.v1.WaitingReleaseR\awaiting\"\x8d\x01\n" +
+	"\awaiting\x18\x03 \x03(\v2\x1c.fleetwave.v1.WaitingReleaseR\awaiting\"\xae\x01\n" +
 	"\x0eWaitingRelease\x12/\n" +
 	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12)\n" +
 	"\x05since\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x05since\x12\x1f\n" +
 	"\vapproved_by\x18\x03 \x01(\tR\n" +
-	"approvedBy\">\n" +
+	"approvedBy\x12\x1f\n" +
+	"\vfailed_soak\x18\x04 \x01(\bR\n" +
+	"failedSoak\">\n" +
 	"\n" +
 	"EnterStage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
@@ -3267,25 +3635,25 @@ const file_log_proto_rawDesc = "" +
 	"dueFleetMs\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x05 \x01(\bR\n" +
-	"superseded\"\xa1\x01\n" +
+	"superseded\"\xd5\x01\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x18\n" +
 	"\arollout\x18\x04 \x01(\tR\arollout\x12\x16\n" +
 	"\x06commit\x18d \x01(\tR\x06commit\x12/\n" +
-	"\x06canary\x18e \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\"\xba\x02\n" +
+	"\x06canary\x18e \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\x122\n" +
+	"\bincident\x18f \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\"\x93\x02\n" +
 	"\x03Bar\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
-	"\fonly_release\x18\x02 \x01(\tR\vonlyRelease\x12)\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12)\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\x12+\n" +
-	"\x11settings_revision\x18\n" +
-	" \x01(\rR\x10settingsRevision\x12\x1f\n" +
-	"\vby_canaries\x18d \x01(\bR\n" +
-	"byCanaries\x12\x1b\n" +
-	"\tproved_by\x18e \x03(\tR\bprovedBy\x12-\n" +
-	"\x12passed_first_stage\x18\xaa\x01 \x01(\bR\x10passedFirstStage\x12\x1d\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12'\n" +
+	"\x04made\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\x04made\x12\x1a\n" +
+	"\bsettings\x18\n" +
+	" \x01(\tR\bsettings\x12\x14\n" +
+	"\x05stage\x18\v \x01(\rR\x05stage\x12\x1c\n" +
+	"\tconvicted\x18d \x01(\tR\tconvicted\x12\x1b\n" +
+	"\tproved_by\x18e \x03(\tR\bprovedBy\x12\x1d\n" +
 	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\x8f\x01\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
@@ -3306,169 +3674,187 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_log_proto_goTypes = []any{
-	(*Command)(nil),                 // 0: fleetwave.v1.Command
-	(*BeginTerm)(nil),               // 1: fleetwave.v1.BeginTerm
-	(*Enrolments)(nil),              // 2: fleetwave.v1.Enrolments
-	(*Enrolment)(nil),               // 3: fleetwave.v1.Enrolment
-	(*Token)(nil),                   // 4: fleetwave.v1.Token
-	(*BuildStored)(nil),             // 5: fleetwave.v1.BuildStored
-	(*Pick)(nil),                    // 6: fleetwave.v1.Pick
-	(*OpenWave)(nil),                // 7: fleetwave.v1.OpenWave
-	(*ReachWave)(nil),               // 8: fleetwave.v1.ReachWave
-	(*Succeed)(nil),                 // 9: fleetwave.v1.Succeed
-	(*Fail)(nil),                    // 10: fleetwave.v1.Fail
-	(*GroupCanaries)(nil),           // 11: fleetwave.v1.GroupCanaries
-	(*StartCanaryRun)(nil),          // 12: fleetwave.v1.StartCanaryRun
-	(*EndCanaryRun)(nil),            // 13: fleetwave.v1.EndCanaryRun
-	(*CanariesStarted)(nil),         // 14: fleetwave.v1.CanariesStarted
-	(*CanaryGroup)(nil),             // 15: fleetwave.v1.CanaryGroup
-	(*Snapshot)(nil),                // 16: fleetwave.v1.Snapshot
-	(*ServiceRecord)(nil),           // 17: fleetwave.v1.ServiceRecord
-	(*StageRecord)(nil),             // 18: fleetwave.v1.StageRecord
-	(*WaitingRelease)(nil),          // 19: fleetwave.v1.WaitingRelease
-	(*EnterStage)(nil),              // 20: fleetwave.v1.EnterStage
-	(*Turns)(nil),                   // 21: fleetwave.v1.Turns
-	(*Recall)(nil),                  // 22: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 23: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 24: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 25: fleetwave.v1.OrderReceipt
-	nil,                             // 26: fleetwave.v1.Succeed.ReasonsEntry
-	(*Stamp)(nil),                   // 27: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 28: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 29: fleetwave.v1.Node
-	(*ChangeNodeRequest)(nil),       // 30: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 31: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 32: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 33: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 34: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 35: fleetwave.v1.Keys
-	(*Service)(nil),                 // 36: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 37: fleetwave.v1.ServiceOrder
-	(*Secret)(nil),                  // 38: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 39: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 40: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil),   // 41: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 42: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 43: fleetwave.v1.RebuildRequest
-	(*FinishRevertRequest)(nil),     // 44: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 45: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 46: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 47: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 48: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 49: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 50: fleetwave.v1.Done
-	(*MemberList)(nil),              // 51: fleetwave.v1.MemberList
-	(Role)(0),                       // 52: fleetwave.v1.Role
-	(*Selector)(nil),                // 53: fleetwave.v1.Selector
-	(Cause)(0),                      // 54: fleetwave.v1.Cause
-	(CanaryRun_Result)(0),           // 55: fleetwave.v1.CanaryRun.Result
-	(*CanaryRun)(nil),               // 56: fleetwave.v1.CanaryRun
-	(*Release)(nil),                 // 57: fleetwave.v1.Release
-	(*AuditRecord)(nil),             // 58: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 59: fleetwave.v1.Access
-	(*Goal)(nil),                    // 60: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 61: fleetwave.v1.Rollout
-	(*Build)(nil),                   // 62: fleetwave.v1.Build
-	(*Commit)(nil),                  // 63: fleetwave.v1.Commit
+	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
+	(*Command)(nil),                 // 1: fleetwave.v1.Command
+	(*BeginTerm)(nil),               // 2: fleetwave.v1.BeginTerm
+	(*Enrolments)(nil),              // 3: fleetwave.v1.Enrolments
+	(*Enrolment)(nil),               // 4: fleetwave.v1.Enrolment
+	(*Token)(nil),                   // 5: fleetwave.v1.Token
+	(*BuildStored)(nil),             // 6: fleetwave.v1.BuildStored
+	(*Pick)(nil),                    // 7: fleetwave.v1.Pick
+	(*OpenWave)(nil),                // 8: fleetwave.v1.OpenWave
+	(*ReachWave)(nil),               // 9: fleetwave.v1.ReachWave
+	(*Succeed)(nil),                 // 10: fleetwave.v1.Succeed
+	(*Fail)(nil),                    // 11: fleetwave.v1.Fail
+	(*GroupCanaries)(nil),           // 12: fleetwave.v1.GroupCanaries
+	(*StartCanaryRound)(nil),        // 13: fleetwave.v1.StartCanaryRound
+	(*EndCanaryRound)(nil),          // 14: fleetwave.v1.EndCanaryRound
+	(*CanaryRound)(nil),             // 15: fleetwave.v1.CanaryRound
+	(*CanaryGroup)(nil),             // 16: fleetwave.v1.CanaryGroup
+	(*SettingsChange)(nil),          // 17: fleetwave.v1.SettingsChange
+	(*Snapshot)(nil),                // 18: fleetwave.v1.Snapshot
+	(*ServiceRecord)(nil),           // 19: fleetwave.v1.ServiceRecord
+	(*StageRecord)(nil),             // 20: fleetwave.v1.StageRecord
+	(*WaitingRelease)(nil),          // 21: fleetwave.v1.WaitingRelease
+	(*EnterStage)(nil),              // 22: fleetwave.v1.EnterStage
+	(*Turns)(nil),                   // 23: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 24: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 25: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 26: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 27: fleetwave.v1.OrderReceipt
+	nil,                             // 28: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 29: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 30: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 31: fleetwave.v1.CanaryRound.Side
+	(*Stamp)(nil),                   // 32: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 33: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 34: fleetwave.v1.Node
+	(*ChangeNodeRequest)(nil),       // 35: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 36: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 37: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 38: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 39: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 40: fleetwave.v1.Keys
+	(*Service)(nil),                 // 41: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 42: fleetwave.v1.ServiceOrder
+	(*Secret)(nil),                  // 43: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 44: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 45: fleetwave.v1.RegisterBuildRequest
+	(*ObserveCommitsRequest)(nil),   // 46: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 47: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 48: fleetwave.v1.RebuildRequest
+	(*FinishRevertRequest)(nil),     // 49: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 50: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 51: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 52: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 53: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 54: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 55: fleetwave.v1.Done
+	(*MemberList)(nil),              // 56: fleetwave.v1.MemberList
+	(Role)(0),                       // 57: fleetwave.v1.Role
+	(*Selector)(nil),                // 58: fleetwave.v1.Selector
+	(Cause)(0),                      // 59: fleetwave.v1.Cause
+	(*Run)(nil),                     // 60: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 61: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 62: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 63: fleetwave.v1.Access
+	(*Goal)(nil),                    // 64: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 65: fleetwave.v1.Rollout
+	(*Build)(nil),                   // 66: fleetwave.v1.Build
+	(*Commit)(nil),                  // 67: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 68: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 69: fleetwave.v1.Incident
+	(*Release)(nil),                 // 70: fleetwave.v1.Release
+	(CanaryRun_Result)(0),           // 71: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	27, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	27, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	28, // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	29, // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
-	1,  // 4: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	2,  // 5: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	29, // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	29, // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	30, // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
-	4,  // 9: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	31, // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	32, // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	33, // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	34, // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	35, // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	36, // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	37, // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	37, // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	37, // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	38, // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	39, // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	40, // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	5,  // 22: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	41, // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	42, // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	6,  // 25: fleetwave.v1.Command.stage_next:type_name -> fleetwave.v1.Pick
-	6,  // 26: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	43, // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	44, // 28: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	45, // 29: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	7,  // 30: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	8,  // 31: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	9,  // 32: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	10, // 33: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	46, // 34: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	47, // 35: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	48, // 36: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	11, // 37: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	12, // 38: fleetwave.v1.Command.start_canary_run:type_name -> fleetwave.v1.StartCanaryRun
-	13, // 39: fleetwave.v1.Command.end_canary_run:type_name -> fleetwave.v1.EndCanaryRun
-	14, // 40: fleetwave.v1.Command.canaries_started:type_name -> fleetwave.v1.CanariesStarted
-	29, // 41: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	49, // 42: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	20, // 43: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	50, // 44: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	29, // 45: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	51, // 46: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	3,  // 47: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	29, // 48: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	52, // 49: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	27, // 50: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	53, // 51: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	27, // 52: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	26, // 53: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	54, // 54: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	55, // 55: fleetwave.v1.EndCanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	12, // 56: fleetwave.v1.EndCanaryRun.next:type_name -> fleetwave.v1.StartCanaryRun
-	56, // 57: fleetwave.v1.CanaryGroup.run:type_name -> fleetwave.v1.CanaryRun
-	57, // 58: fleetwave.v1.CanaryGroup.release:type_name -> fleetwave.v1.Release
-	27, // 59: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	27, // 60: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	29, // 61: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	4,  // 62: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	51, // 63: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	17, // 64: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	25, // 65: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	58, // 66: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	38, // 67: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	59, // 68: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	36, // 69: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	60, // 70: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	61, // 71: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	57, // 72: fleetwave.v1.ServiceRecord.good:type_name -> fleetwave.v1.Release
-	62, // 73: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	24, // 74: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	63, // 75: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	6,  // 76: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	23, // 77: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	27, // 78: fleetwave.v1.ServiceRecord.settings_requested:type_name -> fleetwave.v1.Stamp
-	22, // 79: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	15, // 80: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	56, // 81: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	21, // 82: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	18, // 83: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	57, // 84: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	19, // 85: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	57, // 86: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	27, // 87: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	56, // 88: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	54, // 89: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	32, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	32, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	33, // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	34, // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	2,  // 4: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
+	3,  // 5: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
+	34, // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	34, // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	35, // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	5,  // 9: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
+	36, // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	37, // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	38, // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	39, // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	40, // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	41, // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	42, // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	42, // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	42, // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	43, // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	44, // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	45, // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	6,  // 22: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	46, // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	47, // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	7,  // 25: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
+	7,  // 26: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	48, // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	49, // 28: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	50, // 29: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	8,  // 30: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	9,  // 31: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	10, // 32: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	11, // 33: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	51, // 34: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	52, // 35: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	53, // 36: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	12, // 37: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	13, // 38: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	14, // 39: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	34, // 40: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	54, // 41: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	22, // 42: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	55, // 43: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	34, // 44: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	56, // 45: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,  // 46: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	34, // 47: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	57, // 48: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	32, // 49: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	58, // 50: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	32, // 51: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	28, // 52: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	59, // 53: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	29, // 54: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	30, // 55: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	13, // 56: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	31, // 57: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	32, // 58: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	32, // 59: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	60, // 60: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	61, // 61: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,  // 62: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	32, // 63: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	34, // 64: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,  // 65: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	56, // 66: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	19, // 67: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	27, // 68: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	62, // 69: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	43, // 70: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	63, // 71: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	41, // 72: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	64, // 73: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	65, // 74: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	66, // 75: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	26, // 76: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	67, // 77: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	7,  // 78: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	25, // 79: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	17, // 80: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	24, // 81: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	16, // 82: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	68, // 83: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	15, // 84: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	69, // 85: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	23, // 86: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	20, // 87: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	70, // 88: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	21, // 89: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	70, // 90: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	32, // 91: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	68, // 92: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	69, // 93: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	59, // 94: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	32, // 95: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	71, // 96: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	68, // 97: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	70, // 98: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -3504,7 +3890,7 @@ func file_log_proto_init() {
 		(*Command_BuildStored)(nil),
 		(*Command_ObserveCommits)(nil),
 		(*Command_FinishCommit)(nil),
-		(*Command_StageNext)(nil),
+		(*Command_PrefetchNext)(nil),
 		(*Command_Depart)(nil),
 		(*Command_Rebuild)(nil),
 		(*Command_FinishRevert)(nil),
@@ -3518,29 +3904,30 @@ func file_log_proto_init() {
 		(*Command_Notified)(nil),
 		(*Command_LiftBar)(nil),
 		(*Command_GroupCanaries)(nil),
-		(*Command_StartCanaryRun)(nil),
-		(*Command_OpenCanaryRun)(nil),
-		(*Command_EndCanaryRun)(nil),
-		(*Command_CanariesStarted)(nil),
+		(*Command_StartCanaryRound)(nil),
+		(*Command_OpenCanaryRound)(nil),
+		(*Command_EndCanaryRound)(nil),
 		(*Command_LetSwitch)(nil),
 		(*Command_IgnoreHosts)(nil),
 		(*Command_Leave)(nil),
 		(*Command_Approve)(nil),
 		(*Command_EnterStage)(nil),
 		(*Command_RegroupStages)(nil),
+		(*Command_RestartSoak)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   27,
+			NumEnums:      1,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_log_proto_goTypes,
 		DependencyIndexes: file_log_proto_depIdxs,
+		EnumInfos:         file_log_proto_enumTypes,
 		MessageInfos:      file_log_proto_msgTypes,
 	}.Build()
 	File_log_proto = out.File

@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"errors"
+	"flag"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,13 +18,14 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"golang.org/x/sys/unix"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/operator/dev"
 )
 
 // patience bounds every wait for a condition. No test depends on being quick.
 const patience = 2 * time.Minute
 
-func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"fleetwave": main}) }
+func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"fleetwave": main, "serve": serve}) }
 
 // TestScripts plays testdata/*.txtar: the real command, against fleets of real processes.
 func TestScripts(t *testing.T) {
@@ -36,31 +39,62 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"fleet": startFleet, "signal": signalNodes, "exits": exits, "eventually": eventually, "capture": capture,
-			"nothing-runs-in": nothingRunsIn,
+			"nothing-runs-in": nothingRunsIn, "halt": haltNodes, "restart": restartNodes,
+			// These are in app_test.go.
+			"app": startApp, "configure": configure, "commit": commit, "land": land, "serves": serves,
+			"blamed": blamed, "reverted": reverted, "occupy": occupy,
 		},
 	})
 }
 
 type fleetKey struct{}
 
-// fleet starts three regions of one host each, and makes the script their admin.
-func startFleet(ts *testscript.TestScript, _ bool, _ []string) {
+func fleetOf(ts *testscript.TestScript) *dev.Fleet { return ts.Value(fleetKey{}).(*dev.Fleet) }
+
+// fleet [-hosts PER_REGION] [-builders COUNT] starts three regions, and makes the script their admin.
+func startFleet(ts *testscript.TestScript, _ bool, args []string) {
 	program, err := exec.LookPath("fleetwave")
 	ts.Check(err)
-	fleet, err := dev.Start(context.Background(), dev.Config{
-		Dir: ts.MkAbs("fleet"), Program: program, HostsPerRegion: 1, Log: slog.New(slog.DiscardHandler),
-	})
+	config := dev.Config{Dir: ts.MkAbs("fleet"), Program: program, Log: slog.New(slog.DiscardHandler)}
+	flags := flag.NewFlagSet("fleet", flag.ContinueOnError)
+	flags.IntVar(&config.HostsPerRegion, "hosts", 1, "")
+	flags.IntVar(&config.Builders, "builders", 1, "")
+	ts.Check(flags.Parse(args))
+	fleet, err := dev.Start(context.Background(), config)
 	ts.Check(err)
 	ts.Defer(func() { ts.Check(fleet.Stop()) })
-	*ts.Value(fleetKey{}).(*dev.Fleet) = *fleet
+	*fleetOf(ts) = *fleet
 	ts.Setenv("FLEETWAVE_IDENTITY", fleet.Admin())
 }
 
 // signal SIGNAL NODE...
 func signalNodes(ts *testscript.TestScript, _ bool, args []string) {
 	for _, name := range args[1:] {
-		ts.Check(ts.Value(fleetKey{}).(*dev.Fleet).Signal(name, unix.SignalNum(args[0])))
+		ts.Check(fleetOf(ts).Signal(name, unix.SignalNum(args[0])))
 	}
+}
+
+// halt NODE... stops nodes as an init system would.
+func haltNodes(ts *testscript.TestScript, _ bool, args []string) {
+	for _, name := range args {
+		fleetOf(ts).Halt(node(ts, name))
+	}
+}
+
+// restart NODE... starts nodes again.
+func restartNodes(ts *testscript.TestScript, _ bool, args []string) {
+	for _, name := range args {
+		ts.Check(fleetOf(ts).Restart(node(ts, name)))
+	}
+}
+
+func node(ts *testscript.TestScript, name string) *api.Node {
+	nodes := fleetOf(ts).Nodes
+	i := slices.IndexFunc(nodes, func(n *api.Node) bool { return n.Name == name })
+	if i < 0 {
+		ts.Fatalf("there is no node %s", name)
+	}
+	return nodes[i]
 }
 
 // exits CODE COMMAND...
@@ -75,15 +109,29 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 	}
 }
 
-// eventually PATTERN COMMAND... repeats the command until its stdout matches.
-func eventually(ts *testscript.TestScript, _ bool, args []string) {
+// [!] eventually PATTERN COMMAND... repeats the command until its stdout matches or, with !, until it succeeds without a match.
+func eventually(ts *testscript.TestScript, negated bool, args []string) {
 	pattern := regexp.MustCompile("(?m)" + args[0])
+	done := await(func() bool {
+		err := ts.Exec(args[1], args[2:]...)
+		if pattern.MatchString(ts.ReadFile("stdout")) {
+			return !negated
+		}
+		return negated && err == nil
+	})
+	if !done {
+		ts.Fatalf("gave up waiting")
+	}
+}
+
+// await polls a condition until it holds, and returns false if that takes too long.
+func await(condition func() bool) bool {
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
-		if ts.Exec(args[1], args[2:]...); pattern.MatchString(ts.ReadFile("stdout")) {
-			return
+		if condition() {
+			return true
 		}
 	}
-	ts.Fatalf("it never matched")
+	return false
 }
 
 // capture VARIABLE PATTERN sets a variable to the pattern's group, in the last command's output.

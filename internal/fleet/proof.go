@@ -23,7 +23,6 @@ func Prove(proofKey []byte, c *api.Challenge) []byte {
 	// It covers everything that is asked, so that a relay cannot pass off the answer to an easier challenge.
 	terms := binary.BigEndian.AppendUint64(nil, uint64(c.GetHealthyForMs()))
 	terms = strconv.AppendBool(terms, c.GetByTraffic())
-	terms = strconv.AppendBool(terms, c.GetAtStart())
 	return mac(proofKey, []byte(c.GetService()), []byte(c.GetRelease()), c.GetNonce(),
 		[]byte(c.GetFailedIn()), []byte(c.GetNoFailureIn()), terms)[:ProofBytes]
 }

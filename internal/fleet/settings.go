@@ -122,6 +122,22 @@ func ChangedSettings(from, to *api.Run) (keys []string) {
 	return slices.Compact(keys)
 }
 
+// DescribeRelease says what a release brings to hosts that run another, which may be nil.
+func DescribeRelease(r, before *api.Release) string {
+	text := "build " + Short(r.GetBuild())
+	if before == nil {
+		return text
+	}
+	switch changed := strings.Join(ChangedSettings(before.Run, r.GetRun()), ", "); {
+	case changed == "":
+		return text
+	case r.GetBuild() == before.Build:
+		return fmt.Sprintf("new settings (%s) on the same %s", changed, text)
+	default:
+		return fmt.Sprintf("%s with new settings (%s)", text, changed)
+	}
+}
+
 // DescribeVariables returns each variable of the settings in words, under a key such as "env.MODE" or, for an override,
 // "env.MODE on region=eu-west".
 func DescribeVariables(run *api.Run) map[string]string {

@@ -84,6 +84,14 @@ const (
 // AskToUploadEvery is how often a builder that is waiting for its turn at the stores asks the leader again.
 const AskToUploadEvery = 100 * time.Millisecond
 
+// ProbePause is the gap between two looks at whether trouble outside a build is over, given how long it has lasted.
+func ProbePause(age time.Duration) time.Duration { return min(max(age/8, time.Second), time.Minute) }
+
+// RetryPause is the gap between two tries of a commit that keeps failing and can have no trial. It doubles each time.
+func RetryPause(age time.Duration) time.Duration {
+	return min(max(age, 10*time.Second), 10*time.Minute)
+}
+
 // HoldClients is how long a supervisor keeps a client waiting for a program before it turns the client away.
 const HoldClients = 15 * time.Second
 

@@ -64,7 +64,7 @@ type Claim struct {
 	Since   time.Duration
 
 	expires time.Duration
-	// preemptible means that the commit was not the head of its branch when it was claimed.
+	// preemptible means that the commit was neither the newest of its branch nor in the way of a trial when it was claimed.
 	preemptible bool
 	// rebuilds is the commit's rebuild count when it was claimed. If the count has risen since, the claim is obsolete.
 	rebuilds uint32
@@ -72,20 +72,9 @@ type Claim struct {
 
 // A job is a commit that needs a builder.
 type job struct {
-	svc      *state.Service
-	commit   *api.Commit
-	priority priority
+	svc   *state.Service
+	entry *state.Entry
 }
-
-// A priority orders jobs. The lowest goes first.
-type priority int
-
-const (
-	suspect        priority = iota // a commit whose result would help to name a culprit, in a service with canaries
-	branchHead                     // the newest commit of a branch, unless it has failed to build
-	unshipped                      // any other commit that has yet to ship
-	alreadyShipped                 // a commit that is live as part of a later build
-)
 
 // New returns the queue of a term that began at the given fleet time. The function missing reports whether the connected
 // stores are known not to hold a build.
@@ -109,10 +98,10 @@ func (q *Queue) Claim(at *api.Stamp, builder string) (*state.Service, *api.Commi
 	}
 	delete(q.idle, builder)
 	q.lastServed[j.svc.Name()] = now
-	q.claims[claimKey{j.svc.Name(), j.commit.Id}] = &Claim{
-		Builder: builder, Since: now, expires: now + claimLife, preemptible: j.priority > branchHead, rebuilds: j.commit.Rebuilds,
+	q.claims[claimKey{j.svc.Name(), j.entry.Id}] = &Claim{
+		Builder: builder, Since: now, expires: now + claimLife, preemptible: j.entry.Urgency > state.Newest, rebuilds: j.entry.Rebuilds,
 	}
-	return j.svc, j.commit
+	return j.svc, j.entry.Commit
 }
 
 // ExtendClaim reports whether a builder should go on with a commit. A commit that nobody has claimed goes to the caller,
@@ -157,7 +146,7 @@ func (q *Queue) ClaimOn(now time.Duration, svc *state.Service, c *api.Commit) *C
 // BuiltOrUploading reports whether a commit's build has reached a store, or the builder that began to upload it is still
 // at work.
 func (q *Queue) BuiltOrUploading(now time.Duration, svc *state.Service, c *api.Commit) bool {
-	if c.Built != nil {
+	if c.Build != "" {
 		return true
 	}
 	claim := q.ClaimOn(now, svc, c)
@@ -175,7 +164,7 @@ func (q *Queue) noteActive(now time.Duration, builder string) {
 func (q *Queue) nextJob(now time.Duration, builder string) (job, bool) {
 	var jobs []job
 	for _, svc := range q.state.Services() {
-		if j, ok := q.newestJob(now, svc, builder); ok {
+		if j, ok := q.firstJob(now, svc, builder); ok {
 			jobs = append(jobs, j)
 		}
 	}
@@ -183,64 +172,63 @@ func (q *Queue) nextJob(now time.Duration, builder string) (job, bool) {
 		return job{}, false
 	}
 	return slices.MinFunc(jobs, func(a, b job) int {
-		return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(q.lastServed[a.svc.Name()], q.lastServed[b.svc.Name()]))
+		return cmp.Or(cmp.Compare(a.entry.Urgency, b.entry.Urgency), cmp.Compare(q.lastServed[a.svc.Name()], q.lastServed[b.svc.Name()]))
 	}), true
 }
 
-// newestJob returns the commit of a service that this builder should take: a suspect, or else the newest.
-func (q *Queue) newestJob(now time.Duration, svc *state.Service, builder string) (job, bool) {
+// firstJob returns the first commit on a service's agenda that this builder should take.
+func (q *Queue) firstJob(now time.Duration, svc *state.Service, builder string) (job, bool) {
 	if svc.Spec.Source == nil {
 		return job{}, false
 	}
-	available := func(c *api.Commit) bool {
-		mayBeReclaimed := fleet.Millis(c.Seen.FleetMs) < q.termBegan && now < q.termBegan+reclaimTime
-		return q.needsBuilding(now, svc, c) && !mayBeReclaimed && q.ClaimOn(now, svc, c) == nil &&
-			!q.reservedForAnother(now, svc, c, builder)
-	}
-	if len(svc.CanaryGroups) > 0 {
-		for _, c := range svc.Suspects() {
-			if available(c) {
-				return job{svc, c, suspect}, true
-			}
-		}
-	}
-	for _, c := range slices.Backward(svc.Commits) {
-		if !available(c) {
+	for _, e := range svc.Agenda() {
+		mayBeReclaimed := fleet.Millis(e.Seen.FleetMs) < q.termBegan && now < q.termBegan+reclaimTime
+		if !q.needsBuilding(now, svc, e) || mayBeReclaimed || q.ClaimOn(now, svc, e.Commit) != nil || q.reservedForAnother(now, svc, e.Commit, builder) {
 			continue
 		}
-		if q.leftForWarmBuilder(now, svc, c, builder) {
-			break
-		}
-		switch {
-		case svc.IsNewest(c) && len(c.FailedOn) == 0:
-			return job{svc, c, branchHead}, true
-		case c.Seq > svc.ShippedSeq:
-			return job{svc, c, unshipped}, true
-		default:
-			return job{svc, c, alreadyShipped}, true
-		}
+		return job{svc, e}, e.Urgency == state.Blocking || !q.leftForWarmBuilder(now, svc, e.Commit, builder)
 	}
 	return job{}, false
 }
 
-// needsBuilding reports whether a commit has never been built, or its build has been lost.
-func (q *Queue) needsBuilding(now time.Duration, svc *state.Service, c *api.Commit) bool {
-	if !svc.MayBuild(c) {
+// needsBuilding reports whether a commit has never been built, is due for another try, or has had its build lost.
+func (q *Queue) needsBuilding(now time.Duration, svc *state.Service, e *state.Entry) bool {
+	if !svc.MayBuild(e.Commit) {
 		return false
 	}
-	return c.Built == nil || now > max(fleet.Millis(c.Built.FleetMs), q.termBegan)+LostAfter && q.missing(c.Build)
+	built := fleet.Millis(e.Built.GetFleetMs())
+	switch failingFor := built - fleet.Millis(e.FirstFailed.GetFleetMs()); {
+	case e.Status == state.Unbuilt:
+		return true
+	case e.Status != state.BuildFailed:
+		return now > max(built, q.termBegan)+LostAfter && q.missing(e.Build)
+	case !e.Suspect:
+		return len(e.FailedOn) == 1 && e.Fault == nil || now >= built+fleet.RetryPause(failingFor)
+	case e.Results[len(e.Results)-1].ControlFailed:
+		return now >= built+fleet.ProbePause(failingFor)
+	}
+	return true
 }
 
-// reservedForAnother reports whether a commit has failed on this builder, and should be retried on a different one. The
-// commit waits even if the others are busy, for as long as one build may take. Otherwise a broken builder that fails
-// everything at once would always be the first to ask, and would confirm its own failures.
+// reservedForAnother reports whether a commit that has failed should be retried on a different builder: one on which its control
+// has not failed, and then one on which it did not fail last. The commit waits even if those are busy, for as long as one build may
+// take. Otherwise a broken builder that fails everything at once would always be the first to ask.
 func (q *Queue) reservedForAnother(now time.Duration, svc *state.Service, c *api.Commit, builder string) bool {
-	if !slices.Contains(c.FailedOn, builder) || now > fleet.Millis(c.FirstFailed.GetFleetMs()+svc.Spec.Source.BuildTimeoutMs) {
+	if len(c.Results) == 0 {
 		return false
 	}
+	last := c.Results[len(c.Results)-1]
+	doubt := func(builder string) int {
+		if slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Builder == builder && r.ControlFailed }) {
+			return 2
+		} else if last.Builder == builder && last.Failure != "" && slices.Equal(last.Without, c.Without) {
+			return 1
+		}
+		return 0
+	}
 	for other := range q.active {
-		if !slices.Contains(c.FailedOn, other) {
-			return true
+		if doubt(other) < doubt(builder) {
+			return now <= fleet.Millis(last.Ended.FleetMs+svc.Spec.Source.BuildTimeoutMs)
 		}
 	}
 	return false
@@ -262,7 +250,7 @@ func (q *Queue) leftForWarmBuilder(now time.Duration, svc *state.Service, c *api
 		}
 	}
 	for other, asked := range q.idle {
-		if warmth[other] > warmth[builder] && now < asked+idleLife && !slices.Contains(c.FailedOn, other) {
+		if warmth[other] > warmth[builder] && now < asked+idleLife && !q.reservedForAnother(now, svc, c, other) {
 			return true
 		}
 	}
@@ -272,5 +260,5 @@ func (q *Queue) leftForWarmBuilder(now time.Duration, svc *state.Service, c *api
 // headIsWaiting reports whether the head of some branch has waited long enough to preempt this builder's commit.
 func (q *Queue) headIsWaiting(now time.Duration, builder string) bool {
 	j, ok := q.nextJob(now, builder)
-	return ok && j.priority <= branchHead && now > max(fleet.Millis(j.commit.Seen.FleetMs), q.lastPreempted)+preemptAfter
+	return ok && j.entry.Urgency <= state.Newest && now > max(fleet.Millis(j.entry.Seen.FleetMs), q.lastPreempted)+preemptAfter
 }

@@ -1,7 +1,9 @@
 package buildqueue
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
@@ -12,11 +14,14 @@ import (
 // in each other's way. It is harmless if they do: git accepts one push, and the other builder then finds that revert.
 func (q *Queue) ClaimRevert(at *api.Stamp, builder string) *api.RevertJob {
 	now := fleet.Millis(at.FleetMs)
-	for _, svc := range q.state.Services() {
+	// Services take turns, so that a repository which cannot be reached holds up no other.
+	services := q.state.Services()
+	slices.SortStableFunc(services, func(a, b *state.Service) int { return cmp.Compare(q.lastRevert(a), q.lastRevert(b)) })
+	for _, svc := range services {
 		if claim := q.reverting[svc.Name()]; claim != nil && claim.Builder != builder && claim.expires > now {
 			continue
 		}
-		i := slices.IndexFunc(svc.Queue(), func(c *api.Commit) bool { return mayRevert(svc, c, builder) })
+		i := slices.IndexFunc(svc.Queue(), func(c *api.Commit) bool { return mayRevert(svc, c, builder) && !svc.MayBeFixed(c, nil) })
 		if i < 0 {
 			delete(q.reverting, svc.Name())
 			continue
@@ -30,10 +35,17 @@ func (q *Queue) ClaimRevert(at *api.Stamp, builder string) *api.RevertJob {
 	return nil
 }
 
-// ConfirmRevert reports whether a builder that is about to push a revert should still do so.
-func (q *Queue) ConfirmRevert(builder, service, culprit string) bool {
-	svc, err := q.state.Service(service)
-	return err == nil && mayRevert(svc, svc.CommitByID(culprit), builder)
+func (q *Queue) lastRevert(svc *state.Service) time.Duration {
+	return cmp.Or(q.reverting[svc.Name()], &Claim{}).Since
+}
+
+// ConfirmRevert answers a builder that is about to push the revert of a culprit and of the commits that conflict with it.
+func (q *Queue) ConfirmRevert(builder string, req *api.ExtendClaimRequest) *api.ExtendClaimResponse {
+	svc, err := q.state.Service(req.Service)
+	if err != nil || !mayRevert(svc, svc.CommitByID(req.Commit), builder) {
+		return &api.ExtendClaimResponse{Lost: true}
+	}
+	return &api.ExtendClaimResponse{Wait: svc.MayBeFixed(svc.CommitByID(req.Commit), req.Conflicting)}
 }
 
 // mayRevert is false for a frozen service, since an operator has then asked that nothing be changed.

@@ -30,8 +30,6 @@ type uploads struct {
 	// By commit: when each upload was allowed to begin, and when each waiting builder last asked.
 	running, waiting map[string]time.Duration
 	limit            int
-	// lastWasTrial means that the upload which began last is of a build that leaves out a reverted culprit.
-	lastWasTrial bool
 	// changedAt is when an upload last began or ended.
 	changedAt time.Duration
 	// fastest is about the shortest time that a recent upload has taken, or zero before the first.
@@ -59,7 +57,6 @@ func (q *Queue) MustWaitToUpload(at *api.Stamp, service, commit string) bool {
 	}
 	delete(u.waiting, commit)
 	u.running[commit], u.changedAt = now, now
-	u.lastWasTrial = len(svc.CommitByID(commit).GetWithout()) > 0
 	if claim := q.claims[claimKey{service, commit}]; claim != nil {
 		claim.preemptible = false // It will free its builder soon, and the stores' time would have been spent for nothing.
 	}
@@ -101,59 +98,23 @@ func (u *uploads) measure(took time.Duration) {
 	}
 }
 
-// A rank is an upload's place in the line. The lowest goes first.
-type rank int
-
-const (
-	holdsUpBlame rank = iota // a suspect or a revert, which every commit behind the culprit waits for
-	// The newest commit takes turns with the trial builds, which would otherwise leave the train nothing to take for minutes.
-	newestAfterTrial
-	trialBuild // a commit that is built without a reverted culprit, and may be a second one
-	mayShip
-	notWaitedFor
-)
-
-// next returns the waiting commits that may begin now.
-func (u *uploads) next(now time.Duration, svc *state.Service) []string {
-	line, ranks := u.line(svc)
+// next returns the waiting commits that may begin now, in the order of the service's agenda.
+func (u *uploads) next(now time.Duration, svc *state.Service) (commits []string) {
 	room := max(0, u.limit-len(u.running))
-	switch {
-	case len(line) == 0:
-	case now > u.changedAt+stuckUploadFactor*u.fastest:
-		room = max(room, 1)
-	case ranks[line[0]] == holdsUpBlame && len(u.running) <= u.limit:
-		room = max(room, 1) // It is worth slowing the others for.
-	case ranks[line[0]] == notWaitedFor && len(u.running) > 0:
-		room = 0
-	}
-	return line[:min(len(line), room)]
-}
-
-// line returns the waiting commits in order, and their ranks. Those that may ship go newest first, and all others oldest first.
-func (u *uploads) line(svc *state.Service) ([]string, map[string]rank) {
-	suspects, hidden := svc.Suspects(), svc.HiddenByCulprits()
-	seq := func(id string) uint64 { return svc.CommitByID(id).GetSeq() }
-	line := slices.SortedFunc(maps.Keys(u.waiting), func(a, b string) int { return cmp.Or(cmp.Compare(seq(b), seq(a)), cmp.Compare(a, b)) })
-	ranks, newestsTurn := map[string]rank{}, u.lastWasTrial
-	for _, id := range line {
-		switch c := svc.CommitByID(id); {
-		case slices.Contains(suspects, c) || slices.Contains(hidden, c) && len(c.Without) == 0:
-			ranks[id] = holdsUpBlame
-		case slices.Contains(hidden, c):
-			ranks[id] = trialBuild
-		case c.GetSeq() <= svc.ShippedSeq || len(c.Without) > 0:
-			ranks[id] = notWaitedFor
-		case newestsTurn:
-			ranks[id], newestsTurn = newestAfterTrial, false
-		default:
-			ranks[id] = mayShip
+	for _, e := range svc.Agenda() {
+		if _, waiting := u.waiting[e.Id]; !waiting {
+			continue
 		}
-	}
-	slices.SortStableFunc(line, func(a, b string) int {
-		if ranks[a] != ranks[b] || ranks[a] == mayShip {
-			return cmp.Compare(ranks[a], ranks[b])
+		switch {
+		case len(commits) > 0:
+		case now > u.changedAt+stuckUploadFactor*u.fastest:
+			room = max(room, 1)
+		case e.Urgency == state.Blocking && len(u.running) <= u.limit:
+			room = max(room, 1) // It is worth slowing the others for.
+		case e.Urgency == state.Spare && len(u.running) > 0:
+			room = 0
 		}
-		return cmp.Compare(seq(a), seq(b))
-	})
-	return line, ranks
+		commits = append(commits, e.Id)
+	}
+	return commits[:min(len(commits), room)]
 }

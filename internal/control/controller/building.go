@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -34,9 +31,7 @@ func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*
 		t.leader.Unreadable(t.machine.now(), caller(ctx).Name, req.Unreadable)
 		svc, commit := t.leader.Claim(t.machine.now(), caller(ctx).Name)
 		if commit != nil {
-			claim.Service, claim.Commit = svc.Spec, proto.CloneOf(commit)
-			claim.CleanCheckout = slices.Contains(commit.FailedOn, caller(ctx).Name)
-			claim.LeaveOut = svc.LeftOut(commit)
+			claim = svc.BuildJob(commit)
 		}
 		return commit != nil
 	})
@@ -50,8 +45,7 @@ func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*
 	if req.Revert {
 		// A push cannot be taken back, so it needs a leader with a majority, and a decision that is durable.
 		return read(ctx, func(t *term) (*api.ExtendClaimResponse, uint64, error) {
-			wanted := t.leader.ConfirmRevert(caller(ctx).Name, req.Service, req.Commit)
-			return &api.ExtendClaimResponse{Lost: !wanted}, t.state.DecidedIndex(), nil
+			return t.leader.ConfirmRevert(caller(ctx).Name, req), t.state.DecidedIndex(), nil
 		})
 	}
 	return readUnconfirmed(ctx, func(t *term) (*api.ExtendClaimResponse, uint64, error) {

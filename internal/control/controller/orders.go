@@ -76,9 +76,11 @@ func replacedSettings(state *state.State, spec *api.Service, retry bool) *api.Ap
 	spec = proto.CloneOf(spec)
 	fleet.FillDefaults(spec)
 	_ = state.PinSecrets(spec) // If a secret is missing, the order is rejected.
-	return &api.ApplyServiceResponse{
-		BarredBuilds: svc.BarredUnderReplaced(spec.Run, retry), SettingsWithdrawnWith: svc.SettingsWithdrawnWith,
+	answer := &api.ApplyServiceResponse{BarredBuilds: svc.BarredUnderReplaced(spec.Run), SettingsWithdrawnWith: svc.SettingsRejectedWith()}
+	if retry {
+		answer.BarredBuilds = svc.BarredUnderOther(spec.Run)
 	}
+	return answer
 }
 
 func (control) DeleteService(ctx context.Context, req *api.ServiceOrder) (*api.Done, error) {

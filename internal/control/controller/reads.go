@@ -101,7 +101,7 @@ func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api
 		described := describeService(ctx, t, svc)
 		for _, bar := range svc.Bars[max(0, len(svc.Bars)-barsListed):] {
 			described.Barred = append(described.Barred,
-				&api.BarredBuild{Build: bar.Build, Reason: bar.Reason, OnlyWithItsSettings: bar.OnlyRelease != ""})
+				&api.BarredBuild{Build: bar.Build, Reason: bar.Reason})
 		}
 		return described
 	}))

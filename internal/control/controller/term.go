@@ -218,7 +218,7 @@ func (t *term) logDecision(cmd *api.Command, result state.Result) {
 	log := t.Log.With("command", string(kind.Name()))
 	for _, field := range [][2]string{
 		{"service", cmd.Service}, {"by", cmd.By}, {"rollout", result.Rollout},
-		{"reason", cmd.GetFail().GetReason() + cmd.GetDepart().GetBecause() + cmd.GetStageNext().GetBecause()},
+		{"reason", cmd.GetFail().GetReason() + cmd.GetDepart().GetBecause() + cmd.GetPrefetchNext().GetBecause()},
 	} {
 		if field[1] != "" {
 			log = log.With(field[0], field[1])

@@ -109,7 +109,7 @@ func (t *Term) Step() []*api.Goal {
 	}
 	for _, request := range effects.Analyses {
 		t.env.Compare(request, func(finding rollout.Finding) {
-			t.Leader.Found(request, finding)
+			t.Leader.Compared(request, finding)
 			t.env.Wake()
 		})
 	}

@@ -70,23 +70,4 @@ func (p *progress) takeProofs(batch *api.ProofBatch) {
 	if p.attestation != nil {
 		p.attestation.take(p.term, batch)
 	}
-	p.failureProofs.take(p.term, batch)
-}
-
-// withFailureProofs has a few of the hosts behind a verdict prove their failures while the rollback waits for its permits.
-// The rollback never waits for the proofs, but a revert cannot do without them.
-func (p *progress) withFailureProofs(d decision) decision {
-	if p.svc.Spec.Source.GetOnCulprit() != api.Source_ON_CULPRIT_REVERT || p.evidence.failed.IsEmpty() {
-		return d
-	}
-	if p.failureProofs == nil {
-		p.failureProofs = p.newProofs(&api.Challenge{Service: p.Service, Release: p.Release.Id, FailedIn: p.Id})
-	}
-	suspicious := roaring.AndNot(p.evidence.failed, p.evidence.stableFails)
-	p.failureProofs.want(p.hostsNamed(p.someNames(suspicious)))
-	d.challenges = append(d.challenges, p.failureProofs.due(p.now())...)
-	if fail := d.command.GetFail(); fail.GetCause() == api.Cause_CAUSE_VERDICT {
-		fail.FailedHosts = fleet.EncodeHosts(roaring.And(suspicious, p.failureProofs.proven))
-	}
-	return d
 }

@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,98 +12,79 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-const (
-	// restAfterTimeout is how long a group counts as dead after one of its runs has run out of time. Its hosts report but
-	// cannot try builds, and if that is so of every group the train must not wait for them.
-	restAfterTimeout = 10 * time.Minute
-	// flakyForRuns is for how many runs a host is not believed, after a build that passed has failed on it.
-	flakyForRuns = 50
-)
+// restAfterTimeout is how long a group counts as dead after one of its runs has run out of time. Its hosts report but
+// cannot try builds, and if that is so of every group the train must not wait for them.
+const restAfterTimeout = 10 * time.Minute
 
-// canaries keeps one service's groups of canaries busy. canaryqueue.go says which builds need them, and canaryrun.go
-// judges each run.
+// canaries keeps one service's groups of canaries busy. canaryplan.go chooses their rounds, and canaryrun.go judges each.
 type canaries struct {
 	*term
-	// groups has an entry for each group in the replicated state, as of the service's change at readIndex.
-	groups    []*canaryGroup
+	// groups, rounds and doubted are those of the replicated state, as of the service's change at readIndex.
 	readIndex uint64
-	// flaky are the hosts on which a build that passed has recently failed.
-	flaky *roaring.Bitmap
-	// suspects and hidden are what the service's Suspects and HiddenByCulprits returned.
-	suspects, hidden []*api.Commit
-	// runs has the runs that have not ended, by id.
-	runs map[string]*canaryRun
+	groups    []*canaryGroup
+	rounds    []*canaryRound
+	doubted   *roaring.Bitmap
 	// restingUntil says, by group number, when a group whose run timed out is tried again.
 	restingUntil map[uint32]time.Duration
 	// usualDelay is a moving average of the time from a commit's merge to its pass, or zero before the first.
 	usualDelay time.Duration
-	// queue is what the last call of observe found.
-	queue canaryQueue
 }
 
 type canaryGroup struct {
 	*api.CanaryGroup
 	number uint32
 	hosts  *roaring.Bitmap
-	// live are the hosts that could try a build now: they are reporting, and the stable build does not keep failing on them.
-	live *roaring.Bitmap
+	free   bool
+	// live are the hosts that could try a build now, and trusted are those of them that are not doubted.
+	live, trusted *roaring.Bitmap
 }
 
-func newCanaries(t *term) *canaries {
-	return &canaries{term: t, runs: map[string]*canaryRun{}, restingUntil: map[uint32]time.Duration{}}
-}
-
-// observe brings the groups, their runs and the queue up to date with the replicated state and the hosts' reports.
+// observe brings the groups and their rounds up to date with the replicated state and the hosts' reports.
 func (k *canaries) observe(svc *state.Service) {
 	if k.readIndex != svc.ChangedIndex {
 		k.read(svc)
 	}
-	stableFails := k.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, svc.Stable().GetRollout())
 	for _, g := range k.groups {
 		g.live = roaring.And(g.hosts, k.reports.Present())
-		g.live.AndNot(stableFails)
-		if k.now() < k.restingUntil[g.number] {
+		if k.now() < k.restingUntil[g.number] && !svc.MayBorrow() {
 			g.live.Clear()
 		}
-		if g.Run != nil {
-			k.runs[g.Run.Id].observe(svc, g, roaring.Or(k.flaky, roaring.And(g.hosts, stableFails)))
-		}
+		g.trusted = roaring.AndNot(g.live, k.doubted)
 	}
-	k.queue = k.review(svc)
+	for _, round := range k.rounds {
+		round.observe(k.doubted)
+	}
 }
 
 func (k *canaries) read(svc *state.Service) {
-	k.readIndex, k.groups = svc.ChangedIndex, nil
-	runs := map[string]*canaryRun{}
+	k.readIndex, k.groups, k.doubted = svc.ChangedIndex, nil, k.state.HostsNamed(svc.DoubtedHosts)
 	for i, g := range svc.CanaryGroups {
-		k.groups = append(k.groups, &canaryGroup{CanaryGroup: g, number: uint32(i + 1), hosts: state.Hosts(g.Hosts)})
-		if g.Run == nil {
-			continue
-		}
-		if runs[g.Run.Id] = k.runs[g.Run.Id]; runs[g.Run.Id] == nil {
-			runs[g.Run.Id] = newCanaryRun(k, g)
-		}
+		number := uint32(i + 1)
+		k.groups = append(k.groups, &canaryGroup{CanaryGroup: g, number: number, hosts: state.Hosts(g.Hosts), free: svc.RoundOf(number) == nil})
 	}
-	for _, id := range slices.Sorted(maps.Keys(k.runs)) {
-		if runs[id] == nil {
-			k.noteEnded(svc, k.runs[id])
+	ended := k.rounds
+	k.rounds = nil
+	for _, record := range svc.CanaryRounds {
+		i := slices.IndexFunc(ended, func(round *canaryRound) bool { return round.runs[0].release.Rollout == record.Sides[0].Run.Id })
+		if i < 0 {
+			ended, i = append(ended, newCanaryRound(k.term, svc, record)), len(ended)
 		}
+		ended[i].CanaryRound = record
+		k.rounds = append(k.rounds, ended[i])
+		ended = slices.Delete(ended, i, i+1)
 	}
-	k.runs, k.suspects, k.hidden = runs, svc.Suspects(), svc.HiddenByCulprits()
-
-	k.flaky = roaring.New()
-	for _, run := range svc.CanaryRuns[max(0, len(svc.CanaryRuns)-flakyForRuns):] {
-		if run.Result == api.CanaryRun_RESULT_PASSED {
-			k.flaky.Or(k.hostsNamed(run.FailedOn))
-		}
+	for _, round := range ended {
+		k.noteEnded(svc, round)
 	}
 }
 
-func (k *canaries) noteEnded(svc *state.Service, run *canaryRun) {
-	if run.timedOut {
-		k.restingUntil[run.group.number] = k.now() + restAfterTimeout
+func (k *canaries) noteEnded(svc *state.Service, round *canaryRound) {
+	for _, number := range round.Groups {
+		if round.timedOut {
+			k.restingUntil[number] = k.now() + restAfterTimeout
+		}
 	}
-	c := svc.CommitByID(run.release.Commit)
+	c := svc.CommitByID(round.runs[0].release.Commit)
 	if c.GetCanary().GetResult() == api.CanaryRun_RESULT_PASSED && c.Rebuilds == 0 {
 		// A commit that had to wait for a group is no guide to one that does not, so a longer delay counts for little.
 		delay := k.now() - fleet.Millis(c.Seen.FleetMs)
@@ -113,27 +93,10 @@ func (k *canaries) noteEnded(svc *state.Service, run *canaryRun) {
 	}
 }
 
-func (t *term) hostsNamed(names []string) *roaring.Bitmap {
-	hosts := roaring.New()
-	for _, name := range names {
-		hosts.Add(t.state.Node(name).GetNumber())
-	}
-	return hosts
-}
-
-// liveGroups counts the groups that could try a build now.
+// liveGroups counts the groups that could judge a build now.
 func (k *canaries) liveGroups() (n int) {
 	for _, g := range k.groups {
-		if !g.live.IsEmpty() {
-			n++
-		}
-	}
-	return n
-}
-
-func (k *canaries) freeGroups() (n int) {
-	for _, g := range k.groups {
-		if g.Run == nil {
+		if !g.trusted.IsEmpty() && !g.Borrowed {
 			n++
 		}
 	}
@@ -148,21 +111,39 @@ func (k *canaries) gateTrain(svc *state.Service) bool {
 	return k.liveGroups() > 0 || !k.hadTimeForReports() || len(k.groups) == 0 && svc.Running() == nil
 }
 
-// decide returns the commands that are due, most urgent first, and the challenges to send. Each command concerns
+// decide returns the commands that are due, most urgent first, and the work that the rounds need done. Each command concerns
 // different groups, so they may wait for their permits together and be committed in any order.
-func (k *canaries) decide(svc *state.Service) (commands []*api.Command, challenges []*api.Challenge) {
+func (k *canaries) decide(svc *state.Service) (commands []*api.Command, work decision) {
 	if layout := k.newLayout(svc); layout != nil {
-		return []*api.Command{{Kind: &api.Command_GroupCanaries{GroupCanaries: layout}}}, nil
+		return []*api.Command{{Kind: &api.Command_GroupCanaries{GroupCanaries: layout}}}, work
 	}
-	wanted := slices.Clone(k.queue.wanted)
-	var free []*canaryGroup
-	for _, g := range k.groups {
-		if g.Run == nil {
-			free = append(free, g)
+	// A group whose run is about to pass can take its next at once, and so is as good as free.
+	passing := map[*canaryGroup]*api.EndCanaryRound{}
+	var available []*canaryGroup
+	for _, round := range k.rounds {
+		d := round.decide(svc)
+		work.challenges, work.analyses = append(work.challenges, d.challenges...), append(work.analyses, d.analyses...)
+		if d.command != nil {
+			commands = append(commands, d.command)
+		}
+		if end := d.command.GetEndCanaryRound(); len(end.GetSides()) == 1 && end.Sides[0].Result == api.CanaryRun_RESULT_PASSED {
+			g := k.groups[round.Groups[0]-1]
+			passing[g], available = end, append(available, g)
 		}
 	}
-	// The group that was freed last holds the nearest delta base. But one that has only just returned to the stable release
-	// has permits that must run out first.
+	for _, p := range k.plan(svc, append(available, k.freeGroups()...)) {
+		if end := passing[p.group]; end != nil {
+			end.Next = p.start
+		} else {
+			commands = append(commands, &api.Command{Kind: &api.Command_StartCanaryRound{StartCanaryRound: p.start}})
+		}
+	}
+	return commands, work
+}
+
+// freeGroups returns the free groups, best first. The group that was freed last holds the nearest delta base. But one that has
+// only just returned to the stable release has permits that must run out first.
+func (k *canaries) freeGroups() []*canaryGroup {
 	sinceSettled := func(g *canaryGroup) time.Duration {
 		since := k.now() - fleet.Millis(g.Freed.GetFleetMs()) - fleet.PermitDrain
 		if since < 0 {
@@ -170,78 +151,29 @@ func (k *canaries) decide(svc *state.Service) (commands []*api.Command, challeng
 		}
 		return since
 	}
+	free := slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return !g.free })
 	slices.SortStableFunc(free, func(a, b *canaryGroup) int { return cmp.Compare(sinceSettled(a), sinceSettled(b)) })
-
-	for _, g := range k.groups {
-		if g.Run == nil {
-			continue
-		}
-		run := k.runs[g.Run.Id]
-		cmd := run.decide(svc)
-		if end := cmd.GetEndCanaryRun(); end.GetResult() == api.CanaryRun_RESULT_PASSED {
-			end.Next = k.takeWanted(&wanted, g, true)
-		}
-		if cmd != nil {
-			commands = append(commands, cmd)
-		}
-		for _, proofs := range run.allProofs() {
-			challenges = append(challenges, proofs.due(k.now())...)
-		}
-	}
-	for _, g := range free {
-		start := k.takeWanted(&wanted, g, true)
-		if start == nil {
-			start = k.takeWanted(&wanted, g, false) // The group can fetch a build while the stores do.
-		}
-		if start != nil {
-			commands = append(commands, &api.Command{Kind: &api.Command_StartCanaryRun{StartCanaryRun: start}})
-		}
-	}
-	return commands, challenges
-}
-
-// takeWanted removes the most urgent run that a group could make from the list, and returns its start, or nil.
-func (k *canaries) takeWanted(wanted *[]wantedRun, g *canaryGroup, ready bool) *api.StartCanaryRun {
-	i := slices.IndexFunc(*wanted, func(w wantedRun) bool { return w.ready == ready && k.suits(g, w) })
-	if i < 0 {
-		return nil
-	}
-	w := (*wanted)[i]
-	*wanted = slices.DeleteFunc(*wanted, func(other wantedRun) bool { return other.build == w.build })
-	return &api.StartCanaryRun{Group: g.number, Commit: w.commit.Id, Build: w.build}
-}
-
-// suits reports whether a group has a live host that could add to what is known about a build.
-func (k *canaries) suits(g *canaryGroup, w wantedRun) bool {
-	for number := range roaring.Values(g.live) {
-		if host := k.state.Host(number); (w.region == "" || host.Region == w.region) && !slices.Contains(w.failedOn, host.Name) {
-			return true
-		}
-	}
-	return false
-}
-
-// possible reports whether any group, free or not, suits a run.
-func (k *canaries) possible(w wantedRun) bool {
-	return slices.ContainsFunc(k.groups, func(g *canaryGroup) bool { return k.suits(g, w) })
+	return free
 }
 
 // newLayout returns the groups that the canaries should form, or nil if they do already. The hosts are dealt to the groups
 // like cards, region by region and rack by rack, so each group spans as many of both as it can.
 func (k *canaries) newLayout(svc *state.Service) *api.GroupCanaries {
-	hosts := k.state.Canaries(svc)
-	if hosts.IsEmpty() && len(k.groups) == 0 {
-		return nil
-	}
-	grouped := roaring.New()
+	hosts, layout := k.state.Canaries(svc), &api.GroupCanaries{BorrowedHost: k.hostToBorrow(svc)}
+	grouped, groups, borrowed := roaring.New(), 0, uint32(0)
 	for _, g := range k.groups {
-		grouped.Or(g.hosts)
+		if g.Borrowed {
+			borrowed = g.hosts.Minimum()
+		} else {
+			grouped.Or(g.hosts)
+			groups++
+		}
 	}
 	if r := svc.Running(); r != nil && !hosts.Equals(grouped) {
 		hosts.AndNot(state.Hosts(r.CountedHosts)) // They become canaries when the rollout ends.
 	}
-	groups := fleet.CanaryGroups(svc.Spec.Policy.Canary, count(hosts))
-	if hosts.Equals(grouped) && groups == len(k.groups) {
+	wanted := fleet.CanaryGroups(svc.Spec.Policy.Canary, count(hosts))
+	if hosts.Equals(grouped) && wanted == groups && layout.BorrowedHost == borrowed {
 		return nil
 	}
 
@@ -251,15 +183,48 @@ func (k *canaries) newLayout(svc *state.Service) *api.GroupCanaries {
 			deck = append(deck, roaring.And(rack.Hosts, hosts).ToArray()...)
 		}
 	}
-	layout := &api.GroupCanaries{}
-	for first := range groups {
+	for first := range wanted {
 		group := roaring.New()
-		for i := first; i < len(deck); i += groups {
+		for i := first; i < len(deck); i += wanted {
 			group.Add(deck[i])
 		}
 		layout.Groups = append(layout.Groups, fleet.EncodeHosts(group))
 	}
 	return layout
+}
+
+// hostToBorrow returns the counted host that is to show when an incident is over, or zero if a canary can or none is needed.
+func (k *canaries) hostToBorrow(svc *state.Service) uint32 {
+	if !svc.MayBorrow() || svc.Stable() == nil {
+		return 0
+	}
+	incident := svc.Incident(api.Incident_KIND_PROGRAMS)
+	hosts := k.hostsInRegions(incident.Regions)
+	if k.hadTimeForReports() {
+		hosts.And(k.reports.Present())
+	}
+	if hosts.Intersects(k.state.Canaries(svc)) {
+		return 0
+	}
+	hosts.And(k.state.Countable(svc))
+	if last := len(k.groups) - 1; last >= 0 && k.groups[last].Borrowed && k.groups[last].hosts.Intersects(hosts) {
+		return k.groups[last].hosts.Minimum()
+	}
+	for _, choice := range []*roaring.Bitmap{roaring.And(hosts, k.state.HostsNamed(incident.FailedOn)), hosts} {
+		if !choice.IsEmpty() {
+			return choice.Minimum()
+		}
+	}
+	return 0
+}
+
+// heldByIncident returns the wait for an incident to end, or none. If no host is left that could show that, a rollout has to.
+func (k *canaries) heldByIncident(svc *state.Service) wait {
+	incident := svc.Incident(api.Incident_KIND_PROGRAMS)
+	if incident == nil || k.hadTimeForReports() && len(k.groupsIn(incident)) == 0 && k.hostToBorrow(svc) == 0 {
+		return wait{}
+	}
+	return waitf("the end of an incident: %s", fleet.Line(incident.Reason, fleet.MaxTroubleBytes))
 }
 
 // scopesBeforeSuccess returns the canaries' permits that the running rollout's success will revoke, once that is near. They
@@ -278,10 +243,22 @@ func (k *canaries) scopesBeforeSuccess(svc *state.Service) (scopes []fleet.Scope
 	return scopes
 }
 
+// run returns what the leader has observed of a run that has not ended, or nil.
+func (k *canaries) run(record *api.CanaryRun) *canaryRun {
+	for _, round := range k.rounds {
+		if round.runs[0].release.Rollout == record.GetId() {
+			return round.runs[0]
+		}
+	}
+	return nil
+}
+
 func (k *canaries) takeProofs(batch *api.ProofBatch) {
-	for _, run := range k.runs {
-		for _, proofs := range run.allProofs() {
-			proofs.take(k.term, batch)
+	for _, round := range k.rounds {
+		for _, run := range round.runs {
+			for _, proofs := range run.allProofs() {
+				proofs.take(k.term, batch)
+			}
 		}
 	}
 }
@@ -291,12 +268,15 @@ func (k *canaries) status(svc *state.Service) *api.CanaryStatus {
 	if svc.Spec.Policy.Canary == nil {
 		return nil
 	}
-	status := &api.CanaryStatus{
-		Hosts: uint32(count(k.state.Canaries(svc))), Groups: uint32(len(svc.CanaryGroups)), LiveGroups: uint32(k.liveGroups()),
-	}
+	status := &api.CanaryStatus{Hosts: uint32(count(k.state.Canaries(svc))), LiveGroups: uint32(k.liveGroups())}
 	for _, g := range svc.CanaryGroups {
-		if g.Run != nil {
-			status.Running = append(status.Running, g.Run)
+		if !g.Borrowed {
+			status.Groups++
+		}
+	}
+	for _, round := range svc.CanaryRounds {
+		for _, side := range round.Sides {
+			status.Running = append(status.Running, side.Run)
 		}
 	}
 	return status

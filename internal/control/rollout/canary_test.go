@@ -65,7 +65,13 @@ func (r *rig) settle(culprits ...string) {
 }
 
 func (r *rig) runsOf(id string) []*api.CanaryRun {
-	return r.Svc().CanaryResults(statetest.BuildID(id)).Ended
+	var runs []*api.CanaryRun
+	for _, run := range r.Svc().CanaryRuns {
+		if run.Build == statetest.BuildID(id) && !run.Control {
+			runs = append(runs, run)
+		}
+	}
+	return runs
 }
 
 func TestCanariesSpanTheRegionsAndAreOutOfTheCount(t *testing.T) {
@@ -156,7 +162,7 @@ func TestAParentThatPassedOnlyElsewhereDoesNotClearItself(t *testing.T) {
 	r.Svc().Spec.Policy.EveryMs = time.Hour.Milliseconds() // The train would otherwise find the fault first.
 	r.land("bad")
 	r.runUntil("a pass", func() bool { return r.runsOf("bad") != nil })
-	if r.Svc().CanaryResults(statetest.BuildID("bad")).PassedIn("c") || r.runsOf("bad")[0].Result != api.CanaryRun_RESULT_PASSED {
+	if r.Svc().Line().Head().Canaries.PassedIn("c") || r.runsOf("bad")[0].Result != api.CanaryRun_RESULT_PASSED {
 		t.Fatalf("the test needs a first run that passes outside region c: %v", r.runsOf("bad"))
 	}
 	r.land("child")
@@ -166,7 +172,7 @@ func TestAParentThatPassedOnlyElsewhereDoesNotClearItself(t *testing.T) {
 func TestARelayCannotFailACanaryRun(t *testing.T) {
 	r := newCanaryRig(t, 3, 3)
 	r.lie = func(a *api.Aggregate) {
-		if run := r.Svc().CanaryGroups[0].Run; run != nil {
+		for _, run := range r.leader.Status(r.Svc()).Canaries.Running {
 			lie := &api.Fact{Kind: api.Fact_KIND_FAILED, Subject: run.Id}
 			a.Facts = append(a.Facts, &api.FactSet{Fact: lie, Hosts: fleet.EncodeHosts(roaring.BitmapOf(1, 2, 3))})
 		}

@@ -14,155 +14,269 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// canaryPatience is how long a run may go without fetching a byte or gaining a healthy host, beyond two bakes and the
-// program's start timeout.
-const canaryPatience = time.Minute
+const (
+	// canaryPatience is how long a run may go without fetching a byte or gaining a healthy host, beyond two bakes and the
+	// program's start timeout.
+	canaryPatience = time.Minute
+	// failureGrace is how long a run that has failed on some hosts waits to see whether it fails on the others.
+	failureGrace = time.Second
+	// leastMargin is how much longer than the suspect its parent must run. It is at least two health checks.
+	leastMargin = 2 * time.Second
+)
 
-// provesStart is how long a program must have been healthy to count as having started.
-const provesStart = 2 * time.Second
+// An ending says how one run ends.
+type ending = api.EndCanaryRound_Side
 
-// A canaryRun is what the leader has observed of one run, and decides how it ends. Relays' reports say when to ask, but a
-// pass or a failure rests only on the hosts' own proofs.
+// A canaryRound decides when the runs of one round open and end.
+type canaryRound struct {
+	*term
+	*api.CanaryRound
+	// runs has one run, or the suspect's and then its parent's.
+	runs     []*canaryRun
+	timedOut bool
+}
+
+// A canaryRun is a bake on canaries. Relays' reports say when to ask, but a pass or a failure rests on the hosts' own proofs.
 type canaryRun struct {
-	*canaries
-	group   *canaryGroup
-	release *api.Release
+	*bake
+	record *api.CanaryRun
+	hosts  *roaring.Bitmap
+	// live are the hosts that are reporting, and doubted are those whose failures are no evidence.
+	live, doubted *roaring.Bitmap
 
-	// These sets describe the present moment. Each call of observe replaces them.
-	healthy *roaring.Bitmap
-	// doubted are the hosts whose failures say nothing about the build: they are flaky, or the stable build fails there too.
-	doubted *roaring.Bitmap
-
-	// These accumulate.
-	started      *roaring.Bitmap
-	evidence     evidence
 	healthySince map[uint32]time.Duration // when each host was first seen healthy
-	// The hosts' proofs: of a whole bake and of a healthy start, and of any failure and of one at the start.
-	health, start, failure, failureAtStart *proofs
-	traffic                                trafficJudge
-	worseTraffic                           *proofs
-	// output is the first error that a failed host reported, with the host's name.
-	output string
+	// The hosts' proofs: of a whole bake, of a failure, of worse traffic, and of having outlasted a suspect.
+	health, failure, worseTraffic, outlasting *proofs
+	// failedAt is when the run was first known to have failed, and failedBecause says how. Both are zero until then.
+	failedAt      time.Duration
+	failedBecause string
 
 	fetchedBytes int64
 	progressedAt time.Duration
-	timedOut     bool
 }
 
-func newCanaryRun(k *canaries, g *api.CanaryGroup) *canaryRun {
-	return &canaryRun{
-		canaries: k, release: g.Release, started: roaring.New(), evidence: newEvidence(),
-		healthySince: map[uint32]time.Duration{}, progressedAt: k.now(),
+func newCanaryRound(t *term, svc *state.Service, record *api.CanaryRound) *canaryRound {
+	round := &canaryRound{term: t}
+	for _, side := range record.Sides {
+		r := &canaryRun{
+			bake: newBake(t, svc.Name(), side.Release, svc.Spec.Policy), hosts: state.Hosts(side.Hosts),
+			healthySince: map[uint32]time.Duration{}, progressedAt: t.now(),
+		}
+		r.failure = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id})
+		r.worseTraffic = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id, ByTraffic: true})
+		round.runs = append(round.runs, r)
 	}
+	return round
 }
 
-func (r *canaryRun) observe(svc *state.Service, g *canaryGroup, doubted *roaring.Bitmap) {
-	r.group, r.doubted = g, doubted
-	reported := func(kind api.Fact_Kind, subject string) *roaring.Bitmap {
-		return roaring.And(g.hosts, r.reports.hosts(svc.Name(), kind, subject))
-	}
-	if fetched := r.reports.flow(svc.Name(), r.release.Build, "").DoneBytes; fetched > r.fetchedBytes {
-		r.fetchedBytes, r.progressedAt = fetched, r.now()
-	}
-	if g.Run.Opened == nil {
-		return
-	}
-	if bake := svc.Spec.Policy.BakeMs; r.health == nil || r.health.challenge.HealthyForMs != bake {
-		r.health = r.newProofs(&api.Challenge{Service: svc.Name(), Release: r.release.Id, HealthyForMs: bake})
-		r.failure = r.newProofs(&api.Challenge{Service: svc.Name(), Release: r.release.Id, FailedIn: g.Run.Id})
-		r.start = r.newProofs(&api.Challenge{Service: svc.Name(), Release: r.release.Id, HealthyForMs: provesStart.Milliseconds()})
-		r.failureAtStart = r.newProofs(&api.Challenge{Service: svc.Name(), Release: r.release.Id, FailedIn: g.Run.Id, AtStart: true})
-	}
-	r.traffic.observe(r.term, svc.Spec.Policy.Traffic, g.Run.Id)
-
-	r.healthy = reported(api.Fact_KIND_HEALTHY, r.release.Id)
-	for host := range roaring.Values(r.healthy) {
-		if _, seen := r.healthySince[host]; seen {
+func (c *canaryRound) observe(doubted *roaring.Bitmap) {
+	for i, r := range c.runs {
+		r.record, r.live, r.doubted = c.Sides[i].Run, roaring.And(r.hosts, r.reports.Present()), doubted
+		if fetched := r.reports.flow(r.service, r.release.Build, "").DoneBytes; fetched > r.fetchedBytes {
+			r.fetchedBytes, r.progressedAt = fetched, r.now()
+		}
+		if r.record.Opened == nil {
 			continue
 		}
-		r.healthySince[host], r.progressedAt = r.now(), r.now()
-		if opened := fleet.Millis(g.Run.Opened.FleetMs); opened < r.began {
-			r.healthySince[host] = opened // A new leader has missed the true time. The host's proof will tell.
-		}
-	}
-
-	e := r.evidence
-	r.started.Or(reported(api.Fact_KIND_STARTED, g.Run.Id))
-	e.failed.Or(reported(api.Fact_KIND_FAILED, g.Run.Id))
-	if e.failed.IsEmpty() {
-		return
-	}
-	for _, release := range []string{r.release.Id, svc.Stable().GetId(), g.PassedRelease} {
-		e.recovered.Or(roaring.And(e.failed, reported(api.Fact_KIND_HEALTHY, release)))
-	}
-	if svc.Stable() == nil {
-		e.recovered.Or(e.failed)
-	}
-	for host := range roaring.Values(roaring.AndNot(e.failed, doubted)) {
-		if message := r.reports.hostError(svc.Name(), host); message != "" && r.output == "" {
-			r.output = r.state.Host(host).Name + ": " + message
+		r.watch(r.hosts)
+		for host := range roaring.Values(r.healthy) {
+			if _, seen := r.healthySince[host]; seen {
+				continue
+			}
+			r.healthySince[host], r.progressedAt = r.now(), r.now()
+			if opened := fleet.Millis(r.record.Opened.FleetMs); opened < r.began {
+				r.healthySince[host] = opened // A new leader has missed the true time. The host's proof will tell.
+			}
 		}
 	}
 }
 
-// decide returns the command that opens or ends the run, or nil.
-func (r *canaryRun) decide(svc *state.Service) *api.Command {
-	run := r.group.Run
-	if why := r.whyCancel(svc); why != "" {
-		return r.end(api.CanaryRun_RESULT_CANCELLED, why)
-	}
-	if run.Opened == nil {
-		if svc.Build(run.Build).GetReady() == nil {
-			return nil
+// decide returns the round's next command, or none, and the work that its runs need done.
+func (c *canaryRound) decide(svc *state.Service) (d decision) {
+	first := c.runs[0]
+	end := &api.EndCanaryRound{Run: first.record.Id}
+	why := c.whyCancel(svc)
+	if why == "" && first.record.Opened == nil {
+		if c.mayOpen(svc) {
+			d.command = &api.Command{Kind: &api.Command_OpenCanaryRound{OpenCanaryRound: first.record.Id}}
 		}
-		return &api.Command{Kind: &api.Command_OpenCanaryRun{OpenCanaryRun: run.Id}}
+		return d
 	}
-
-	// One failure could be an accident, so a verdict takes two hosts. One of them may be from an earlier run.
-	earlier := r.hostsNamed(svc.CanaryResults(run.Build).FailedOn())
-	tooMany := func(failed *roaring.Bitmap) bool {
-		return !failed.IsEmpty() && count(roaring.Or(failed, earlier)) > max(1, count(r.group.hosts)/flakyOneIn)
+	for _, r := range c.runs {
+		result := &ending{Result: api.CanaryRun_RESULT_CANCELLED, Reason: why}
+		if why == "" {
+			result = r.decide(first)
+		}
+		end.Sides = append(end.Sides, result)
+		d.analyses = append(d.analyses, r.analysesDue(svc, first)...)
+		for _, proofs := range r.allProofs() {
+			d.challenges = append(d.challenges, proofs.due(c.now())...)
+		}
 	}
-	suspicious := roaring.AndNot(r.evidence.failed, r.doubted)
-	r.failure.want(suspicious)
-	r.failureAtStart.want(roaring.AndNot(suspicious, r.failure.proven))
-	switch witnesses := r.witnesses(); {
-	case tooMany(witnesses):
-		atStart := count(roaring.And(witnesses, r.failureAtStart.proven)) > 1
-		witnesses.Or(earlier)
-		cmd := r.end(api.CanaryRun_RESULT_FAILED, fmt.Sprintf("the build failed on the canaries %s (%s)",
-			strings.Join(r.someNames(witnesses), ", "), cmp.Or(r.output, "they gave no reason")))
-		cmd.GetEndCanaryRun().FailedAtStart = atStart
-		return cmd
-	case tooMany(suspicious):
-		return nil
+	if !slices.Contains(end.Sides, nil) {
+		d.command = &api.Command{Decided: c.stamp, Kind: &api.Command_EndCanaryRound{EndCanaryRound: end}}
 	}
-	if r.traffic.whyBad() != "" {
-		return r.endForTraffic(svc)
-	}
-	return cmp.Or(r.decideAfterBake(svc), r.recordStart(svc))
+	return d
 }
 
-// recordStart returns the command which records that the program starts, if the next commit's does not and so can be blamed at once.
-func (r *canaryRun) recordStart(svc *state.Service) *api.Command {
-	run := r.group.Run
-	childFailed := func(c *api.Commit) bool { return c.Canary.GetFailedAtStart() && svc.Parent(c).GetBuild() == run.Build }
-	if len(run.StartedIn) > 0 || !r.evidence.failed.IsEmpty() || !slices.ContainsFunc(r.suspects, childFailed) {
-		return nil
+// mayOpen reports whether the builds are ready. In a trial every host must also hold both, so that the two sides start together.
+func (c *canaryRound) mayOpen(svc *state.Service) bool {
+	for _, r := range c.runs {
+		lacks := func(other *canaryRun) bool {
+			return !roaring.AndNot(other.live, r.reported(api.Fact_KIND_HOLDS, r.release.Build)).IsEmpty()
+		}
+		if svc.Build(r.release.Build).GetReady() == nil || len(c.runs) > 1 && slices.ContainsFunc(c.runs, lacks) {
+			return false
+		}
 	}
-	r.start.want(r.healthyFor(provesStart))
-	if r.start.proven.IsEmpty() || !r.needNotWaitBeyond(svc, r.start.proven) {
-		return nil
-	}
-	return &api.Command{Kind: &api.Command_CanariesStarted{
-		CanariesStarted: &api.CanariesStarted{Run: run.Id, Hosts: fleet.EncodeHosts(r.start.proven)},
-	}}
+	return true
 }
 
-// healthyFor returns the hosts that have never failed, and that the relays say have been healthy for so long.
+// whyCancel returns why the round can no longer show anything, or is empty.
+func (c *canaryRound) whyCancel(svc *state.Service) string {
+	first, last := c.runs[0], c.runs[len(c.runs)-1]
+	run, commit := first.record, svc.CommitByID(first.record.Commit)
+	limit := canaryPatience + fleet.Millis(first.policy.BakeMs) + first.stragglerPatience(true)
+	switch {
+	case run.Commit != "" && (svc.Line().Entry(commit) == nil || cmp.Or(commit.Build, commit.Storing) != run.Build):
+		return "its commit has left the branch, or is being built again"
+	case run.Commit != "" && run.Opened == nil && fleet.Millis(run.Started.FleetMs) > c.began && !c.builds.BuiltOrUploading(c.now(), svc, commit):
+		return "its builder has stopped uploading it"
+	case run.Commit != "" && !svc.HasNextSettings(run) || first.policy.BakeMs != svc.Spec.Policy.BakeMs:
+		return "the settings or the bake have changed"
+	case len(c.runs) > 1 && !svc.OnTrial(c.CanaryRound):
+		return "its commit is no longer a suspect, or there is an incident"
+	case (first.live.IsEmpty() || last.live.IsEmpty()) && c.hadTimeForReports():
+		return "none of its hosts is reporting"
+	case c.now() > max(first.progressedAt, last.progressedAt)+limit:
+		c.timedOut = run.Opened != nil || len(c.runs) > 1
+		return fmt.Sprintf("no result and no progress for %v", limit)
+	}
+	return ""
+}
+
+// decide returns how the run ends, or nil while that is open. A control ends early once it has outlasted the round's first run.
+func (r *canaryRun) decide(first *canaryRun) *ending {
+	failed := r.provenFailures()
+	everywhere := !failed.IsEmpty() && roaring.AndNot(r.live, failed).IsEmpty()
+	if r.failedAt == 0 && (everywhere || r.tooMany(roaring.AndNot(failed, r.doubted))) {
+		r.failedAt, r.progressedAt = r.now(), r.now()
+		r.failedBecause = cmp.Or(r.worseThanControl(), r.describeFailure(failed))
+	}
+	switch {
+	case r.failedAt != 0 && (everywhere || r.now() >= r.failedAt+failureGrace):
+		return &ending{
+			Result: api.CanaryRun_RESULT_FAILED, FailedHosts: fleet.EncodeHosts(failed), FailedAtStart: r.lasted(failed) == 0,
+			Reason: fmt.Sprintf("the build failed on the canaries %s (%s)", strings.Join(r.someNames(failed), ", "), r.failedBecause),
+		}
+	case r.failedAt != 0:
+		return nil
+	case first.failedAt != 0:
+		return r.outlast(first, failed)
+	}
+	return r.finishBake(failed)
+}
+
+// provenFailures returns the hosts on which the release has failed, by any signal. None of them rests on a relay's word alone.
+func (r *canaryRun) provenFailures() *roaring.Bitmap {
+	r.failure.want(r.failed)
+	// A trial has too few hosts for the relays' verdict. There the other side is the control.
+	if r.traffic.whyBad() != "" || r.traffic.decides() && r.record.Round > 0 {
+		r.worseTraffic.want(r.healthy)
+	}
+	failed := roaring.Or(r.failure.proven, r.worseTraffic.proven)
+	if r.failedComparison() != "" {
+		failed.Or(r.hosts)
+	}
+	return roaring.And(failed, r.hosts)
+}
+
+func (r *canaryRun) describeFailure(failed *roaring.Bitmap) string {
+	if crashed := roaring.And(failed, r.failure.proven); !crashed.IsEmpty() {
+		return r.exampleHost(crashed)
+	}
+	return "its requests went worse than those of earlier builds there"
+}
+
+// lasted returns the longest that any of the hosts had been healthy when the run failed. It is zero if none ever was.
+func (r *canaryRun) lasted(hosts *roaring.Bitmap) (longest time.Duration) {
+	for host := range roaring.Values(hosts) {
+		if since, ok := r.healthySince[host]; ok && since <= r.failedAt {
+			longest = max(longest, r.failedAt-since+time.Millisecond)
+		}
+	}
+	return longest
+}
+
+// askHealth returns a challenge to prove that the release has never failed, and has been healthy for so long.
+func (r *canaryRun) askHealth(d time.Duration) *proofs {
+	return r.newProofs(&api.Challenge{
+		Service: r.service, Release: r.release.Id, HealthyForMs: d.Milliseconds(), NoFailureIn: r.record.Id,
+		ByTraffic: r.traffic.decides() && r.record.Round > 0,
+	})
+}
+
+// outlast ends a control once it has run for longer than the suspect did, and is still well some time after the suspect failed.
+func (r *canaryRun) outlast(suspect *canaryRun, failed *roaring.Bitmap) *ending {
+	margin := max(leastMargin, 2*fleet.Millis(r.release.GetRun().GetHealth().GetIntervalMs()))
+	if r.now() < suspect.failedAt+margin {
+		return nil
+	}
+	lasted, end := suspect.lasted(suspect.provenFailures()), &ending{Result: api.CanaryRun_RESULT_CANCELLED, FailedHosts: fleet.EncodeHosts(failed)}
+	if r.outlasting == nil {
+		r.outlasting = r.askHealth(lasted + margin)
+	}
+	candidates := r.healthyFor(lasted + margin)
+	r.outlasting.want(candidates)
+	proven := roaring.And(candidates, r.outlasting.proven)
+	switch {
+	case !r.needNotWaitBeyond(proven, failed) || proven.IsEmpty():
+		return nil
+	case suspect.failedComparison() != "" && r.pendingComparison(suspect.failedAt, func(*api.Comparison) bool { return false }) != "":
+		return nil
+	case lasted > 0 && r.healthySince[proven.Minimum()] > suspect.failedAt:
+		// Whatever made the suspect fail may also have kept this program from becoming ready.
+		end.Reason = "it was not running yet when the suspect failed"
+	default:
+		end.Reason, end.HealthyHosts = "it outlasted the suspect", fleet.EncodeHosts(proven)
+	}
+	return end
+}
+
+// finishBake ends a run once its hosts have had their whole bake, and every signal has had its say.
+func (r *canaryRun) finishBake(failed *roaring.Bitmap) *ending {
+	baked := roaring.AndNot(r.healthyFor(fleet.Millis(r.policy.BakeMs)), failed)
+	if baked.IsEmpty() || !r.needNotWaitBeyond(baked, failed) || r.traffic.whyBad() != "" {
+		return nil
+	}
+	// Canaries may get no traffic, so a comparison that has no data for them does not hold them up.
+	_, undecided := r.traffic.waits(r.term, r.bakeEnds(), r.policy)
+	if undecided || r.pendingComparison(r.bakeEnds(), func(*api.Comparison) bool { return true }) != "" {
+		return nil
+	}
+	if r.health == nil {
+		r.health = r.askHealth(fleet.Millis(r.policy.BakeMs))
+	}
+	r.health.want(baked)
+	proven := roaring.And(baked, r.health.proven)
+	switch silent := r.silent(); {
+	case proven.IsEmpty() || !r.needNotWaitBeyond(proven, failed):
+		return nil
+	case count(silent) >= count(proven):
+		return &ending{Result: api.CanaryRun_RESULT_CANCELLED,
+			Reason: "canaries fell silent after they started the build: " + strings.Join(r.someNames(silent), ", ")}
+	}
+	reason := fmt.Sprintf("%d of %d canaries proved healthy through the bake", count(proven), count(r.hosts))
+	return &ending{
+		Result: api.CanaryRun_RESULT_PASSED, HealthyHosts: fleet.EncodeHosts(proven), FailedHosts: fleet.EncodeHosts(failed),
+		Reason: strings.Join(append([]string{reason}, r.findings()...), "; "),
+	}
+}
+
+// healthyFor returns the hosts that the relays say are healthy, and first were so long ago.
 func (r *canaryRun) healthyFor(d time.Duration) *roaring.Bitmap {
 	hosts := roaring.New()
-	for host := range roaring.Values(roaring.AndNot(r.healthy, r.evidence.failed)) {
+	for host := range roaring.Values(r.healthy) {
 		if r.now() >= r.healthySince[host]+d {
 			hosts.Add(host)
 		}
@@ -170,124 +284,58 @@ func (r *canaryRun) healthyFor(d time.Duration) *roaring.Bitmap {
 	return hosts
 }
 
-// witnesses returns the hosts that have proved a failure, and have since shown that they can run a program.
-func (r *canaryRun) witnesses() *roaring.Bitmap {
-	if r.failure == nil {
-		return roaring.New()
-	}
-	return roaring.AndNot(roaring.And(r.evidence.recovered, r.failure.proven), r.doubted)
-}
-
-// decideAfterBake ends a run in which too few hosts have failed for a verdict, once the others have had their bake.
-func (r *canaryRun) decideAfterBake(svc *state.Service) *api.Command {
-	baked := r.healthyFor(fleet.Millis(svc.Spec.Policy.BakeMs))
-	if !r.needNotWaitBeyond(svc, baked) {
-		return nil
-	}
-	if _, waits := r.traffic.waits(r.term, r.bakeEnds(svc), svc.Spec.Policy); waits {
-		return nil
-	}
-	r.health.want(baked)
-	proven := roaring.And(baked, r.health.proven)
-	if !r.needNotWaitBeyond(svc, proven) {
-		return nil
-	}
-
-	witnesses := r.witnesses()
-	unconfirmed := roaring.AndNot(r.evidence.failed, roaring.Or(witnesses, r.doubted))
-	if unconfirmed.Intersects(r.group.live) && r.now() < r.progressedAt+r.stragglerPatience(svc, true) {
-		return nil
-	}
-	if proven.IsEmpty() && r.evidence.failed.IsEmpty() {
-		return nil
-	}
-	if proven.IsEmpty() || r.needsSecondHost(witnesses, proven) {
-		return r.end(api.CanaryRun_RESULT_CANCELLED, "the build failed on too few hosts to tell whether it or the host is at fault, "+
-			"and this group has no other host to try it on there ("+cmp.Or(r.output, "the host gave no reason")+")")
-	}
-	if silent := roaring.AndNot(r.started, r.reports.Present()); count(silent) >= count(proven) {
-		return r.end(api.CanaryRun_RESULT_CANCELLED, "canaries fell silent after they started the build: "+
-			strings.Join(r.someNames(silent), ", "))
-	}
-	cmd := r.end(api.CanaryRun_RESULT_PASSED, fmt.Sprintf("%d of %d canaries proved healthy through the bake",
-		count(proven), count(r.group.hosts)))
-	if verdict := r.traffic.describe(); verdict != "" {
-		cmd.GetEndCanaryRun().Reason += ", and its traffic was " + verdict
-	}
-	cmd.GetEndCanaryRun().HealthyHosts = fleet.EncodeHosts(proven)
-	return cmd
-}
-
-// needNotWaitBeyond reports whether the run can end on the word of these hosts. It can do without a tenth of the group at once, if
+// needNotWaitBeyond reports whether the run can end on the word of these hosts. It can do without a tenth of its hosts at once, if
 // that loses no region, and without half after a while.
-func (r *canaryRun) needNotWaitBeyond(svc *state.Service, done *roaring.Bitmap) bool {
-	pending := roaring.AndNot(r.group.live, roaring.Or(done, r.evidence.failed))
+func (r *canaryRun) needNotWaitBeyond(done, failed *roaring.Bitmap) bool {
+	pending := roaring.AndNot(r.live, roaring.Or(done, failed))
 	if pending.IsEmpty() {
-		return r.hadTimeForReports() || r.group.live.Equals(r.group.hosts)
+		return r.hadTimeForReports() || r.live.Equals(r.hosts)
 	}
-	if count(pending) <= count(r.group.hosts)/10 && len(r.state.RegionsOf(roaring.Or(done, pending))) == len(r.state.RegionsOf(done)) {
+	if count(pending) <= count(r.hosts)/10 && len(r.state.RegionsOf(roaring.Or(done, pending))) == len(r.state.RegionsOf(done)) {
 		return true
 	}
-	return count(pending) <= count(done) && r.now() >= r.progressedAt+r.stragglerPatience(svc, pending.Intersects(r.started))
+	return count(pending) <= count(done) && r.now() >= r.progressedAt+r.stragglerPatience(pending.Intersects(r.started))
 }
 
 // stragglerPatience is how long after the run's last progress it waits for some more hosts. Those that have started the
 // build get its start timeout too, since their failure may be yet to come.
-func (r *canaryRun) stragglerPatience(svc *state.Service, started bool) time.Duration {
-	patience := fleet.Millis(svc.Spec.Policy.BakeMs) + stragglerPatience
+func (r *canaryRun) stragglerPatience(started bool) time.Duration {
+	patience := fleet.Millis(r.policy.BakeMs) + stragglerPatience
 	if started {
-		patience += fleet.Millis(r.release.GetRun().GetHealth().GetStartTimeoutMs())
+		patience += r.startTimeout()
 	}
 	return patience
 }
 
-// needsSecondHost reports whether the build has failed in a region where no host of this group has passed, and another group
-// could try it there. A fault can be confined to one region.
-func (r *canaryRun) needsSecondHost(witnesses, proven *roaring.Bitmap) bool {
-	for _, region := range r.state.RegionsOf(witnesses) {
-		if !slices.Contains(r.state.RegionsOf(proven), region) && r.possible(wantedRun{region: region, failedOn: r.someNames(r.group.hosts)}) {
-			return true
-		}
-	}
-	return false
-}
-
-// whyCancel returns why the run can no longer show anything, or is empty.
-func (r *canaryRun) whyCancel(svc *state.Service) string {
-	run := r.group.Run
-	limit := canaryPatience + fleet.Millis(svc.Spec.Policy.BakeMs) + r.stragglerPatience(svc, true)
-	switch c := svc.CommitByID(run.Commit); {
-	case c == nil || state.Skipped(c) || cmp.Or(c.Build, c.Storing) != run.Build:
-		return "its commit has left the branch, or is being built again"
-	case run.Opened == nil && fleet.Millis(run.Started.FleetMs) > r.began && !r.builds.BuiltOrUploading(r.now(), svc, c):
-		return "its builder has stopped uploading it"
-	case r.group.live.IsEmpty() && r.hadTimeForReports():
-		return "no host of its group is reporting and able to run the stable build"
-	case r.now() > r.progressedAt+limit:
-		r.timedOut = run.Opened != nil
-		return fmt.Sprintf("no result and no progress for %v", limit)
-	}
-	return ""
-}
-
-func (r *canaryRun) end(result api.CanaryRun_Result, reason string) *api.Command {
-	return &api.Command{Decided: r.stamp, Kind: &api.Command_EndCanaryRun{EndCanaryRun: &api.EndCanaryRun{
-		Run: r.release.Rollout, Result: result, Reason: reason, FailedHosts: fleet.EncodeHosts(r.witnesses()),
-	}}}
-}
-
-// bakeEnds returns when the run should pass, or zero if most of its hosts are not healthy yet.
-func (r *canaryRun) bakeEnds(svc *state.Service) (at time.Duration) {
-	if 2*len(r.healthySince) <= count(r.group.live) {
+// bakeEnds returns when the run should pass, or zero if fewer than half of its hosts have become healthy.
+func (r *canaryRun) bakeEnds() (at time.Duration) {
+	if 2*len(r.healthySince) < count(r.live) {
 		return 0
 	}
 	for _, since := range r.healthySince {
-		at = max(at, since+fleet.Millis(svc.Spec.Policy.BakeMs))
+		at = max(at, since+fleet.Millis(r.policy.BakeMs))
 	}
 	return at
 }
 
-// allProofs has failureAtStart before failure, so that its answers are in when the verdict is reached.
+// analysesDue returns the comparisons to make now. The control is the counted hosts, on whichever release most of them have.
+func (r *canaryRun) analysesDue(svc *state.Service, first *canaryRun) []*Analysis {
+	ends := r.bakeEnds()
+	if len(r.comparisons) == 0 || ends == 0 || r.failedAt != 0 {
+		return nil
+	}
+	return r.dueAnalyses(0, ends-fleet.Millis(r.policy.BakeMs), cmp.Or(first.failedAt, ends), func() Cohort {
+		var control *api.Release
+		hosts := roaring.New()
+		for _, release := range []*api.Release{svc.Stable(), svc.Running().GetRelease()} {
+			if healthy := roaring.And(r.state.Counted(svc), r.reported(api.Fact_KIND_HEALTHY, release.GetId())); count(healthy) > count(hosts) {
+				control, hosts = release, healthy
+			}
+		}
+		return r.cohort(control, hosts)
+	})
+}
+
 func (r *canaryRun) allProofs() []*proofs {
-	return []*proofs{r.health, r.start, r.failureAtStart, r.failure, r.worseTraffic}
+	return []*proofs{r.health, r.failure, r.worseTraffic, r.outlasting}
 }

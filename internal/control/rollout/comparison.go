@@ -8,7 +8,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -23,9 +22,9 @@ const (
 type Analysis struct {
 	*api.Comparison
 	Service, Rollout string
-	// Wave is the open wave, counted from 1.
+	// Wave is the open wave, counted from 1. It is zero for a canary run, whose id is in Rollout.
 	Wave int
-	// Window is how long that wave has been baking.
+	// Window is how long the release has been baking.
 	Window time.Duration
 	// On a service's first rollout, Old.Build is empty.
 	New, Old Cohort
@@ -59,7 +58,7 @@ type Finding struct {
 	Saw string
 }
 
-// A comparisonState tracks the analyses of one comparison during a rollout.
+// A comparisonState tracks the analyses of one comparison during a bake.
 type comparisonState struct {
 	running   *Analysis // nil unless the driver is working on one
 	answered  *Analysis // the latest that has been answered
@@ -79,14 +78,9 @@ func (c *comparisonState) record(analysis *Analysis, f Finding) {
 }
 
 // dueAnalyses returns the analyses to start now. Each comparison runs at its interval during a bake, and when the bake ends.
-func (p *progress) dueAnalyses() (due []*Analysis) {
-	bakeEnds, baking := state.BakedAt(p.Rollout)
-	if !baking {
-		return nil
-	}
-	bakeBegan := fleet.Millis(state.OpenWave(p.Rollout).Reached.FleetMs)
-	for i, spec := range p.Policy.Comparisons {
-		c := &p.comparisons[i]
+func (b *bake) dueAnalyses(wave int, bakeBegan, bakeEnds time.Duration, control func() Cohort) (due []*Analysis) {
+	for i, spec := range b.policy.Comparisons {
+		c := &b.comparisons[i]
 		lastAsked := bakeBegan - 1
 		if c.answered != nil {
 			lastAsked = max(lastAsked, c.answered.asked)
@@ -95,10 +89,10 @@ func (p *progress) dueAnalyses() (due []*Analysis) {
 		if lastAsked < bakeEnds {
 			next = min(next, bakeEnds)
 		}
-		if c.running == nil && p.now() >= next {
+		if c.running == nil && b.now() >= next {
 			c.running = &Analysis{
-				Comparison: spec, Service: p.Service, Rollout: p.Id, Wave: len(p.Waves), Window: p.now() - bakeBegan,
-				New: p.cohort(p.Release, p.healthy), Old: p.oldCohort(), owner: c, asked: p.now(),
+				Comparison: spec, Service: b.service, Rollout: b.release.Rollout, Wave: wave, Window: b.now() - bakeBegan,
+				New: b.cohort(b.release, b.healthy), Old: control(), owner: c, asked: b.now(),
 			}
 			due = append(due, c.running)
 		}
@@ -106,55 +100,43 @@ func (p *progress) dueAnalyses() (due []*Analysis) {
 	return due
 }
 
-// oldCohort samples the hosts that have not switched. In the last wave there are none, so it samples the switched hosts
-// as they were when the rollout began.
-func (p *progress) oldCohort() Cohort {
-	if !state.InLastWave(p.Rollout) {
-		return p.cohort(p.Previous, roaring.AndNot(p.present, p.assigned))
-	}
-	old := p.cohort(p.Previous, p.healthy)
-	old.AsOfUnixMs = p.Accepted.WallUnixMs
-	return old
-}
-
-func (p *progress) cohort(release *api.Release, hosts *roaring.Bitmap) Cohort {
+func (b *bake) cohort(release *api.Release, hosts *roaring.Bitmap) Cohort {
 	c, numbers := Cohort{Build: release.GetBuild()}, hosts.ToArray()
 	n := min(len(numbers), maxSampleHosts)
 	for i := range n {
-		c.Hosts = append(c.Hosts, p.state.Host(numbers[i*len(numbers)/n]).Name)
+		c.Hosts = append(c.Hosts, b.state.Host(numbers[i*len(numbers)/n]).Name)
 	}
 	return c
 }
 
 // failedComparison returns the reason for a verdict if a comparison keeps failing, or is empty.
-func (p *progress) failedComparison() string {
-	for i, c := range p.comparisons {
+func (b *bake) failedComparison() string {
+	for i, c := range b.comparisons {
 		if c.badInARow >= badFindings {
-			return fmt.Sprintf("the comparison %s failed %d times in a row in wave %d: %s",
-				p.Policy.Comparisons[i].Name, c.badInARow, len(p.Waves), c.finding.Saw)
+			return fmt.Sprintf("the comparison %s failed %d times in a row: %s", b.policy.Comparisons[i].Name, c.badInARow, c.finding.Saw)
 		}
 	}
 	return ""
 }
 
 // pendingComparison names a comparison that has not passed since the bake ended, or is empty if all have.
-func (p *progress) pendingComparison(bakeEnded time.Duration) string {
-	for i, spec := range p.Policy.Comparisons {
-		c := p.comparisons[i]
-		passed := c.finding.Result == Good || c.finding.Result == Missing && spec.PassIfMissing && c.badInARow == 0
-		if c.answered == nil || c.answered.Wave != len(p.Waves) || c.answered.asked < bakeEnded || !passed {
+func (b *bake) pendingComparison(bakeEnded time.Duration, passIfMissing func(*api.Comparison) bool) string {
+	for i, spec := range b.policy.Comparisons {
+		c := b.comparisons[i]
+		passed := c.finding.Result == Good || c.finding.Result == Missing && passIfMissing(spec) && c.badInARow == 0
+		if c.answered == nil || c.answered.asked < bakeEnded || !passed {
 			return spec.Name + " (" + cmp.Or(c.finding.Saw, "no finding yet") + ")"
 		}
 	}
 	return ""
 }
 
-// findings describes the latest finding of each comparison, for the rollout's record.
-func (p *progress) findings() (findings []string) {
-	for i, c := range p.comparisons {
-		findings = append(findings, p.Policy.Comparisons[i].Name+": "+c.finding.Saw)
+// findings describes the latest finding of each comparison, for the record.
+func (b *bake) findings() (findings []string) {
+	for i, c := range b.comparisons {
+		findings = append(findings, b.policy.Comparisons[i].Name+": "+c.finding.Saw)
 	}
-	if verdict := p.traffic.describe(); verdict != "" {
+	if verdict := b.traffic.describe(); verdict != "" {
 		findings = append(findings, "traffic: "+verdict)
 	}
 	return findings

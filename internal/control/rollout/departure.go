@@ -29,12 +29,9 @@ func gapEnds(svc *state.Service) time.Duration {
 // plan returns the commit that a train which is free from the given time should take, or false if none is in sight. Only
 // commits after the given seq count.
 func (t *train) plan(svc *state.Service, after uint64, free time.Duration) (prospect, bool) {
-	prospects := slices.DeleteFunc(slices.Clone(t.canaries.queue.prospects), func(p prospect) bool { return p.commit.Seq <= after })
-	rejected := func(c *api.Commit) bool {
-		return c.Seq > after && !state.Skipped(c) && barOn(svc, c) != nil && !barOn(svc, c).ByCanaries
-	}
+	prospects := t.canaries.prospects(svc, after)
 	// After a rollout has failed, search.go chooses.
-	if len(prospects) == 0 || slices.ContainsFunc(svc.Queue(), rejected) || len(timeouts(svc)) > 0 {
+	if len(prospects) == 0 || rejectedAfter(svc, after) || len(timeouts(svc)) > 0 {
 		return prospect{}, false
 	}
 	soonest := func(a, b prospect) int { return cmp.Compare(a.at, b.at) }
@@ -43,7 +40,7 @@ func (t *train) plan(svc *state.Service, after uint64, free time.Duration) (pros
 	chosen := 0
 	for i, p := range prospects {
 		// It is quicker to wait a little for the build that hosts hold than to fetch another.
-		if p.at <= leaves || p.commit.Seq == svc.Next.GetSeq() && p.at <= leaves+t.stagingTakes {
+		if p.at <= leaves || p.commit.Seq == svc.Next.GetSeq() && p.at <= leaves+t.fetchTakes {
 			chosen = i
 		}
 	}
@@ -53,6 +50,13 @@ func (t *train) plan(svc *state.Service, after uint64, free time.Duration) (pros
 		}
 	}
 	return prospects[chosen], true
+}
+
+// rejectedAfter reports whether a rollout has barred the build of a waiting commit that comes after the given seq.
+func rejectedAfter(svc *state.Service, seq uint64) bool {
+	return slices.ContainsFunc(svc.Line(), func(e *state.Entry) bool {
+		return e.Seq > max(seq, svc.ShippedSeq) && e.Status == state.Barred && !e.Convicted
+	})
 }
 
 // worthWaiting reports whether to let a train that could leave with one commit wait for a later one. Usually it should not.
@@ -82,19 +86,19 @@ func firstSoundAfter(svc *state.Service, seq uint64) *api.Commit {
 	return nil
 }
 
-// stagePlanned returns the command that has hosts fetch the planned commit's build, once its departure is near, or nil.
-func (t *train) stagePlanned(svc *state.Service, planned prospect, free time.Duration) *api.Command {
+// prefetchPlanned returns the command that has hosts fetch the planned commit's build, once its departure is near, or nil.
+func (t *train) prefetchPlanned(svc *state.Service, planned prospect, free time.Duration) *api.Command {
 	lead := t.headStart(svc)
-	if max(planned.at, free) > t.now()+lead || !svc.Stageable(planned.commit) || planned.commit.Seq == svc.Next.GetSeq() {
+	if max(planned.at, free) > t.now()+lead || !svc.MayPrefetch(planned.commit) || planned.commit.Seq == svc.Next.GetSeq() {
 		return nil
 	}
 	// Every change makes each host write a whole build, so one that is still likely to pass gives way only to a build that is
 	// worth waiting for, or when it has become old.
-	stillLikely := slices.ContainsFunc(t.canaries.queue.prospects, func(p prospect) bool { return p.commit.Seq == svc.Next.GetSeq() })
+	stillLikely := slices.ContainsFunc(t.canaries.prospects(svc, 0), func(p prospect) bool { return p.commit.Seq == svc.Next.GetSeq() })
 	if stillLikely && planned.at <= free && t.now() < fleet.Millis(svc.Next.At.FleetMs)+2*lead {
 		return nil
 	}
-	return &api.Command{Kind: &api.Command_StageNext{
-		StageNext: &api.Pick{Seq: planned.commit.Seq, Because: "the newest commit that passed the canaries in time to be staged"},
+	return &api.Command{Kind: &api.Command_PrefetchNext{
+		PrefetchNext: &api.Pick{Seq: planned.commit.Seq, Because: "the newest commit that passed the canaries in time to be prefetched"},
 	}}
 }

@@ -4,51 +4,124 @@ import (
 	"fmt"
 
 	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// flakyOneIn says that one host in this many may fail without the build being blamed, as long as it recovers or a
-// success can do without it.
-const flakyOneIn = 20
+// This file tells whether the failures in a rollout's waves are the release's fault, or whether the stable release shares them.
 
-// evidence records on which hosts a build has failed, and whether the stable build does better on them.
+// evidence is what a rollout's hosts have shown besides that they failed. A host stays in each set even if it falls silent.
 type evidence struct {
-	// The hosts on which the build has failed: at least once, more than once, and so often that the host stopped trying it.
-	failed, failedAgain, gaveUp *roaring.Bitmap
-	// recovered are the failed hosts that have since been healthy on either build. The others may be unable to run
-	// anything. If there is no stable build, every failed host counts as recovered.
+	// The hosts on which the release has failed more than once, and so often that they stopped trying it.
+	failedAgain, gaveUp *roaring.Bitmap
+	// recovered are the failed hosts that have since started a program that worked. If there is no stable release, all are.
 	recovered *roaring.Bitmap
-	// stableFails are the hosts on which the stable build keeps failing too.
-	stableFails *roaring.Bitmap
+	// fallbackFails are the failed hosts on which the stable release has failed too.
+	fallbackFails *roaring.Bitmap
+	// flaky are the hosts on which the stable release has kept failing lately.
+	flaky *roaring.Bitmap
+
+	// The control is the members that are not assigned the release. These say how they stood before anything had failed.
+	healthyBefore  *roaring.Bitmap
+	failuresBefore failureCounts
+	// controlFailed means that most of the control has failed at the same time as the release.
+	controlFailed bool
 }
 
 func newEvidence() evidence {
 	return evidence{
-		failed: roaring.New(), failedAgain: roaring.New(), gaveUp: roaring.New(),
-		recovered: roaring.New(), stableFails: roaring.New(),
+		failedAgain: roaring.New(), gaveUp: roaring.New(), recovered: roaring.New(), fallbackFails: roaring.New(), flaky: roaring.New(),
 	}
 }
 
-// A group gives the size of the set of hosts that the evidence is about: how many there are, how many have been assigned
-// the build so far, and how many a success can do without.
-type group struct{ hosts, assigned, spare int }
+// gatherEvidence adds what the hosts report now to what they have reported earlier in this rollout.
+func (p *progress) gatherEvidence() {
+	e := &p.evidence
+	p.tried = roaring.And(p.assigned, roaring.FastOr(p.tried, p.healthy, p.failed))
+	p.gather(e.failedAgain, api.Fact_KIND_KEEPS_FAILING)
+	p.gather(e.gaveUp, api.Fact_KIND_GAVE_UP)
+	if p.Previous == nil {
+		e.recovered = p.failed
+		return
+	}
+	e.recovered.Or(roaring.And(p.failed, p.healthy))
+	p.gather(e.recovered, api.Fact_KIND_FALLBACK_STARTS)
+	p.gather(e.fallbackFails, api.Fact_KIND_FALLBACK_FAILS)
 
-// blame returns why the build is bad, and the hosts that show it. The reason is empty if the evidence is not enough.
-//
-// A witness is a host on which the build fails and the stable build does not. One witness could be an accident, so blame
-// takes two or, in a group of one host, two failures.
-func (e evidence) blame(g group) (why string, witnesses *roaring.Bitmap) {
-	witnesses = roaring.AndNot(e.recovered, e.stableFails)
-	gaveUp := roaring.And(witnesses, e.gaveUp)
-	switch {
-	case g.hosts == 1 && (witnesses.Intersects(e.failedAgain) || !gaveUp.IsEmpty()):
-		return "the build keeps failing on the only host", witnesses
+	// If most hosts have failed lately and are well again, that was an outage and says nothing about any one of them.
+	flaky := roaring.And(p.counted, p.reported(api.Fact_KIND_KEEPS_FAILING, p.Previous.Rollout))
+	if 2*count(flaky) > count(p.counted) {
+		flaky.AndNot(roaring.Or(p.assigned, p.reported(api.Fact_KIND_HEALTHY, p.Previous.Id)))
+	}
+	e.flaky.Or(flaky)
+
+	if e.healthyBefore == nil || len(p.Waves) > 0 && p.started.IsEmpty() {
+		e.healthyBefore, e.failuresBefore = p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY), p.reports.failures(p.Service, p.Previous.Rollout)
+	}
+	if p.failed.IsEmpty() {
+		return
+	}
+	stableFailed := roaring.New() // the hosts on which it has since then
+	for i, hosts := range p.reports.failures(p.Service, p.Previous.Rollout) {
+		stableFailed.Or(roaring.And(e.healthyBefore, roaring.AndNot(hosts, e.failuresBefore[i])))
+	}
+	e.fallbackFails.Or(roaring.And(p.failed, stableFailed))
+	e.controlFailed = e.controlFailed || p.controlIsFailing(stableFailed)
+}
+
+// controlIsFailing reports whether most of the control, in the regions of the failures if it has hosts there, has begun to fail.
+func (p *progress) controlIsFailing(stableFailed *roaring.Bitmap) bool {
+	control := roaring.AndNot(roaring.And(p.evidence.healthyBefore, p.reports.Present()), p.assigned)
+	if near := roaring.And(control, p.hostsInRegions(p.state.RegionsOf(p.failed))); !near.IsEmpty() {
+		control = near
+	}
+	failing := roaring.AndNot(p.reports.hostsWithAny(p.Service, api.Fact_KIND_SERVES), p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY))
+	failing.Or(stableFailed)
+	return 2*int(control.AndCardinality(failing)) > count(control)
+}
+
+// witnesses returns the hosts on which the release fails and the stable one does not.
+func (p *progress) witnesses() *roaring.Bitmap {
+	return roaring.AndNot(p.evidence.recovered, roaring.Or(p.evidence.fallbackFails, p.evidence.flaky))
+}
+
+// failedOnHosts returns the reason for a verdict from the witnesses, or is empty. One could be an accident, so it takes two or,
+// in a service of one host, two failures.
+func (p *progress) failedOnHosts() string {
+	witnesses, spare := p.witnesses(), fleet.MayBeMissing(int(p.HostCount))
+	if p.noProgressTooLong() {
+		// Other hosts are missing too. The build is at fault if it alone has used up more than half of the spare hosts.
+		spare /= 2
+	}
+	switch gaveUp := roaring.And(witnesses, p.evidence.gaveUp); {
+	case p.HostCount == 1 && (witnesses.Intersects(p.evidence.failedAgain) || !gaveUp.IsEmpty()):
+		return fmt.Sprintf("the build keeps failing on the only host (%s)", p.exampleHost(witnesses))
 	case count(witnesses) < 2:
-		return "", nil
-	case count(witnesses) > g.assigned/flakyOneIn:
-		return fmt.Sprintf("the build failed on %d of the %d hosts told to run it", count(witnesses), g.assigned), witnesses
-	case count(gaveUp) > g.spare:
-		return fmt.Sprintf("the build failed on %d hosts and %d gave up on it, which is too many for a success",
-			count(witnesses), count(gaveUp)), gaveUp
+	case p.tooMany(witnesses):
+		return fmt.Sprintf("the build failed on %d of the %d hosts told to run it (%s)", count(witnesses), count(p.assigned), p.exampleHost(witnesses))
+	case count(gaveUp) > spare:
+		return fmt.Sprintf("the build failed on %d hosts and %d gave up on it, which is too many for a success (%s)",
+			count(witnesses), count(gaveUp), p.exampleHost(gaveUp))
+	}
+	return ""
+}
+
+// stableFailsToo returns the reason for calling the failures an incident, and the hosts that show it. Both are empty if there is none.
+func (p *progress) stableFailsToo() (string, *roaring.Bitmap) {
+	both := p.evidence.fallbackFails
+	enough := func(hosts *roaring.Bitmap) bool { return count(hosts) > 1 && (p.tooMany(hosts) || p.cannotSucceed()) }
+	// One host must do if the rollout would otherwise never learn more.
+	noMoreToTry := p.HostCount == 1 || fleet.MaySwitch(p.Policy.MaxUnavailable, int(p.HostCount)) == 1 ||
+		count(p.failed) == 2 && count(p.witnesses()) == 1
+	switch incident := p.svc.Incident(api.Incident_KIND_PROGRAMS); {
+	case enough(both) || !both.IsEmpty() && noMoreToTry:
+		return fmt.Sprintf("the build failed, but so did the stable one on %s (%s)", p.listHosts(both), p.exampleHost(both)), both
+	case p.evidence.controlFailed && (enough(p.failed) || p.HostCount == 1):
+		return fmt.Sprintf("the build failed, but so did the hosts that were not running it (%s)", p.exampleHost(p.failed)), p.failed
+	case incident != nil && state.OpenWave(p.Rollout) != nil && p.whyBuildIsBad() != "":
+		return p.whyBuildIsBad() + ", but there is an incident", p.failed
 	}
 	return "", nil
 }

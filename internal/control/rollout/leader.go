@@ -31,7 +31,7 @@ type Effects struct {
 	Goals []*api.Goal
 	// Challenges are to be sent to every relay. The hosts' answers go to Proofs.
 	Challenges []*api.Challenge
-	// Analyses are to be run. Answer each with Found.
+	// Analyses are to be run. Answer each with Compared.
 	Analyses []*Analysis
 }
 
@@ -152,8 +152,8 @@ func (l *Leader) Proofs(batch *api.ProofBatch) {
 	}
 }
 
-// Found takes the answer to an Analysis.
-func (l *Leader) Found(analysis *Analysis, f Finding) { analysis.owner.record(analysis, f) }
+// Compared takes the answer to an Analysis.
+func (l *Leader) Compared(analysis *Analysis, f Finding) { analysis.owner.record(analysis, f) }
 
 // SetSecrets replaces Config's Secret and FormerSecret, when the fleet's keys are rotated.
 func (l *Leader) SetSecrets(secret, former []byte) { l.cfg.Secret, l.cfg.FormerSecret = secret, former }

@@ -14,12 +14,11 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// progress is what the leader has observed of one running rollout, and decides that rollout's next step. Hosts repeat
-// their facts in every report, so a new leader soon observes the same.
+// progress is the bake of one running rollout, on the hosts of its waves. It decides that rollout's next step.
 //
 // Every set of hosts in it holds only hosts that count towards the rollout's success.
 type progress struct {
-	*term
+	*bake
 	*api.Rollout
 	svc *state.Service
 	// countedFrom is the encoding from which counted was last decoded.
@@ -29,18 +28,15 @@ type progress struct {
 	counted  *roaring.Bitmap
 	present  *roaring.Bitmap // are reporting to some relay
 	holding  *roaring.Bitmap // have the whole build on disk
-	assigned *roaring.Bitmap // have been told to switch to the release
 	waiting  *roaring.Bitmap // are in a wave, but wait for their turn; this set alone has hosts that do not count
-	healthy  *roaring.Bitmap // are assigned, and healthy on the release
 	failures failureCounts
 
-	// These accumulate: a host stays in them even if it falls silent.
-	started  *roaring.Bitmap
-	tried    *roaring.Bitmap // have been healthy on the release, or have failed on it
+	// tried are the hosts that have been healthy on the release, or have failed on it.
+	tried    *roaring.Bitmap
 	evidence evidence
 
-	// staged means that enough hosts for a success have held the build at some point.
-	staged bool
+	// fetched means that enough hosts for a success have held the build at some point.
+	fetched bool
 	// availableAt is when the build was last known to be on the hosts or in a store.
 	availableAt time.Duration
 	// mostlySilentSince is when most of the hosts that started the release fell silent, or zero if they have not.
@@ -48,12 +44,8 @@ type progress struct {
 
 	openWave    waveProgress
 	best        bestProgress
-	trial       trial
-	comparisons []comparisonState // one for each of the policy's comparisons
-	traffic     trafficJudge
+	firstHost   firstHost
 	attestation *attestation
-	// failureProofs is nil until a host has failed, and for a service that does not revert its culprits.
-	failureProofs *proofs
 
 	// failure is the command that will roll the rollout back, once the permits for its release have expired.
 	failure *api.Command
@@ -61,9 +53,8 @@ type progress struct {
 
 func newProgress(t *term, r *api.Rollout) *progress {
 	return &progress{
-		term: t, Rollout: r, started: roaring.New(), tried: roaring.New(), evidence: newEvidence(),
-		trial:       trial{startedAt: map[uint32]time.Duration{}},
-		comparisons: make([]comparisonState, len(r.Policy.Comparisons)),
+		bake: newBake(t, r.Service, r.Release, r.Policy), Rollout: r, tried: roaring.New(), evidence: newEvidence(),
+		firstHost: firstHost{startedAt: map[uint32]time.Duration{}},
 	}
 }
 
@@ -73,47 +64,49 @@ func (p *progress) observe(svc *state.Service) {
 	if p.counted == nil || !bytes.Equal(p.countedFrom, p.CountedHosts) {
 		p.counted, p.countedFrom = state.Hosts(p.CountedHosts), p.CountedHosts
 	}
-	p.assigned = p.counted
+	assigned := p.counted
 	if !state.InLastWave(p.Rollout) {
-		p.assigned = roaring.And(state.Hosts(svc.WaveHosts), p.counted)
+		assigned = roaring.And(state.Hosts(svc.WaveHosts), p.counted)
 	}
 	if p.waiting = p.waitingForTurn(); !p.waiting.IsEmpty() {
-		p.assigned = roaring.AndNot(p.assigned, p.waiting)
+		assigned = roaring.AndNot(assigned, p.waiting)
 	}
+	p.watch(assigned)
 	p.present = roaring.And(p.counted, p.reports.Present())
 	p.holding = roaring.And(p.counted, p.reported(api.Fact_KIND_HOLDS, p.Release.Build))
-	p.healthy = roaring.And(p.assigned, p.reported(api.Fact_KIND_HEALTHY, p.Release.Id))
 	p.failures = p.reports.failures(p.Service, p.Id)
-	p.staged = p.staged || count(p.holding) >= state.Needed(p.Rollout)
+	p.fetched = p.fetched || count(p.holding) >= state.Needed(p.Rollout)
 
 	p.gatherEvidence()
-	p.traffic.observe(p.term, p.Policy.Traffic, p.Id)
-	p.timeTrial()
+	p.timeFirstHost()
 	p.noteBestProgress()
 }
-
-// reported returns the hosts, counted or not, that report a fact about this service.
-func (p *progress) reported(kind api.Fact_Kind, subject string) *roaring.Bitmap {
-	return p.reports.hosts(p.Service, kind, subject)
-}
-
-// silent returns the hosts that started the release and are no longer reporting.
-func (p *progress) silent() *roaring.Bitmap { return roaring.AndNot(p.started, p.present) }
-
-func count(set *roaring.Bitmap) int { return int(set.GetCardinality()) }
 
 // decide returns the rollout's next step. It is rolled back if there is a reason to, and otherwise goes on with its waves.
 // waitingFor is what the service was last waiting for, which a rollback at the deadline gives as its reason.
 func (p *progress) decide(waitingFor string) decision {
 	if p.checkForFailure(waitingFor); p.failure != nil {
-		return p.withFailureProofs(decision{command: p.failure})
+		return decision{command: p.failure}
 	}
 	d := p.nextWaveStep()
-	d.analyses = p.dueAnalyses()
+	if ends, baking := state.BakedAt(p.Rollout); baking {
+		d.analyses = p.dueAnalyses(len(p.Waves), fleet.Millis(state.OpenWave(p.Rollout).Reached.FleetMs), ends, p.oldCohort)
+	}
 	if d.wait.what != "" && d.wait.ends == 0 {
 		d.wait.ends = state.GiveUpAt(p.Rollout)
 	}
-	return p.withFailureProofs(d)
+	return d
+}
+
+// oldCohort samples the hosts that have not switched. In the last wave there are none, so it samples the switched hosts
+// as they were when the rollout began.
+func (p *progress) oldCohort() Cohort {
+	if !state.InLastWave(p.Rollout) {
+		return p.cohort(p.Previous, roaring.AndNot(p.present, p.assigned))
+	}
+	old := p.cohort(p.Previous, p.healthy)
+	old.AsOfUnixMs = p.Accepted.WallUnixMs
+	return old
 }
 
 // checkForFailure sets p.failure if the rollout must be rolled back.
@@ -125,6 +118,13 @@ func (p *progress) checkForFailure(waitingFor string) {
 	if p.now() >= state.GiveUpAt(p.Rollout) && (p.failure == nil || !p.durability.mayDecide()) {
 		p.fail(api.Cause_CAUSE_DEADLINE, fmt.Sprintf("out of time after %v, while waiting for %s",
 			fleet.TimeAllowed(p.Policy), cmp.Or(waitingFor, "a majority of controllers")))
+	}
+	// A verdict gives way if hosts show, while its permits run out, that the stable release is failing too.
+	if cause := p.failure.GetFail().GetCause(); p.failure == nil || cause == api.Cause_CAUSE_VERDICT {
+		if reason, hosts := p.stableFailsToo(); reason != "" {
+			p.fail(api.Cause_CAUSE_INCIDENT, reason)
+			p.failure.GetFail().FailedHosts = fleet.EncodeHosts(hosts)
+		}
 	}
 	if p.failure != nil {
 		return
@@ -141,7 +141,7 @@ func (p *progress) checkForFailure(waitingFor string) {
 // buildIsLost reports whether the build has been in no store for some time, while a later one is ready. To wait for
 // the deadline then would hold up every commit behind this one.
 func (p *progress) buildIsLost() bool {
-	if p.availableAt == 0 || p.staged || !p.svc.BuildLost(p.Rollout) {
+	if p.availableAt == 0 || p.fetched || !p.svc.BuildLost(p.Rollout) {
 		p.availableAt = p.now()
 	}
 	return p.now() > p.availableAt+buildqueue.LostAfter
@@ -151,19 +151,9 @@ func (p *progress) buildIsLost() bool {
 func (p *progress) fail(cause api.Cause, reason string) {
 	if p.failure.GetFail().GetCause() != cause {
 		p.failure = &api.Command{
-			Decided: p.stamp, Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: p.Id, Cause: cause, Reason: reason}},
+			Decided: cmp.Or(p.failure.GetDecided(), p.stamp), Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: p.Id, Cause: cause, Reason: reason}},
 		}
 	}
-}
-
-// exampleHost names one of the hosts for a message. It prefers one that has reported an error, and quotes that.
-func (p *progress) exampleHost(hosts *roaring.Bitmap) string {
-	for host := range roaring.Values(hosts) {
-		if message := p.reports.hostError(p.Service, host); message != "" {
-			return p.state.Host(host).Name + ": " + message
-		}
-	}
-	return "for example " + p.state.Host(hosts.Minimum()).Name
 }
 
 // whyNotHealthy explains one host that is not healthy on the release, or has not proved that it is.

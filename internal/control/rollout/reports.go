@@ -186,6 +186,19 @@ func (r *reports) hosts(service string, kind api.Fact_Kind, subject string) *roa
 	return r.merge(service, fact{kind: kind, subject: subject})
 }
 
+// hostsWithAny returns the present hosts of which a fact of some kind is true, whatever its subject.
+func (r *reports) hostsWithAny(service string, kind api.Fact_Kind) *roaring.Bitmap {
+	hosts := roaring.New()
+	for _, report := range r.relays {
+		for f := range cmp.Or(report.aggregates[service], &aggregate{}).facts {
+			if f.kind == kind {
+				hosts.Or(report.hostsWith(service, f))
+			}
+		}
+	}
+	return hosts
+}
+
 // failures returns how often a rollout's release has failed on each present host.
 func (r *reports) failures(service, rollout string) (counts failureCounts) {
 	atLeast := roaring.New()

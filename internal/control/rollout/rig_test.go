@@ -128,7 +128,7 @@ func (r *rig) step() {
 		r.answer(challenge)
 	}
 	for _, analysis := range effects.Analyses {
-		r.leader.Found(analysis, r.compare(analysis))
+		r.leader.Compared(analysis, r.compare(analysis))
 	}
 	for _, h := range r.hosts {
 		r.follow(h)
@@ -180,6 +180,10 @@ func (h *host) gaveUp(release *api.Release) bool {
 	return h.failed == release.Rollout && h.failures >= 3
 }
 
+func (r *rig) fallbackFails(h *host) bool {
+	return r.crashes(h, fleet.Assign(r.goal, h.Node).Fallback.GetBuild())
+}
+
 func (r *rig) report() {
 	present, aggregate := roaring.New(), &api.Aggregate{Service: service}
 	says := func(kind api.Fact_Kind, subject string, of func(*host) bool) *api.Fact {
@@ -193,7 +197,7 @@ func (r *rig) report() {
 		aggregate.Facts = append(aggregate.Facts, &api.FactSet{Fact: fact, Hosts: fleet.EncodeHosts(set)})
 		return fact
 	}
-	for _, stage := range r.goal.GetStage() {
+	for _, stage := range fleet.Stages(r.goal) {
 		says(api.Fact_KIND_HOLDS, stage.Build, func(h *host) bool { return !h.slow })
 	}
 	for _, release := range r.Svc().Turns.GetLeaving() {
@@ -207,6 +211,8 @@ func (r *rig) report() {
 		says(api.Fact_KIND_KEEPS_FAILING, release.Rollout, func(h *host) bool {
 			return h.failed == release.Rollout && h.failures > 1 || h.broken && release == r.goal.Stable
 		})
+		says(api.Fact_KIND_FALLBACK_STARTS, release.Rollout, func(h *host) bool { return h.gaveUp(release) && !r.fallbackFails(h) })
+		says(api.Fact_KIND_FALLBACK_FAILS, release.Rollout, func(h *host) bool { return h.gaveUp(release) && r.fallbackFails(h) })
 		for n := uint32(1); n <= 5; n++ {
 			says(api.Fact_KIND_FAILURES, release.Rollout, func(h *host) bool {
 				return h.failed == release.Rollout && h.failures == n
@@ -233,7 +239,7 @@ func (r *rig) answer(c *api.Challenge) {
 			continue
 		}
 		if c.FailedIn != "" {
-			if h.failed == c.FailedIn && !h.dead {
+			if h.failed == c.FailedIn && !h.dead && !c.ByTraffic {
 				batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, fleet.Prove(fleet.ProofKey(secret, h.Node), c))
 			}
 			continue
@@ -243,7 +249,7 @@ func (r *rig) answer(c *api.Challenge) {
 			prover = r.hosts[0]
 		}
 		var mac []byte
-		if r.Time-prover.since >= fleet.Millis(c.HealthyForMs) {
+		if r.Time-prover.since >= fleet.Millis(c.HealthyForMs) && (c.NoFailureIn == "" || prover.failed != c.NoFailureIn) {
 			mac = fleet.Prove(fleet.ProofKey(secret, prover.Node), c)
 		}
 		batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, mac)

@@ -28,6 +28,9 @@ type gap struct {
 // at once, since any of them may be the fix. And the gaps should be bisected, to ship the sound commits in them and to find
 // the culprit. The two take turns. Bisecting goes first, because once a later commit has shipped the culprit cannot be found.
 func chooseCommit(svc *state.Service, waiting []*api.Commit) *api.Pick {
+	if len(waiting) == 0 {
+		return nil
+	}
 	gaps, beyond := splitAtFailures(svc, waiting)
 	older := cmp.Or(bisect(gaps, waiting[len(waiting)-1].Seq), retryTimedOut(svc, gaps))
 	if len(beyond) == 0 {
@@ -53,7 +56,7 @@ func splitAtFailures(svc *state.Service, waiting []*api.Commit) (gaps []gap, bey
 	timedOut, first := timeouts(svc), firstToTry(svc, waiting)
 	for _, c := range waiting {
 		switch {
-		case barOn(svc, c) != nil || timedOut[c.Build] != 0 && c.Seq >= first:
+		case svc.Barred(c.Build) != nil || timedOut[c.Build] != 0 && c.Seq >= first:
 			gaps, beyond = append(gaps, gap{beyond, c}), nil
 		case c.Seq >= first && svc.Shippable(c):
 			beyond = append(beyond, c)
@@ -128,9 +131,9 @@ func timeouts(svc *state.Service) map[string]int64 {
 func firstToTry(svc *state.Service, waiting []*api.Commit) uint64 {
 	var rolledBack, lastBarred uint64
 	for _, c := range waiting {
-		if bar := barOn(svc, c); bar != nil {
+		if bar := svc.Barred(c.Build); bar != nil {
 			lastBarred = c.Seq
-			if bar.Cause == api.Cause_CAUSE_OPERATOR || bar.PassedFirstStage {
+			if bar.Cause == api.Cause_CAUSE_OPERATOR || bar.Stage > 0 {
 				rolledBack = c.Seq
 			}
 		}
@@ -139,12 +142,4 @@ func firstToTry(svc *state.Service, waiting []*api.Commit) uint64 {
 		return 0
 	}
 	return max(rolledBack+1, min(lastBarred+1, svc.ThawedSeq))
-}
-
-// barOn returns the bar on a commit's build, or nil.
-func barOn(svc *state.Service, c *api.Commit) *api.Bar {
-	if c.Build == "" {
-		return nil
-	}
-	return svc.Barred(c.Build)
 }

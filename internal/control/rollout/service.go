@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -22,9 +21,9 @@ type service struct {
 	canaries  *canaries
 	rollbacks rollbackTracker
 	silence   silenceTracker
-	// seenAtGate is when this leader first saw each release that waits at a gate.
-	seenAtGate map[releaseAtGate]time.Duration
-	progress   *progress // of the running rollout, or else of the last one; nil if this leader has seen none
+	// soaks has an entry for each release that waits at a gate.
+	soaks    map[releaseAtGate]soak
+	progress *progress // of the running rollout, or else of the last one; nil if this leader has seen none
 
 	// orders are the operators' commands that have yet to be proposed, oldest first.
 	orders []*Proposal
@@ -34,7 +33,7 @@ type service struct {
 }
 
 func newService(t *term) *service {
-	canaries := newCanaries(t)
+	canaries := &canaries{term: t, restingUntil: map[uint32]time.Duration{}}
 	return &service{
 		term: t, canaries: canaries, train: train{term: t, canaries: canaries}, rollbacks: rollbackTracker{term: t},
 		permits: permits{term: t, expiries: map[fleet.Scope]time.Duration{}}, silence: silenceTracker{term: t},
@@ -82,11 +81,9 @@ func (s *service) enqueue(svc *state.Service, order *Proposal) error {
 	if len(s.orders) >= maxQueuedOrders {
 		return ErrBusy
 	}
-	// A rollback that names no rollout means the newest, so pin it now. Otherwise, if a verdict rolled that one back
-	// first, the order would withdraw the success before it.
-	rollback, newest := order.Command.GetRollback(), svc.Latest()
-	if rollback != nil && rollback.Stage == "" && newest.GetEnding().GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
-		rollback.Rollout = cmp.Or(rollback.Rollout, newest.GetId())
+	// A rollback that names no rollout is pinned now. Otherwise, if a verdict came first, it would withdraw the success before.
+	if rollback := order.Command.GetRollback(); rollback != nil && rollback.Rollout == "" {
+		rollback.Rollout = svc.MeantByRollback(rollback.Stage, s.now()).GetId()
 	}
 	s.orders = append(s.orders, order)
 	return nil
@@ -111,10 +108,10 @@ func (s *service) goalPublished(svc *state.Service) bool { return s.permits.publ
 func (s *service) proposeNext(out *Effects, svc *state.Service) {
 	s.canaries.observe(svc)
 	own := s.decide(svc)
-	forCanaries, challenges := s.canaries.decide(svc)
+	forCanaries, work := s.canaries.decide(svc)
 	s.waiting = own.wait
-	out.Challenges = slices.Concat(out.Challenges, own.challenges, challenges)
-	out.Analyses = append(out.Analyses, own.analyses...)
+	out.Challenges = slices.Concat(out.Challenges, own.challenges, work.challenges)
+	out.Analyses = slices.Concat(out.Analyses, own.analyses, work.analyses)
 
 	s.permits.resume()
 	early := s.canaries.scopesBeforeSuccess(svc)
@@ -174,6 +171,7 @@ func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Com
 
 // decide returns the leader's own next move. Each source of commands gets a turn only if those before it have none.
 func (s *service) decide(svc *state.Service) (d decision) {
+	restartSoak := s.watchSoaks(svc)
 	switch {
 	case svc.Deleted:
 		return decision{}
@@ -185,8 +183,11 @@ func (s *service) decide(svc *state.Service) (d decision) {
 		s.observeRollout(svc)
 		d = s.progress.decide(s.waiting.what)
 		if d.command == nil {
-			d.command = s.train.stageNext(s.progress)
+			d.command = s.train.prefetchNext(s.progress)
 		}
+	}
+	if restartSoak != nil && d.command.GetFail() == nil {
+		d.command = restartSoak
 	}
 	// A host that is back must count again before a success, but nothing may hold up a rollback.
 	if ignore := s.silence.decide(svc); ignore != nil && (d.command == nil || d.command.GetSucceed() != nil) {
@@ -204,9 +205,9 @@ func (s *service) observeRollout(svc *state.Service) {
 		s.progress = newProgress(s.term, r)
 		s.train.arrivedSeq = 0
 	}
-	wasStaged := s.progress.staged
+	wasFetched := s.progress.fetched
 	s.progress.observe(svc)
-	if s.progress.staged && !wasStaged && r.StageIndex == 0 {
-		s.train.rolloutStaged(r)
+	if s.progress.fetched && !wasFetched && r.StageIndex == 0 {
+		s.train.rolloutFetched(r)
 	}
 }

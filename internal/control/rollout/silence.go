@@ -69,7 +69,7 @@ func (t *silenceTracker) mayBeVictim(svc *state.Service, host uint32) bool {
 		return false
 	case t.state.Host(host).Left:
 		// It went of its own accord. But only a leader that has watched the whole rollout knows that the build did not fail there.
-		return t.began > fleet.Millis(r.Waves[0].Opened.FleetMs) || p == nil || p.Id != r.Id || p.evidence.failed.Contains(host)
+		return t.began > fleet.Millis(r.Waves[0].Opened.FleetMs) || p == nil || p.Id != r.Id || p.failed.Contains(host)
 	}
 	return fleet.Partition(svc.Goal).Of(host).Release.GetRollout() == r.Id
 }

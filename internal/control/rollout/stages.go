@@ -23,18 +23,44 @@ const slowestCommit = time.Minute
 type releaseAtGate struct {
 	stage    int
 	sequence uint64
+	sinceMs  int64
 }
 
-// noteReleasesAtGates records when each waiting release was first seen.
-func (s *service) noteReleasesAtGates(svc *state.Service) {
-	seen := map[releaseAtGate]time.Duration{}
+// A soak says when this leader first saw a release waiting at a gate, and how many failures the stage before had reported by then.
+type soak struct {
+	seenAt         time.Duration
+	failuresBefore uint32
+}
+
+// watchSoaks returns the command that restarts a soak during which the release has failed, or nil.
+func (s *service) watchSoaks(svc *state.Service) (restart *api.Command) {
+	earlier := s.soaks
+	s.soaks = nil
 	for stage, gate := range svc.Stages {
+		if len(gate.Waiting) == 0 || svc.Spec.Stages[stage].SoakMs == 0 {
+			continue
+		}
+		stable, hosts := svc.StableIn(stage-1), s.state.CountedIn(svc, stage-1)
+		failures := s.reports.failures(svc.Name(), stable.GetRollout()).sum(hosts)
 		for _, w := range gate.Waiting {
-			key := releaseAtGate{stage, w.Release.Sequence}
-			seen[key] = cmp.Or(s.seenAtGate[key], s.now())
+			key := releaseAtGate{stage, w.Release.Sequence, w.Since.FleetMs}
+			seen, known := earlier[key]
+			if !known || !s.hadTimeForReports() {
+				seen = soak{cmp.Or(seen.seenAt, s.now()), failures}
+			}
+			if s.soaks == nil {
+				s.soaks = map[releaseAtGate]soak{}
+			}
+			s.soaks[key] = seen
+			// While the stage keeps failing, the soak starts again before it can end.
+			due := !w.FailedSoak || s.now() > seen.seenAt+fleet.Millis(svc.Spec.Stages[stage].SoakMs)/2
+			failing := int(failures)-int(seen.failuresBefore) > count(hosts)/flakyOneIn || due && s.tooManyFailingIn(svc, stage-1) != nil
+			if failing && w.Release.Sequence == stable.GetSequence() {
+				restart = &api.Command{Kind: &api.Command_RestartSoak{RestartSoak: uint32(stage)}}
+			}
 		}
 	}
-	s.seenAtGate = seen
+	return restart
 }
 
 // soakEnds returns when a release will have soaked for long enough. Its success bears the time at which it was proposed, but took
@@ -44,14 +70,13 @@ func (s *service) soakEnds(svc *state.Service, stage int, w *api.WaitingRelease)
 	if svc.Spec.Stages[stage].SoakMs == 0 {
 		return ends
 	}
-	seen := cmp.Or(s.seenAtGate[releaseAtGate{stage, w.Release.Sequence}], s.now())
+	seen := cmp.Or(s.soaks[releaseAtGate{stage, w.Release.Sequence, w.Since.FleetMs}].seenAt, s.now())
 	return ends + min(max(0, seen-fleet.Millis(w.Since.FleetMs)), slowestCommit)
 }
 
 // startNext decides what a service does when no rollout is running. Releases that are further along go first, unless the last
 // attempt at one has just failed: a stage that cannot succeed must not keep the first one from ever having a turn.
 func (s *service) startNext(svc *state.Service) decision {
-	s.noteReleasesAtGates(svc)
 	if s.state.NeedsRegrouping(svc) {
 		return decision{command: &api.Command{Kind: &api.Command_RegroupStages{RegroupStages: &api.Done{}}}}
 	}
@@ -60,12 +85,7 @@ func (s *service) startNext(svc *state.Service) decision {
 	if later.command != nil && !justFailed {
 		return later
 	}
-	var first decision
-	if svc.SettingsWaiting() {
-		first = s.train.departWithSettings(svc)
-	} else {
-		first = s.train.depart(svc)
-	}
+	first := s.train.depart(svc)
 	if first.command == nil && (later.command != nil || first.wait.what == "") {
 		return later
 	}
@@ -83,7 +103,7 @@ func (s *service) passGate(svc *state.Service) (d decision) {
 				enter := &api.EnterStage{Stage: uint32(stage), Sequence: w.Release.Sequence}
 				return decision{command: &api.Command{Kind: &api.Command_EnterStage{EnterStage: enter}}}
 			}
-			oldest = waitf("%s, before build %s enters stage %s", held.what, fleet.Short(w.Release.Build), svc.Spec.Stages[stage].Name).until(held.ends)
+			oldest = waitf("%s, before stage %[3]s gets %[2]s", held.what, fleet.DescribeRelease(w.Release, svc.StableIn(stage)), svc.Spec.Stages[stage].Name).until(held.ends)
 		}
 		if d.wait.what == "" {
 			d.wait = oldest
@@ -98,24 +118,20 @@ func (s *service) heldAtGate(svc *state.Service, stage int, w *api.WaitingReleas
 		return held
 	}
 	before := svc.Spec.Stages[stage-1].Name
-	switch failing := s.failingIn(svc, stage-1); {
-	case svc.FrozenBecause != "":
-		return waitf("an operator to thaw it (%s)", svc.FrozenBecause)
-	case svc.Running() != nil:
+	switch failing := s.tooManyFailingIn(svc, stage-1); {
+	case svc.Running() != nil && svc.FrozenBecause == "":
 		return waitf("rollout %s to end", svc.Running().Id)
-	case s.state.CountedIn(svc, stage).IsEmpty():
-		return waitf("a host to match the stage")
 	case !s.hadTimeForReports():
 		return waitf("hosts to report to the new leader")
-	case svc.Spec.Stages[stage].SoakMs > 0 && count(failing) > fleet.MayBeMissing(count(s.state.CountedIn(svc, stage-1))):
+	case svc.Spec.Stages[stage].SoakMs > 0 && failing != nil:
 		return waitf("stage %s to recover (its build keeps failing on %s)", before, strings.Join(s.someNames(failing), ", "))
 	}
 	// A soak shows nothing on hosts that are silent, and the build may be what silenced them.
-	if shortage := s.train.hostShortageIn(svc, stage-1); shortage != "" && svc.Spec.Stages[stage].SoakMs > 0 {
+	if shortage := s.train.hostShortageIn(svc, stage-1, true); shortage != "" && svc.Spec.Stages[stage].SoakMs > 0 {
 		return waitf("hosts of stage %s to return or be excluded: %s", before, shortage)
 	}
-	if shortage := s.train.hostShortageIn(svc, stage); shortage != "" {
-		return waitf("hosts to return or be excluded: %s", shortage)
+	if held := cmp.Or(s.train.cannotStart(svc, stage), s.canaries.heldByIncident(svc)); held.what != "" {
+		return held
 	}
 	if pause := pauseBeforeReentry(svc, stage); s.now() < pause.ends {
 		return pause
@@ -142,13 +158,17 @@ func (s *service) closedGate(svc *state.Service, stage int, w *api.WaitingReleas
 	return held
 }
 
-// failingIn returns the counted hosts of a stage that cannot keep its stable release alive.
-func (s *service) failingIn(svc *state.Service, stage int) *roaring.Bitmap {
+// tooManyFailingIn returns the counted hosts of a stage that cannot keep its stable release alive, or nil if a success could spare them.
+func (s *service) tooManyFailingIn(svc *state.Service, stage int) *roaring.Bitmap {
 	stable := svc.StableIn(stage)
 	failing := roaring.Or(s.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, stable.GetRollout()),
 		s.reports.hosts(svc.Name(), api.Fact_KIND_GAVE_UP, stable.GetRollout()))
 	failing.AndNot(s.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, stable.GetId()))
-	return roaring.And(failing, s.state.CountedIn(svc, stage))
+	counted := s.state.CountedIn(svc, stage)
+	if failing.And(counted); count(failing) <= fleet.MayBeMissing(count(counted)) {
+		return nil
+	}
+	return failing
 }
 
 // pauseBeforeReentry returns the wait that follows a stage's last rollout, if that ended without a success or a verdict.
@@ -171,7 +191,7 @@ func pauseBeforeReentry(svc *state.Service, stage int) wait {
 // stagesTakingTurns returns the hosts of every stage in which hosts take turns. A bound that is a share is a share of these.
 func (t *term) stagesTakingTurns(svc *state.Service) *roaring.Bitmap {
 	all, taking := roaring.New(), roaring.Or(state.Hosts(svc.Turns.Waiting), state.Hosts(svc.Turns.Admitted))
-	for stage := range max(1, len(svc.Stages)) {
+	for stage := range svc.Stages {
 		if hosts := t.state.HostsIn(svc, stage); hosts.Intersects(taking) {
 			all.Or(hosts)
 		}
@@ -182,7 +202,7 @@ func (t *term) stagesTakingTurns(svc *state.Service) *roaring.Bitmap {
 // reportedOfStable returns the hosts that report a fact about the stable release of their own stage.
 func (t *term) reportedOfStable(svc *state.Service, kind api.Fact_Kind, subject func(*api.Release) string) *roaring.Bitmap {
 	all := roaring.New()
-	for stage := range max(1, len(svc.Stages)) {
+	for stage := range svc.Stages {
 		all.Or(roaring.And(t.state.HostsIn(svc, stage), t.reports.hosts(svc.Name(), kind, subject(svc.StableIn(stage)))))
 	}
 	return all
@@ -190,7 +210,7 @@ func (t *term) reportedOfStable(svc *state.Service, kind api.Fact_Kind, subject 
 
 // Stages says what each of a service's stages runs, and what is waiting at its gate. The caller may keep the answer.
 func (s statusReader) Stages(svc *state.Service) (stages []*api.StageStatus) {
-	for i, gate := range svc.Stages {
+	for i, gate := range svc.Stages[:len(svc.Spec.Stages)] {
 		status := &api.StageStatus{
 			Name: svc.Spec.Stages[i].Name, Hosts: uint32(count(roaring.AndNot(s.state.HostsIn(svc, i), s.state.Canaries(svc)))),
 			StableBuild: svc.StableIn(i).GetBuild(), StableCommit: svc.StableIn(i).GetCommit(),
@@ -214,6 +234,9 @@ func (s statusReader) gateStatus(svc *state.Service, stage int, w *api.WaitingRe
 		Build: w.Release.Build, Commit: w.Release.Commit, Rollout: w.Release.Rollout, Since: w.Since,
 		WaitingFor:    s.service(svc.Name()).heldAtGate(svc, stage, w).what,
 		NeedsApproval: svc.NeedsApproval(stage, w), ApprovedBy: w.ApprovedBy,
+	}
+	if stable := svc.StableIn(stage); stable != nil {
+		status.ChangedSettings = fleet.ChangedSettings(stable.Run, w.Release.Run)
 	}
 	if status.WaitingFor == "" {
 		status.WaitingFor = "its turn"

@@ -61,6 +61,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 
 		PendingSettings: svc.PendingSettings(), Overdue: live.rollbacks.overdueHosts(), LacksHosts: live.train.hostShortage(svc),
 		Canaries: live.canaries.status(svc), Stages: s.Stages(svc),
+		Incident: proto.CloneOf(cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), svc.Incident(api.Incident_KIND_BUILDS))),
 	}
 	if status.Rollout != nil {
 		status.Rollout.CountedHosts, status.Rollout.CanaryHosts, status.Rollout.IgnoredHosts = nil, nil, nil
@@ -80,6 +81,11 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		}
 		if !state.Skipped(c) {
 			status.QueuedCommits++
+		}
+	}
+	for _, e := range svc.Line() {
+		if e.Suspect && !e.Fixed && e.CulpritBecause == "" && status.Incident == nil && len(status.Suspects) < maxCulpritsInStatus {
+			status.Suspects = append(status.Suspects, proto.CloneOf(e.Commit))
 		}
 	}
 
@@ -160,7 +166,7 @@ func (s statusReader) Failing(svc *state.Service) *roaring.Bitmap {
 	failed := roaring.New()
 	// Hosts forget a rollout once it is rolled back, but the leader that ran it still has its evidence.
 	if p := s.service(svc.Name()).progress; p != nil && p.Id == svc.Latest().GetId() {
-		failed = roaring.And(p.evidence.failed, s.reports.Present())
+		failed = roaring.And(p.failed, s.reports.Present())
 	}
 	if svc.Running() != nil {
 		return failed // The other hosts that are off their goal are still switching.
@@ -216,7 +222,7 @@ func (s statusReader) HostStatus(host *api.Node, services []*state.Service) *api
 			Failures:    s.reports.failuresOn(host.Number, svc.Name(), goal.GetRollout()),
 			OverdueFrom: s.service(svc.Name()).rollbacks.overdueFrom(svc, host.Number),
 		}
-		for _, release := range append([]*api.Release{svc.Latest().GetRelease(), goal}, svc.Good...) {
+		for _, release := range append([]*api.Release{svc.Latest().GetRelease(), goal}, svc.Good()...) {
 			if release != nil && reported(api.Fact_KIND_SERVES, release.Id) {
 				hs.ServingBuild, hs.Healthy = release.Build, reported(api.Fact_KIND_HEALTHY, release.Id)
 			}

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -45,6 +46,17 @@ func (t *term) service(name string) *service {
 		t.services[name] = newService(t)
 	}
 	return t.services[name]
+}
+
+// hostsInRegions returns the hosts of the named regions.
+func (t *term) hostsInRegions(names []string) *roaring.Bitmap {
+	hosts := roaring.New()
+	for _, region := range t.state.Regions() {
+		if slices.Contains(names, region.Name) {
+			hosts.Or(region.Hosts)
+		}
+	}
+	return hosts
 }
 
 // someNames returns the names of the first maxHostsNamed hosts of a set.

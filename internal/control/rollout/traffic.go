@@ -122,26 +122,3 @@ func (p *progress) waitsForTraffic(bakeEnded time.Duration) (until time.Duration
 	until = min(until, state.GiveUpAt(p.Rollout)-later*(fleet.Millis(p.Policy.BakeMs)+timePerLaterWave)-timePerLaterWave)
 	return until, waits && p.now() < until && state.OpenWave(p.Rollout).PromotedBy == ""
 }
-
-// endForTraffic ends a canary run whose traffic is bad, or returns nil while it waits for proofs. A failed run can have a
-// commit reverted, which no relay may be able to bring about. So two hosts must prove that they do worse than before, and the
-// verdict must not rest on any one relay's control.
-func (r *canaryRun) endForTraffic(svc *state.Service) *api.Command {
-	run := r.group.Run
-	if r.worseTraffic == nil {
-		r.worseTraffic = r.newProofs(&api.Challenge{Service: svc.Name(), Release: r.release.Id, FailedIn: run.Id, ByTraffic: true})
-		r.progressedAt = r.now()
-	}
-	r.worseTraffic.want(r.healthy)
-	witnesses := r.worseTraffic.proven.Clone()
-	witnesses.And(r.group.hosts)
-	if count(witnesses) >= 2 && traffic.BadByEveryControl(r.reports.traffic(run.Id)) {
-		cmd := r.end(api.CanaryRun_RESULT_FAILED, r.traffic.whyBad())
-		cmd.GetEndCanaryRun().FailedHosts = fleet.EncodeHosts(witnesses)
-		return cmd
-	}
-	if r.now() < r.progressedAt+maxConfirmWait {
-		return nil
-	}
-	return r.end(api.CanaryRun_RESULT_CANCELLED, "by the relays' word, which too few hosts confirm, "+r.traffic.whyBad())
-}

@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// firstStagingGuess stands in for the time that hosts need to fetch a build, until that has been measured.
-	firstStagingGuess = 3 * time.Second
+	// firstFetchGuess stands in for the time that hosts need to fetch a build, until that has been measured.
+	firstFetchGuess = 3 * time.Second
+	// settingsPause is how long new settings wait before they roll out by themselves. A script that sets several secrets, or
+	// that applies a file and then ships a build, so causes only one rollout.
+	settingsPause = 3 * time.Second
 	// retryPause is the gap between two attempts at the same build.
 	retryPause = 5 * time.Second
 	// stalledPause is the gap between a stalled rollout and a retry of any build that has stalled or run out of time. Some
@@ -26,78 +29,110 @@ const (
 	maxHostsNamed = 10
 )
 
-// A train turns one service's merged commits into rollouts, one after another. While a rollout runs, it has hosts fetch
-// (stage) the next build, so that the next rollout can start at once. search.go chooses among the waiting commits.
+// A train turns one service's merged commits into rollouts, one after another. While a rollout runs, it has hosts
+// prefetch the next build, so that the next rollout can start at once. search.go chooses among the waiting commits.
 type train struct {
 	*term
 	canaries *canaries
-	// stagingTakes is a moving average of how long hosts need to fetch a build, or zero before the first measurement.
-	stagingTakes time.Duration
-	// inTransit is the staged pick, if it had not reached the hosts and the stores when it was last checked.
+	// fetchTakes is a moving average of how long hosts need to fetch a build, or zero before the first measurement.
+	fetchTakes time.Duration
+	// inTransit is the prefetched pick, if it had not reached the hosts and the stores when it was last checked.
 	inTransit *api.Pick
-	// arrivedSeq is the commit whose staged build has arrived during the running rollout, or zero.
+	// arrivedSeq is the commit whose prefetched build has arrived during the running rollout, or zero.
 	arrivedSeq uint64
 }
 
-// depart starts the next rollout, if a commit is ready for one. No rollout may be running.
+// depart starts the next rollout in the first stage, if anything is ready for one. No rollout may be running. Changes to the settings
+// go ahead of any commit, so that a fault in them is not blamed on one.
 func (t *train) depart(svc *state.Service) decision {
-	waiting := slices.DeleteFunc(slices.Clone(svc.Queue()), state.Skipped)
-	switch {
-	case len(waiting) == 0:
-		return decision{}
-	case svc.FrozenBecause != "":
-		return decision{wait: waitf("an operator to thaw it (%s)", svc.FrozenBecause)}
-	case t.state.CountedIn(svc, 0).IsEmpty():
-		return decision{wait: waitf("a host to match the service")}
+	if due := svc.DueChanges(); len(due) > 0 {
+		if held := cmp.Or(t.cannotStart(svc, 0), t.pauseBeforeSettings(svc, due)); held.what != "" {
+			return decision{wait: held}
+		}
+		return decision{command: &api.Command{Kind: &api.Command_RollOutSettings{RollOutSettings: svc.SettingsRevision}}}
 	}
-
-	gated, free := t.canaries.gateTrain(svc), max(t.now(), gapEnds(svc))
-	if t.now() < free {
+	waiting := slices.DeleteFunc(slices.Clone(svc.Line()), func(e *state.Entry) bool { return e.Seq <= svc.ShippedSeq })
+	if len(waiting) == 0 {
+		return decision{}
+	}
+	if held := cmp.Or(t.cannotStart(svc, 0), t.canaries.heldByIncident(svc)); held.what != "" {
+		return decision{wait: held}
+	}
+	if free := gapEnds(svc); t.now() < free {
 		return decision{
-			command: t.stageAfter(svc, 0, free),
+			command: t.prefetchAfter(svc, 0, free),
 			wait:    waitf("the least time between rollouts (rollout.every is %v)", fleet.Millis(svc.Spec.Policy.EveryMs)).until(free),
 		}
 	}
-	if planned, ok := t.plan(svc, 0, free); gated && ok && planned.at > free {
-		return decision{command: t.stagePlanned(svc, planned, free), wait: whyNoCommitIsReady(svc, waiting, planned.commit, gated)}
+	return t.departWithCommit(svc, waiting)
+}
+
+// cannotStart returns what keeps any rollout from starting in a stage by itself, or no wait.
+func (t *train) cannotStart(svc *state.Service, stage int) wait {
+	switch shortage := t.hostShortageIn(svc, stage, svc.PendingSettings() == nil); {
+	case svc.FrozenBecause != "":
+		return waitf("an operator to thaw it (%s)", svc.FrozenBecause)
+	case t.state.CountedIn(svc, stage).IsEmpty() && stage > 0:
+		return waitf("a host to match the stage")
+	case t.state.CountedIn(svc, stage).IsEmpty():
+		return waitf("a host to match the service")
+	case shortage != "":
+		// Without enough hosts for a success, the others would only switch, wait for the deadline, and switch back.
+		return waitf("hosts to return or be excluded: %s", shortage)
 	}
-	pick := t.choose(svc, waiting, gated)
-	if pick == nil {
-		return decision{wait: whyNoCommitIsReady(svc, waiting, waiting[len(waiting)-1], gated)}
+	return wait{}
+}
+
+// pauseBeforeSettings returns the wait that must be over before changes roll out. They get their try during an incident too, since
+// they may be the cure.
+func (t *train) pauseBeforeSettings(svc *state.Service, due []*api.SettingsChange) wait {
+	made, last := fleet.Millis(due[len(due)-1].Made.FleetMs), svc.Latest()
+	pause := waitf("further changes, before the new settings roll out").until(made + settingsPause)
+	if ended := fleet.Millis(last.GetEnding().GetEnded().GetFleetMs()); svc.MayBorrow() && due[len(due)-1].Rollout == last.GetId() && ended > made {
+		pause = waitf("the end of an incident, or a second try of the new settings").until(ended + time.Minute + fleet.RetryPause(ended-made))
 	}
-	// Without enough hosts for a success, the others would only switch, wait for the deadline, and switch back.
-	if shortage := t.hostShortage(svc); shortage != "" {
-		return decision{wait: waitf("hosts to return or be excluded: %s", shortage)}
+	if t.now() >= pause.ends {
+		return wait{}
 	}
-	// Prefer the staged build, even to a newer one: it can start at once, and a newer one would have to be fetched first.
-	if staged := svc.Commit(svc.Next.GetSeq()); svc.Stageable(staged) && (!gated || t.canaries.queue.cleared[staged.Seq]) {
-		switch until := t.preferStagedUntil(svc); {
-		case t.now() >= until:
-		case svc.Shippable(staged):
-			pick = svc.Next
-		case pick.Seq < staged.Seq && t.builds.BuiltOrUploading(t.now(), svc, staged):
-			return decision{wait: waitf("the staged build, of commit %s, to be in stores of %d regions",
-				fleet.Short(staged.Id), state.ReadyRegions).until(until)}
+	return pause
+}
+
+// departWithCommit starts a rollout of one of the waiting commits, or says why none is ready.
+func (t *train) departWithCommit(svc *state.Service, waiting []*state.Entry) decision {
+	gated := t.canaries.gateTrain(svc)
+	if planned, ok := t.plan(svc, 0, t.now()); gated && ok && planned.at > t.now() {
+		return decision{command: t.prefetchPlanned(svc, planned, t.now()), wait: whyNotReady(svc, svc.Line().Entry(planned.commit), gated)}
+	}
+	mayTake := func(e *state.Entry) bool { return !gated || t.canaries.cleared(e) }
+	var eligible []*api.Commit // The search must also know of the commits that a rollout has rejected.
+	for _, e := range waiting {
+		if e.Status == state.Barred && !e.Convicted || mayTake(e) && !e.Convicted {
+			eligible = append(eligible, e.Commit)
 		}
 	}
-	if pause := pauseBeforeRetry(svc, svc.Commit(pick.Seq).Build); t.now() < pause.ends {
+	pick := chooseCommit(svc, eligible)
+	if pick == nil {
+		return decision{wait: whyNotReady(svc, waiting[len(waiting)-1], gated)}
+	}
+	// Prefer the prefetched build, even to a newer one: it can start at once, and a newer one would have to be fetched first.
+	if next := svc.Commit(svc.Next.GetSeq()); next != nil && mayTake(svc.Line().Entry(next)) {
+		switch until := t.preferPrefetchedUntil(svc); {
+		case t.now() >= until:
+		case svc.Shippable(next):
+			pick = svc.Next
+		case pick.Seq < next.Seq && t.builds.BuiltOrUploading(t.now(), svc, next):
+			return decision{wait: waitf("the prefetched build, of commit %s, to be in stores of %d regions",
+				fleet.Short(next.Id), state.ReadyRegions).until(until)}
+		}
+	}
+	chosen := svc.Line().Entry(svc.Commit(pick.Seq))
+	if pause := pauseBeforeRetry(svc, chosen.Build); t.now() < pause.ends {
 		return decision{wait: pause}
 	}
-	if svc.Spec.Policy.Canary != nil && !svc.CanaryResults(svc.Commit(pick.Seq).Build).PassedIn("") {
+	if svc.Spec.Policy.Canary != nil && chosen.Status != state.Passed {
 		pick = &api.Pick{Seq: pick.Seq, Because: pick.Because + "; no live canary could try it, so only its waves will"}
 	}
 	return decision{command: &api.Command{Kind: &api.Command_Depart{Depart: pick}}}
-}
-
-// choose returns the commit to take now, or nil. If the canaries gate the train, it must be one that they have cleared.
-func (t *train) choose(svc *state.Service, waiting []*api.Commit, gated bool) *api.Pick {
-	if gated {
-		waiting = t.canaries.queue.eligible(svc, waiting)
-	}
-	if len(waiting) == 0 {
-		return nil
-	}
-	return chooseCommit(svc, waiting)
 }
 
 // pauseBeforeRetry returns the wait that must be over before a build that has been tried is rolled out again.
@@ -114,109 +149,124 @@ func pauseBeforeRetry(svc *state.Service, build string) wait {
 	return wait{}
 }
 
-// hostShortage says which silent hosts make a success impossible, or is empty if enough hosts are reporting.
-func (t *train) hostShortage(svc *state.Service) string { return t.hostShortageIn(svc, 0) }
+// hostShortage says which hosts make a success impossible, or is empty if there are enough others.
+func (t *train) hostShortage(svc *state.Service) string { return t.hostShortageIn(svc, 0, true) }
 
-func (t *train) hostShortageIn(svc *state.Service, stage int) string {
+// hostShortageIn counts the silent hosts of a stage. With orBlocked it also counts those that can start no program, which only
+// other settings could cure.
+func (t *train) hostShortageIn(svc *state.Service, stage int, orBlocked bool) string {
 	counted := t.state.CountedIn(svc, stage)
-	silent, spare := roaring.AndNot(counted, t.reports.Present()), fleet.MayBeMissing(count(counted))
-	if svc.Deleted || count(silent) <= spare {
+	silent, blocked := roaring.AndNot(counted, t.reports.Present()), roaring.New()
+	if orBlocked {
+		blocked = roaring.And(counted, t.reports.hosts(svc.Name(), api.Fact_KIND_BLOCKED, ""))
+	}
+	able, needed := count(counted)-count(silent)-count(blocked), count(counted)-fleet.MayBeMissing(count(counted))
+	if svc.Deleted || able >= needed {
 		return ""
 	}
-	names := t.someNames(silent)
-	if more := count(silent) - len(names); more > 0 {
+	var missing []string
+	if !silent.IsEmpty() {
+		missing = append(missing, "silent: "+t.listHosts(silent))
+	}
+	state := "are reporting"
+	if !blocked.IsEmpty() {
+		state = "can run a program"
+		missing = append(missing, fmt.Sprintf("blocked: %s; %s", t.listHosts(blocked), t.reports.hostError(svc.Name(), blocked.Minimum())))
+	}
+	return fmt.Sprintf("a success needs %d of the %d hosts, and only %d %s (%s)", needed, count(counted), able, state, strings.Join(missing, "; "))
+}
+
+func (t *term) listHosts(hosts *roaring.Bitmap) string {
+	names := t.someNames(hosts)
+	if more := count(hosts) - len(names); more > 0 {
 		names = append(names, fmt.Sprintf("and %d more", more))
 	}
-	return fmt.Sprintf("a success needs %d of the %d hosts, and only %d are reporting (silent: %s)",
-		count(counted)-spare, count(counted), count(counted)-count(silent), strings.Join(names, ", "))
+	return strings.Join(names, ", ")
 }
 
-func whyNoCommitIsReady(svc *state.Service, waiting []*api.Commit, head *api.Commit, gated bool) wait {
-	switch i := slices.IndexFunc(waiting, svc.RevertPending); {
-	case i >= 0:
-		return waitf("a builder to revert commit %s (%s)", fleet.Short(waiting[i].Id), waiting[i].Subject)
-	case head.Built == nil:
-		return waitf("commit %s to be built", fleet.Short(head.Id))
-	case gated && svc.Shippable(head):
-		return waitf("commit %s to pass the canaries", fleet.Short(head.Id))
-	case head.BuildFailure == "" && svc.Barred(head.Build) == nil:
-		return waitf("the build of commit %s to be in stores of %d regions", fleet.Short(head.Id), state.ReadyRegions)
+// whyNotReady says what must happen before the train can take a commit.
+func whyNotReady(svc *state.Service, e *state.Entry, gated bool) wait {
+	fault := e.Fault
+	if e.Failing() && (fault == nil || e.Suspect || e.Convicted) {
+		fault = e
 	}
-	bad := cmp.Or(culpritBefore(svc, head), head)
-	if refusal, _, _ := strings.Cut(bad.Revert.GetRefusal(), "\n"); refusal != "" {
-		return waitf("a commit that fixes %s (%s), which was not reverted: %s", fleet.Short(bad.Id), bad.Subject, refusal)
+	switch {
+	case fault != nil && svc.RevertPending(fault.Commit):
+		return waitf("a builder to revert commit %s (%s)", fleet.Short(fault.Id), fault.Subject)
+	case e.Status == state.BuildFailed && svc.Incident(api.Incident_KIND_BUILDS) != nil:
+		return waitf("the end of an incident: %s", fleet.Line(svc.Incident(api.Incident_KIND_BUILDS).Reason, fleet.MaxTroubleBytes))
+	case fault != nil && fault.Suspect && fault.CulpritBecause == "" && (e.Failing() || e.Ahead):
+		return waitf("the trial of commit %s (%s)", fleet.Short(fault.Id), fault.Subject)
+	case e.Status == state.Unbuilt || e.Status == state.Conflicting || len(e.Without) > 0 && !e.Ahead && !svc.MayPrefetch(e.Commit):
+		return waitf("commit %s to be built", fleet.Short(e.Id))
+	case gated && svc.Shippable(e.Commit):
+		return waitf("commit %s to pass the canaries", fleet.Short(e.Id))
+	case fault == nil || !e.Failing() && !e.Ahead:
+		return waitf("the build of commit %s to be in stores of %d regions", fleet.Short(e.Id), state.ReadyRegions)
 	}
-	if svc.Barred(bad.Build) != nil && svc.FailedUnderUntriedSettings(bad.Build) {
-		return waitf("a commit that fixes %s (%s) or, if the new settings that it failed under are at fault, for `fleetwave apply --retry` "+
-			"with better ones", fleet.Short(bad.Id), bad.Subject)
+	what := fmt.Sprintf("a commit that fixes %s (%s)", fleet.Short(fault.Id), fault.Subject)
+	if refusal, _, _ := strings.Cut(fault.Revert.GetRefusal(), "\n"); refusal != "" {
+		return waitf("%s, which was not reverted: %s", what, refusal)
 	}
-	return waitf("a commit that fixes %s (%s)", fleet.Short(bad.Id), bad.Subject)
+	if pending := svc.PendingSettings(); pending != nil && pending.WithdrawnWith == "" && fault.CulpritBecause == "" && fault.Status != state.BuildFailed {
+		return waitf("%s or, if the new settings that it failed under are at fault, for `fleetwave apply --retry` with better ones", what)
+	}
+	return waitf("%s", what)
 }
 
-// culpritBefore returns the newest waiting commit, up to and including c, that has been named as a culprit.
-func culpritBefore(svc *state.Service, c *api.Commit) *api.Commit {
-	for _, earlier := range slices.Backward(svc.Queue()) {
-		if earlier.Seq <= c.Seq && earlier.CulpritBecause != "" && !state.Skipped(earlier) {
-			return earlier
-		}
-	}
-	return nil
-}
-
-// stageNext returns the command that has hosts fetch the next rollout's build during this one, or nil. An early choice
+// prefetchNext returns the command that has hosts fetch the next rollout's build during this one, or nil. An early choice
 // gives the build time to arrive, and a late one carries more commits, so it chooses as late as still lets the build arrive.
 // The build may still be uploading: hosts then fetch it while the stores do.
-func (t *train) stageNext(running *progress) *api.Command {
+func (t *train) prefetchNext(running *progress) *api.Command {
 	svc, r := running.svc, running.Rollout
-	stillFetching := !running.staged && !state.InLastWave(r)
+	stillFetching := !running.fetched && !state.InLastWave(r)
 	if svc.FrozenBecause != "" || stillFetching {
 		return nil
 	}
-	return t.stageAfter(svc, r.ToSeq, max(t.now()+t.leastTimeLeft(r), gapEnds(svc)))
+	return t.prefetchAfter(svc, r.ToSeq, max(t.now()+t.leastTimeLeft(r), gapEnds(svc)))
 }
 
-// stageAfter stages a commit after the given seq, for a train that will be free at the given time.
-func (t *train) stageAfter(svc *state.Service, after uint64, free time.Duration) *api.Command {
+// prefetchAfter has hosts fetch a commit after the given seq, for a train that will be free at the given time.
+func (t *train) prefetchAfter(svc *state.Service, after uint64, free time.Duration) *api.Command {
 	if free > t.now()+t.headStart(svc) {
 		return nil
 	}
 	age := t.now() - fleet.Millis(svc.Next.GetAt().GetFleetMs())
 	if svc.Next != nil {
-		t.trackStaged(svc, age)
+		t.trackPrefetch(svc, age)
 	}
 	if t.canaries.gateTrain(svc) {
 		if planned, ok := t.plan(svc, after, free); ok {
-			return t.stagePlanned(svc, planned, free)
+			return t.prefetchPlanned(svc, planned, free)
 		}
 		return nil
 	}
-	// A staged build is replaced only if it has arrived, and the rollout has taken much longer than expected.
+	// A prefetched build is replaced only if it has arrived, and the rollout has taken much longer than expected.
 	if svc.Next != nil && (t.inTransit != nil || age < 2*t.headStart(svc)) {
 		return nil
 	}
 
-	queue := svc.Queue()
 	// If a later commit is barred, the next choice depends on how this rollout ends.
-	if slices.ContainsFunc(queue, func(c *api.Commit) bool { return c.Seq > after && !state.Skipped(c) && barOn(svc, c) != nil }) {
+	if rejectedAfter(svc, after) {
 		return nil
 	}
-	for _, c := range slices.Backward(queue) {
-		if c.Seq > max(after, svc.Next.GetSeq()) && svc.Stageable(c) && t.builds.BuiltOrUploading(t.now(), svc, c) {
-			return &api.Command{Kind: &api.Command_StageNext{
-				StageNext: &api.Pick{Seq: c.Seq, Because: "the newest commit that was built in time to be staged"},
+	for _, c := range slices.Backward(svc.Queue()) {
+		if c.Seq > max(after, svc.Next.GetSeq()) && svc.MayPrefetch(c) && t.builds.BuiltOrUploading(t.now(), svc, c) {
+			return &api.Command{Kind: &api.Command_PrefetchNext{
+				PrefetchNext: &api.Pick{Seq: c.Seq, Because: "the newest commit that was built in time to be prefetched"},
 			}}
 		}
 	}
 	return nil
 }
 
-// trackStaged notes whether the build that was staged age ago has now reached the hosts and the stores.
-func (t *train) trackStaged(svc *state.Service, age time.Duration) {
+// trackPrefetch notes whether the build that was prefetched age ago has now reached the hosts and the stores.
+func (t *train) trackPrefetch(svc *state.Service, age time.Duration) {
 	next := svc.Next
 	holding := t.reports.hosts(svc.Name(), api.Fact_KIND_HOLDS, svc.NextBuild().GetId())
 	if t.arrivedSeq != next.Seq && count(holding) >= state.Needed(svc.Latest()) && svc.Shippable(svc.Commit(next.Seq)) {
 		t.arrivedSeq = next.Seq
-		t.measureStaging(age)
+		t.measureFetch(age)
 	}
 	t.inTransit = nil
 	if t.arrivedSeq != next.Seq {
@@ -224,28 +274,28 @@ func (t *train) trackStaged(svc *state.Service, age time.Duration) {
 	}
 }
 
-// rolloutStaged notes that the running rollout's own build has just reached its hosts. If it was still in transit when
-// the rollout began, it is timed from when it was staged. Otherwise a head start that was too short would get shorter still.
-func (t *train) rolloutStaged(r *api.Rollout) {
+// rolloutFetched notes that the running rollout's own build has just reached its hosts. If it was still in transit when
+// the rollout began, it is timed from when it was prefetched. Otherwise a head start that was too short would get shorter still.
+func (t *train) rolloutFetched(r *api.Rollout) {
 	fetchBegan := r.Accepted
 	if t.inTransit != nil && t.inTransit.Seq == r.ToSeq {
 		fetchBegan = t.inTransit.At
 	}
-	t.measureStaging(t.now() - fleet.Millis(fetchBegan.FleetMs))
+	t.measureFetch(t.now() - fleet.Millis(fetchBegan.FleetMs))
 	t.inTransit = nil
 }
 
-// measureStaging adds a measurement to the average. A very short one means that hosts held the build already, and is ignored.
-func (t *train) measureStaging(took time.Duration) {
+// measureFetch adds a measurement to the average. A very short one means that hosts held the build already, and is ignored.
+func (t *train) measureFetch(took time.Duration) {
 	if took > 10*StepEvery {
-		t.stagingTakes = (took + cmp.Or(t.stagingTakes, took)) / 2
+		t.fetchTakes = (took + cmp.Or(t.fetchTakes, took)) / 2
 	}
 }
 
-// headStart is how long before the end of a rollout the next build is staged. With canaries the choice is known half
+// headStart is how long before the end of a rollout the next build is prefetched. With canaries the choice is known half
 // a bake ahead at no cost, which also leaves the hosts time to verify the build.
 func (t *train) headStart(svc *state.Service) time.Duration {
-	needed := cmp.Or(t.stagingTakes, firstStagingGuess) * 5 / 4
+	needed := cmp.Or(t.fetchTakes, firstFetchGuess) * 5 / 4
 	if len(svc.CanaryGroups) > 0 {
 		return max(needed, fleet.Millis(svc.Spec.Policy.BakeMs)/2)
 	}
@@ -264,10 +314,10 @@ func (t *train) leastTimeLeft(r *api.Rollout) time.Duration {
 	return left
 }
 
-// preferStagedUntil is when the train stops preferring the staged build. It waits for one that is late for up to half the
+// preferPrefetchedUntil is when the train stops preferring the prefetched build. It waits for one that is late for up to half the
 // length of the last rollout. To leave without it would mean fetching another build, and its commits would wait for a
 // whole rollout more.
-func (t *train) preferStagedUntil(svc *state.Service) time.Duration {
+func (t *train) preferPrefetchedUntil(svc *state.Service) time.Duration {
 	until := fleet.Millis(svc.Next.At.FleetMs) + 3*t.headStart(svc)
 	if last := svc.Latest(); t.inTransit != nil && last != nil {
 		ended := last.Ending.Ended.FleetMs

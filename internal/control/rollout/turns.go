@@ -11,7 +11,8 @@ import (
 )
 
 // This file decides whose turn it is to switch, in a service with rollout.max_unavailable. A host is switching from when it
-// is given its turn until it reports that it is healthy again, so one that falls silent meanwhile keeps its place.
+// is given its turn until it reports that it is healthy again, so one that falls silent meanwhile keeps its place. A host
+// that is down for any other reason counts against the bound too.
 
 // Each turn changes the goal, which voids the permits that are in flight. So turns are handed out in batches, and less often
 // in a large fleet.
@@ -69,6 +70,11 @@ func (p *progress) waitingForTurn() *roaring.Bitmap {
 	return waiting
 }
 
+// down returns the counted hosts that report, and have nothing healthy.
+func (p *progress) down() *roaring.Bitmap {
+	return roaring.AndNot(p.present, p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY))
+}
+
 // nextTurn returns the next step of a wave in which hosts are ready to switch and waiting for their turn, or false if none is.
 func (p *progress) nextTurn() (decision, bool) {
 	if p.waiting.IsEmpty() {
@@ -76,12 +82,12 @@ func (p *progress) nextTurn() (decision, bool) {
 	}
 	candidates := roaring.And(p.waiting, p.reported(api.Fact_KIND_HOLDS, p.Release.Build))
 	// After a single failure only a second host may follow, until that has shown whether the build is at fault.
-	peers := p.trialPeers()
-	onTrial := !peers.IsEmpty() && !p.outlastedFailure(peers)
+	second := p.secondHosts()
+	awaitsSecond := !second.IsEmpty() && !p.outlastedFailure(second)
 	switch {
-	case onTrial && !peers.Intersects(p.assigned):
-		candidates = roaring.BitmapOf(first(roaring.And(candidates, peers), 1)...)
-	case onTrial || p.cannotSucceed():
+	case awaitsSecond && !second.Intersects(p.assigned):
+		candidates = roaring.BitmapOf(first(roaring.And(candidates, second), 1)...)
+	case awaitsSecond || p.cannotSucceed():
 		return decision{}, false
 	}
 	if candidates.IsEmpty() {
@@ -92,6 +98,7 @@ func (p *progress) nextTurn() (decision, bool) {
 	switching.And(p.state.Members(p.svc))
 	switching.AndNot(p.reported(api.Fact_KIND_HEALTHY, p.Release.Id))
 	switching.AndNot(roaring.And(p.reported(api.Fact_KIND_GAVE_UP, p.Id), p.reported(api.Fact_KIND_HEALTHY, p.Previous.GetId())))
+	switching.Or(p.down())
 	d := decision{wait: waitf("hosts to take their turns under rollout.max_unavailable: %d switching, %d waiting",
 		count(switching), count(p.waiting))}
 	if !switching.IsEmpty() {
@@ -100,7 +107,9 @@ func (p *progress) nextTurn() (decision, bool) {
 	if p.PausedBy != "" {
 		d.wait = waitf("an operator to resume it (paused by %s)", p.PausedBy)
 	} else if !p.turnTooSoon(p.svc) {
-		if chosen := p.chooseTurns(p.svc, p.Policy, candidates, switching); !chosen.IsEmpty() {
+		// A host that is down already has nothing to lose.
+		chosen := p.chooseTurns(p.svc, p.Policy, roaring.AndNot(candidates, switching), switching)
+		if chosen.Or(roaring.And(candidates, switching)); !chosen.IsEmpty() {
 			d.command = letSwitch(chosen)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -27,44 +26,9 @@ const (
 	hopelessFailures = 5
 )
 
-// gatherEvidence adds what the assigned hosts report now to what they have reported earlier in this rollout.
-func (p *progress) gatherEvidence() {
-	add := func(set, hosts *roaring.Bitmap) {
-		set.Or(hosts)
-		set.And(p.assigned)
-	}
-	e := p.evidence
-	add(p.started, p.reported(api.Fact_KIND_STARTED, p.Id))
-	add(e.failed, p.reported(api.Fact_KIND_FAILED, p.Id))
-	add(e.failedAgain, p.reported(api.Fact_KIND_KEEPS_FAILING, p.Id))
-	add(e.gaveUp, p.reported(api.Fact_KIND_GAVE_UP, p.Id))
-	add(p.tried, roaring.Or(p.healthy, e.failed))
-	if p.Previous == nil {
-		add(e.recovered, e.failed)
-	} else {
-		add(e.recovered, roaring.And(e.failed, p.healthy))
-		add(e.recovered, roaring.And(e.failed, p.reported(api.Fact_KIND_HEALTHY, p.Previous.Id)))
-		e.stableFails.Or(p.reported(api.Fact_KIND_KEEPS_FAILING, p.Previous.Rollout))
-	}
-}
-
-// whyBuildIsBad returns the reason for a verdict against the build, or is empty if there is none. Each kind of verdict is
-// one function here.
+// whyBuildIsBad returns the reason for a verdict against the build, or is empty if there is none.
 func (p *progress) whyBuildIsBad() string {
-	return cmp.Or(p.failedOnHosts(), p.failedComparison(), p.traffic.whyBad(), p.silencedHosts())
-}
-
-func (p *progress) failedOnHosts() string {
-	g := group{hosts: int(p.HostCount), assigned: count(p.assigned), spare: fleet.MayBeMissing(int(p.HostCount))}
-	if p.noProgressTooLong() {
-		// Other hosts are missing too. The build is at fault if it alone has used up more than half of the spare hosts.
-		g.spare /= 2
-	}
-	why, witnesses := p.evidence.blame(g)
-	if why == "" {
-		return ""
-	}
-	return fmt.Sprintf("%s (%s)", why, p.exampleHost(witnesses))
+	return cmp.Or(p.failedOnHosts(), p.worseThanControl(), p.silencedHosts())
 }
 
 func (p *progress) silencedHosts() string {
@@ -86,7 +50,7 @@ func (p *progress) silencedHosts() string {
 func (p *progress) whyStalled() string {
 	allHaveTried := roaring.AndNot(roaring.And(p.holding, p.assigned), p.tried).IsEmpty()
 	switch {
-	case p.cannotSucceed() && allHaveTried && p.outlastedFailure(p.trialPeers()):
+	case p.cannotSucceed() && allHaveTried && p.outlastedFailure(p.secondHosts()):
 		return fmt.Sprintf("a success needs every host and one cannot run the build, but no other host has failed on it (%s)",
 			p.exampleHost(p.evidence.gaveUp))
 	case p.noProgressTooLong():
@@ -131,6 +95,6 @@ func (p *progress) noteBestProgress() {
 // noProgressTooLong reports whether some hosts cannot run the build, and the rollout has stopped making progress. Silent
 // hosts alone never make it true, since they may be back at any moment.
 func (p *progress) noProgressTooLong() bool {
-	patience := stallPatience + fleet.Millis(p.Release.GetRun().GetHealth().GetStartTimeoutMs())
+	patience := stallPatience + p.startTimeout()
 	return p.now() > p.best.improvedAt+patience && !p.cannotRun().IsEmpty()
 }

@@ -5,22 +5,28 @@ import (
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // This file decides which hosts a wave takes. A rule for which hosts are eligible, or preferred, belongs in chooseWaveHosts.
 // A rule for how they are spread over the fleet belongs in spreadOverRacks. The last wave needs neither: it takes every host.
 //
 // One host can join a wave without chooseWaveHosts. When the build has failed on a single host, finishWave may add one of
-// trialPeers to see whether it fails there too. A rule that must keep hosts out of early waves belongs there as well.
+// secondHosts to see whether it fails there too. A rule that must keep hosts out of early waves belongs there as well.
 
 // chooseWaveHosts picks up to n more hosts for an early wave, from those that hold the build. Hosts on which the stable
 // build keeps failing would show nothing about the new one, so they are left for later if there are enough others.
+// But under rollout.max_unavailable those that are down go first, since no other host may switch until they are up again.
 func (p *progress) chooseWaveHosts(n int) *roaring.Bitmap {
-	preferred := roaring.AndNot(p.holding, p.evidence.stableFails)
-	if hosts := p.spreadOverRacks(preferred, n); count(hosts) >= n {
-		return hosts
+	hosts := roaring.New()
+	if p.Previous != nil && fleet.BoundsSwitching(p.Policy) {
+		hosts = p.spreadOverRacks(roaring.And(p.holding, p.down()), n)
 	}
-	return p.spreadOverRacks(p.holding, n)
+	for _, eligible := range []*roaring.Bitmap{roaring.AndNot(p.holding, p.evidence.flaky), p.holding} {
+		hosts.Or(p.spreadOverRacks(roaring.AndNot(eligible, hosts), n-count(hosts)))
+	}
+	return hosts
 }
 
 // spreadOverRacks picks up to n of the eligible hosts that are not assigned yet. It goes round the regions and, within

@@ -110,15 +110,15 @@ func (p *progress) finishWave() (d decision, finished bool) {
 		return decision{command: restart}, false
 	}
 
-	peers := p.trialPeers()
-	if p.needsPeer(peers) && !peers.Intersects(p.waiting) {
-		return decision{command: p.openWaveCommand(wave, p.spreadOverRacks(peers, 1))}, false
+	second := p.secondHosts()
+	if p.needsSecondHost(second) && !second.Intersects(p.waiting) {
+		return decision{command: p.openWaveCommand(wave, p.spreadOverRacks(second, 1))}, false
 	}
 
 	if healthy < need {
 		d = decision{wait: waitf("%s: %d of %d required hosts are healthy%s", name, healthy, need, p.describeUnhealthy())}
 		if p.mayReplaceStragglers() {
-			if extra := p.chooseWaveHosts(need - healthy); !extra.IsEmpty() {
+			if extra := p.chooseWaveHosts(min(need-healthy, p.roomInWave())); !extra.IsEmpty() {
 				d.command = p.openWaveCommand(wave, extra)
 			}
 		}
@@ -132,17 +132,24 @@ func (p *progress) finishWave() (d decision, finished bool) {
 		return decision{command: &api.Command{Kind: &api.Command_ReachWave{ReachWave: reach}}}, false
 	case p.now() < bakeEnds:
 		return decision{wait: waitf("%s to bake", name).until(bakeEnds)}, false
-	case !peers.IsEmpty() && !p.outlastedFailure(peers) && state.OpenWave(p.Rollout).PromotedBy == "":
+	case !second.IsEmpty() && !p.outlastedFailure(second) && state.OpenWave(p.Rollout).PromotedBy == "":
 		return decision{wait: waitf("a second host to run the build for as long as the one on which it failed (%s)",
-			p.exampleHost(p.evidence.failed))}, false
+			p.exampleHost(p.failed))}, false
 	}
-	if pending := p.pendingComparison(bakeEnds); pending != "" {
+	if pending := p.pendingComparison(bakeEnds, (*api.Comparison).GetPassIfMissing); pending != "" {
 		return decision{wait: waitf("the comparison %s after %s", pending, name)}, false
 	}
 	if until, waits := p.waitsForTraffic(bakeEnds); waits {
 		return decision{wait: waitf("a verdict from the traffic of %s", name).until(until)}, false
 	}
 	return decision{}, true
+}
+
+// roomInWave is how many more hosts the open wave may take in place of stragglers. It may exceed its size by a tenth, or by one
+// host, but never by more than a success could do without: beyond that, the stragglers must be waited for in any case.
+func (p *progress) roomInWave() int {
+	size := state.WaveSize(p.Rollout, len(p.Waves)-1)
+	return size + min(max(1, size/10), fleet.MayBeMissing(int(p.HostCount))) - count(p.assigned) - int(p.waiting.AndCardinality(p.counted))
 }
 
 // mayChangeWave reports whether the replicated state would let the open wave take more hosts, or start its bake again.

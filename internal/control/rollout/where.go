@@ -129,8 +129,7 @@ func (s statusReader) hostsRunning(svc *state.Service, c *api.Commit) *roaring.B
 // stageOf names a commit's stage and explains it. The carrier is the rollout that shipped it or is shipping it, or nil.
 func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Rollout) (stage, explanation string) {
 	waiting := s.service(svc.Name()).waiting.what
-	culprit, claim, latest := culpritBefore(svc, c), s.builds.ClaimOn(s.now(), svc, c), svc.Latest()
-	failedItself := c.BuildFailure != "" || barOn(svc, c) != nil
+	e, claim, latest := svc.Line().Entry(c), s.builds.ClaimOn(s.now(), svc, c), svc.Latest()
 	switch {
 	case c.RevertedBy != "" && !c.Dropped:
 		return "reverted", explainRevert(svc, c)
@@ -148,33 +147,20 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 	case latest.GetWithdrawal() != nil && latest.ToSeq >= c.Seq:
 		return "held", fmt.Sprintf("it shipped in rollout %s, which %s took back; it goes out again with the next commit",
 			latest.Id, latest.Withdrawal.OrderedBy)
-	case svc.RevertPending(c):
-		return "failed", "it is the culprit, and is being reverted: " + c.CulpritBecause + onNewLine(c.BuildFailure)
-	case culprit == c && c.Revert.GetRefusal() != "":
-		return "failed", "it is the culprit, and ships with its fix: " + c.CulpritBecause + onNewLine(c.BuildFailure) +
-			"\nIt was not reverted: " + c.Revert.Refusal
-	case culprit == c:
-		return "failed", "it is the culprit, and ships with its fix: " + c.CulpritBecause + onNewLine(c.BuildFailure)
-	case len(c.Without) > 0:
+	case e != nil && (e.Failing() || e.Ahead):
+		return explainFailure(svc, e)
+	case len(c.Without) > 0 && !svc.MayPrefetch(c):
 		reverted := svc.CommitByID(c.Without[len(c.Without)-1])
-		return "held", fmt.Sprintf("it is on top of %s, and ships with commit %s, which reverts that",
+		return "held", fmt.Sprintf("it is on top of %s, and ships without that: by itself, or with commit %s, which reverts it",
 			fleet.Short(reverted.GetId()), fleet.Short(reverted.GetRevertedBy()))
-	case culprit != nil && failedItself && !fixedBetween(svc, culprit, c):
-		// A commit that has not failed itself may be the fix, so it is not called held.
-		return "held", fmt.Sprintf("it is on top of the culprit %s (%s), and ships with the fix",
-			fleet.Short(culprit.Id), culprit.Subject) + onNewLine(c.BuildFailure)
-	case c.BuildFailure != "":
-		return "failed", "it does not build, and ships with the first later commit that does" + onNewLine(c.BuildFailure)
-	case svc.Barred(c.Build) != nil:
-		return "held", "its build was rejected, and it ships with the fix: " + svc.Barred(c.Build).Reason
 	case c.Canary != nil && c.Canary.Ended == nil && svc.Next.GetSeq() <= c.Seq:
 		return "canary", fmt.Sprintf("group %d of the canaries is trying its build", c.Canary.Group)
 	case svc.Next.GetSeq() >= c.Seq && s.service(svc.Name()).train.hostShortage(svc) == "":
 		return "staged", "hosts are fetching the build that will carry it, for the next rollout"
 	case claim != nil && c.Built == nil:
-		return "building", claim.Builder + " is building it" + afterFailure(c)
+		return "building", claim.Builder + " is building it"
 	case c.Built == nil:
-		return "waiting", "it is waiting for a builder" + afterFailure(c)
+		return "waiting", "it is waiting for a builder"
 	case svc.Running() != nil:
 		return "built", fmt.Sprintf("it takes the next train, after rollout %s", svc.Running().Id)
 	default:
@@ -199,19 +185,39 @@ func explainRevert(svc *state.Service, c *api.Commit) string {
 		onNewLine(c.BuildFailure)
 }
 
-// fixedBetween reports whether the culprit failed to build, and some later commit, up to and including c, did build.
-func fixedBetween(svc *state.Service, culprit, c *api.Commit) bool {
-	return culprit.BuildFailure != "" && slices.ContainsFunc(svc.Queue(), func(later *api.Commit) bool {
-		return later.Seq > culprit.Seq && later.Seq <= c.Seq && later.Build != ""
-	})
-}
-
-// afterFailure says why a commit is being built a second time, if it is.
-func afterFailure(c *api.Commit) string {
-	if len(c.FailedOn) == 0 {
-		return ""
+// explainFailure names the stage of a waiting commit that has failed, and explains it. It is "failed" only if the commit will not
+// ship until a person does something.
+func explainFailure(svc *state.Service, e *state.Entry) (stage, explanation string) {
+	detail, kind := onNewLine(e.BuildFailure), api.Incident_KIND_BUILDS
+	if stage = "building"; e.Status != state.BuildFailed {
+		stage, detail, kind = "canary", ": "+cmp.Or(svc.Barred(e.Build).GetReason(), e.Canary.GetReason()), api.Incident_KIND_PROGRAMS
 	}
-	return ", to see whether a failure on " + c.FailedOn[0] + " repeats" + onNewLine(c.FirstFailure)
+	switch incident, fault := svc.Incident(kind), e.Fault; {
+	case svc.RevertPending(e.Commit):
+		return "failed", "it is the culprit, and is being reverted: " + e.CulpritBecause + onNewLine(e.BuildFailure)
+	case e.Revert.GetRefusal() != "":
+		return "failed", "it is the culprit, and ships with its fix: " + e.CulpritBecause + onNewLine(e.BuildFailure) +
+			"\nIt was not reverted: " + e.Revert.Refusal
+	case e.CulpritBecause != "":
+		return "failed", "it is the culprit, and ships with its fix: " + e.CulpritBecause + onNewLine(e.BuildFailure)
+	case incident != nil && e.Status != state.Barred:
+		return "held", "it has failed, but so has what passed before, and it is tried again when this incident is over: " + incident.Reason
+	case e.Suspect:
+		return stage, fmt.Sprintf("it failed where its parent %s did not, and is on trial beside it", fleet.Short(e.Parent.Id)) + detail
+	case fault != nil && fault.CulpritBecause != "":
+		return "held", fmt.Sprintf("it is on top of the culprit %s (%s), and ships with the fix", fleet.Short(fault.Id), fault.Subject) +
+			onNewLine(e.BuildFailure)
+	case fault != nil:
+		return "held", fmt.Sprintf("it is on top of %s (%s), which has failed too", fleet.Short(fault.Id), fault.Subject) + onNewLine(e.BuildFailure)
+	case e.Fixed || e.Parent != nil && e.Parent.Urgency == state.Blocking && !e.Parent.Failing(),
+		e.Status == state.Barred && e.Parent != nil && e.Parent.Seq > svc.ShippedSeq:
+		return "held", "it has failed, but an earlier commit may be at fault, or a later one may have fixed it" + detail
+	case e.Status == state.BuildFailed && len(e.FailedOn) < 2 && svc.WorthRetrying(e):
+		return stage, "it has failed to build once, and will be tried again" + detail
+	case e.Status == state.Barred:
+		return "failed", "its build was rejected, and it ships with the next commit that changes the build, or once an admin lifts the bar" + detail
+	}
+	return "failed", "it has failed, and no earlier commit is known to do better with the same service file" + detail
 }
 
 func onNewLine(detail string) string {

@@ -7,38 +7,49 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-type barKey struct{ build, onlyRelease string }
+// Barred returns the bar that forbids running a build, or nil.
+func (svc *Service) Barred(build string) *api.Bar { return svc.bars[build] }
 
-// Barred returns the bar that forbids rolling out a build with the service's present settings, or nil.
-func (svc *Service) Barred(build string) *api.Bar {
-	if bar := svc.bars[barKey{build: build}]; bar != nil || build != svc.Stable().GetBuild() {
-		return bar
-	}
-	return svc.bars[barKey{build, fleet.ReleaseID(build, svc.settings())}]
-}
-
-// bar forbids rolling out a rollout's release again. It bars the whole build, unless the stable release has the same
-// build: then it bars only this combination of build and settings.
-func (svc *Service) bar(r *api.Rollout, cause api.Cause, reason string) {
-	release := r.Release
-	bar := &api.Bar{Build: release.Build, Cause: cause, Reason: reason, SettingsRevision: r.SettingsRevision}
-	switch first, last := svc.Stable(), svc.StableIn(svc.lastStage()); {
-	case first.GetId() == release.Id || last.GetId() == release.Id:
+// bar forbids running a release's build again, unless a stage has it as its stable one: the fault then lies elsewhere.
+func (s *State) bar(svc *Service, release *api.Release, bar *api.Bar) {
+	isStable := func(stage *api.StageRecord) bool { return at(stage.Good, 0).GetBuild() == release.Build }
+	if svc.Barred(release.Build) != nil || slices.ContainsFunc(svc.Stages, isStable) {
 		return
-	case first.GetBuild() == release.Build || last.GetBuild() == release.Build:
-		bar.OnlyRelease = release.Id
-	case cause == api.Cause_CAUSE_OPERATOR || slices.ContainsFunc(svc.Good, withBuild(release.Build)):
-		// Hosts may remember this as a good build and start it when they are cut off, so the goal must tell them not
-		// to.
-		svc.Withdrawn = newest(append(svc.Withdrawn, release.Build), keptWithdrawals)
-		svc.Good = slices.DeleteFunc(svc.Good, withBuild(release.Build))
 	}
-	svc.Bars = append(svc.Bars, bar)
-	svc.bars[barKey{bar.Build, bar.OnlyRelease}] = bar
+	bar.Build, bar.Settings, bar.Made = release.Build, settingsDigest(release.Run), s.data.Now
+	svc.Bars, svc.bars[bar.Build] = append(svc.Bars, bar), bar
+
+	succeeded := func(r *api.Rollout) bool {
+		return r.Release.Build == bar.Build && r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED
+	}
+	if bar.Cause == api.Cause_CAUSE_OPERATOR || slices.ContainsFunc(svc.Rollouts, succeeded) {
+		// Hosts may remember this as a good build and start it when they are cut off, so the goal must tell them not to.
+		svc.Withdrawn = newest(append(svc.Withdrawn, bar.Build), keptWithdrawals)
+	}
+	for _, stage := range svc.Stages {
+		stage.Good = slices.DeleteFunc(stage.Good, func(r *api.Release) bool { return r.Build == bar.Build })
+	}
 }
 
-func withBuild(build string) func(*api.Release) bool {
-	return func(r *api.Release) bool { return r.Build == build }
+// BarredUnderOther returns the builds that were barred under other settings than these, oldest first.
+func (svc *Service) BarredUnderOther(run *api.Run) []string {
+	digest := settingsDigest(run)
+	return svc.barredUnder(func(settings string) bool { return settings != digest })
+}
+
+// BarredUnderReplaced returns the builds that were barred under the settings which these would replace, oldest first.
+func (svc *Service) BarredUnderReplaced(run *api.Run) []string {
+	digest, replaced := settingsDigest(run), settingsDigest(svc.Spec.Run)
+	return svc.barredUnder(func(settings string) bool { return settings == replaced && settings != digest })
+}
+
+func (svc *Service) barredUnder(match func(settings string) bool) (builds []string) {
+	for _, bar := range svc.Bars {
+		if match(bar.Settings) {
+			builds = append(builds, bar.Build)
+		}
+	}
+	return builds
 }
 
 func (s *State) liftBarOnOrder(svc *Service, by string, req *api.LiftBarRequest) error {
@@ -49,6 +60,11 @@ func (s *State) liftBarOnOrder(svc *Service, by string, req *api.LiftBarRequest)
 	for _, bar := range svc.Bars {
 		search.consider(bar.Build, bar.Build)
 	}
+	for _, b := range svc.Builds {
+		if svc.heldBack(b.Id) {
+			search.consider(b.Id, b.Id)
+		}
+	}
 	build, err := search.result()
 	if err == nil {
 		s.liftBar(svc, by, build, req.Reason)
@@ -56,24 +72,19 @@ func (s *State) liftBarOnOrder(svc *Service, by string, req *api.LiftBarRequest)
 	return err
 }
 
-// liftBar lets a build be rolled out again, and clears the blame from the commits that it was built from. It changes no
-// assignment. A withdrawn build stays withdrawn until a new rollout of it succeeds.
+// heldBack reports whether a build has failed on the canaries, and so may run nowhere else until it has been cleared.
+func (svc *Service) heldBack(build string) bool {
+	return len(svc.standing(build, svc.nextDigest, 0).Failures) > 0
+}
+
+// liftBar forgets the bar on a build and what the canaries have shown about it, and so all that followed from those. It changes
+// no assignment. A withdrawn build stays withdrawn until a new rollout of it succeeds.
 func (s *State) liftBar(svc *Service, by, build, reason string) {
-	ofBuild := func(bar *api.Bar) bool { return bar.Build == build }
-	if !slices.ContainsFunc(svc.Bars, ofBuild) {
+	if svc.Barred(build) == nil && !svc.heldBack(build) {
 		return
 	}
-	for _, bar := range svc.Bars {
-		if ofBuild(bar) {
-			delete(svc.bars, barKey{bar.Build, bar.OnlyRelease})
-		}
-	}
-	svc.Bars = slices.DeleteFunc(svc.Bars, ofBuild)
+	delete(svc.bars, build)
+	svc.Bars = slices.DeleteFunc(svc.Bars, func(bar *api.Bar) bool { return bar.Build == build })
 	svc.forgetCanaryRuns(build)
-	for _, c := range svc.Commits {
-		if c.Build == build {
-			c.CulpritBecause, c.CulpritProvedBy = "", nil
-		}
-	}
 	s.record(by, "lifted the bar on build %s of %s, which was not at fault: %s", fleet.Short(build), svc.Name(), reason)
 }

@@ -23,6 +23,10 @@ func (svc *Service) Build(id string) *api.Build {
 	return nil
 }
 
+func (svc *Service) registeredAt(build string) int64 {
+	return svc.Build(build).GetRegistered().GetFleetMs()
+}
+
 // FindBuild returns the build of these services whose id starts with prefix.
 func FindBuild(prefix string, services ...*Service) (*api.Build, error) {
 	search := search[*api.Build]{what: "build", prefix: prefix}
@@ -49,7 +53,7 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 	}
 	b.Registered, b.RegisteredBy = s.data.Now, by
 	b.UploadBase = svc.firstReady(req.Bases, b.Id)
-	if c := svc.CommitByID(req.Commit); c != nil && c.Built == nil {
+	if c := svc.CommitByID(req.Commit); c != nil && c.Built == nil && req.Attempt == c.Rebuilds+1 {
 		c.Storing = b.Id
 	}
 	svc.Builds = append(slices.DeleteFunc(svc.Builds, func(old *api.Build) bool { return old == b }), b)
@@ -124,45 +128,45 @@ func (svc *Service) StoreBase(build string) string {
 	return svc.Base()
 }
 
-// stagesInOrder returns what the goal has hosts fetch. The builds that canaries have or are waiting for come last. Those are in
+// prefetchesInOrder returns what the goal has hosts fetch. The builds that canaries have or are waiting for come last. Those are in
 // the order in which their uploads began, which the leader chose, so a store finishes one before it takes up the next.
-func (svc *Service) stagesInOrder() []*api.Stage {
-	stages := fleet.Stages(svc.Goal)
+func (svc *Service) prefetchesInOrder() []*api.Stage {
+	prefetches := fleet.Stages(svc.Goal)
 	for _, b := range svc.Builds {
-		staged := slices.ContainsFunc(stages, func(s *api.Stage) bool { return s.Build == b.Id })
-		if len(svc.CanaryGroups) > 0 && b.Ready == nil && !staged {
-			stage := newStage(b.Id, b.SizeBytes, svc.Base())
-			stage.ForGroup = true
-			stages = append(stages, stage)
+		wanted := slices.ContainsFunc(prefetches, func(s *api.Stage) bool { return s.Build == b.Id })
+		if len(svc.CanaryGroups) > 0 && b.Ready == nil && !wanted {
+			prefetch := newPrefetch(b.Id, b.SizeBytes, svc.Base())
+			prefetch.ForGroup = true
+			prefetches = append(prefetches, prefetch)
 		}
 	}
-	slices.SortStableFunc(stages[len(svc.Goal.Stage):], func(a, b *api.Stage) int {
-		return cmp.Compare(svc.Build(a.Build).GetRegistered().GetFleetMs(), svc.Build(b.Build).GetRegistered().GetFleetMs())
+	slices.SortStableFunc(prefetches[len(svc.Goal.Stage):], func(a, b *api.Stage) int {
+		return cmp.Compare(svc.registeredAt(a.Build), svc.registeredAt(b.Build))
 	})
-	return stages
+	return prefetches
 }
 
 // Catalogue lists the builds that stores must keep: first those that hosts need, and then the rest, newest first.
 func (s *State) Catalogue() *api.Catalogue {
 	var needed, rest []*api.CatalogueEntry
 	for _, svc := range s.Services() {
-		staged := map[string]bool{}
-		for _, stage := range svc.stagesInOrder() {
-			staged[stage.Build] = true
-			if svc.Build(stage.Build).GetUploadBase() != "" {
+		wanted := map[string]bool{}
+		for _, prefetch := range svc.prefetchesInOrder() {
+			wanted[prefetch.Build] = true
+			if svc.Build(prefetch.Build).GetUploadBase() != "" {
 				// Hosts have deltas against another base, and could send a store only whole chunks.
-				amongStores := stage.ForGroup || stage.Base != svc.StoreBase(stage.Build)
-				stage = newStage(stage.Build, stage.SizeBytes, svc.StoreBase(stage.Build))
-				stage.ForGroup = amongStores
+				amongStores := prefetch.ForGroup || prefetch.Base != svc.StoreBase(prefetch.Build)
+				prefetch = newPrefetch(prefetch.Build, prefetch.SizeBytes, svc.StoreBase(prefetch.Build))
+				prefetch.ForGroup = amongStores
 			}
-			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: stage})
+			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: prefetch})
 		}
 		contender := true
 		for _, b := range slices.Backward(svc.Builds) {
 			contender = contender && b.Ready == nil
-			if !staged[b.Id] {
-				stage := newStage(b.Id, b.SizeBytes, svc.StoreBase(b.Id))
-				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: stage, Contender: contender})
+			if !wanted[b.Id] {
+				prefetch := newPrefetch(b.Id, b.SizeBytes, svc.StoreBase(b.Id))
+				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: prefetch, Contender: contender})
 			}
 		}
 	}

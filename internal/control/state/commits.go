@@ -2,7 +2,10 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -12,9 +15,7 @@ const (
 	maxSubjectBytes  = 200
 	maxFailureBytes  = 2000
 	maxMergedCommits = 500
-
-	// failuresToBlame is how often a commit's build must fail before the commit is taken not to build.
-	failuresToBlame = 2
+	maxNamedCommits  = 50
 )
 
 // Commit returns the commit with that number, or nil.
@@ -55,31 +56,22 @@ func (svc *Service) Queue() []*api.Commit {
 	return svc.Commits[svc.ShippedSeq-svc.Commits[0].Seq+1:]
 }
 
-// neighbour returns the commit before (step -1) or after (step 1) this one on the branch, or nil. It passes over those that
-// are Skipped.
-func (svc *Service) neighbour(c *api.Commit, step int) *api.Commit {
-	for {
-		if c = svc.Commit(c.Seq + uint64(step)); !Skipped(c) {
-			return c
-		}
-	}
-}
-
-// IsNewest reports whether no later commit on the branch needs a build.
-func (svc *Service) IsNewest(c *api.Commit) bool { return svc.neighbour(c, 1) == nil }
-
-// Shippable reports whether the train may take a commit.
+// Shippable reports whether the train may take a commit, as far as the replicated state can tell.
 func (svc *Service) Shippable(c *api.Commit) bool {
-	return svc.Stageable(c) && svc.Build(c.Build).GetReady() != nil
+	return svc.MayPrefetch(c) && svc.Build(c.Build).GetReady() != nil
 }
 
-// Stageable reports whether hosts may be sent a commit's build ahead of its train. It need not be ready yet.
-func (svc *Service) Stageable(c *api.Commit) bool {
-	return c != nil && c.Seq > svc.ShippedSeq && !Skipped(c) && len(c.Without) == 0 &&
-		svc.Build(buildOf(c)) != nil && svc.Barred(buildOf(c)) == nil && !svc.awaitsRevert(c)
+// MayPrefetch reports whether hosts may be sent a commit's build ahead of its train. It need not be ready yet.
+func (svc *Service) MayPrefetch(c *api.Commit) bool {
+	e := svc.line.Entry(c)
+	if e == nil || e.Failing() || e.Ahead || c.Seq <= svc.ShippedSeq || svc.Build(buildOf(c)) == nil || svc.Barred(buildOf(c)) != nil {
+		return false
+	}
+	// A commit on top of a culprit that is about to be reverted would only expose more hosts to the fault.
+	return (len(c.Without) == 0 || e.attempts.settled.GetBuiltFrom() != "") && (e.Fault == nil || !svc.RevertPending(e.Fault.Commit))
 }
 
-// NextBuild returns the build that is staged for the next train, or nil.
+// NextBuild returns the build that hosts are fetching for the next train, or nil.
 func (svc *Service) NextBuild() *api.Build { return svc.Build(buildOf(svc.Commit(svc.Next.GetSeq()))) }
 
 func buildOf(c *api.Commit) string { return cmp.Or(c.GetBuild(), c.GetStoring()) }
@@ -120,97 +112,96 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 			Subject: fleet.Line(c.Subject, maxSubjectBytes), Author: fleet.Line(c.Author, maxSubjectBytes),
 			Ignored: c.Ignored, Reverts: c.Reverts[:min(len(c.Reverts), maxMergedCommits)],
 		})
+		for _, merged := range c.MergedCommits[:min(len(c.MergedCommits), maxNamedCommits)] {
+			svc.Commit(seq).MergedCommits = append(svc.Commit(seq).MergedCommits, &api.Commit{
+				Id: fleet.Line(merged.Id, maxSubjectBytes), Subject: fleet.Line(merged.Subject, maxSubjectBytes),
+				Author: fleet.Line(merged.Author, maxSubjectBytes),
+			})
+		}
 		svc.Head = c.Id
 		s.noteReverts(svc, svc.Commit(seq))
 	}
-	svc.leaveOutReverted()
 	return nil
 }
 
+// finishCommit records one attempt to build a commit.
 func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommitRequest) error {
 	c := svc.CommitByID(done.Commit)
 	switch {
 	case c == nil:
 		return reject(NotFound, "%s has no commit %s", svc.Name(), fleet.Short(done.Commit))
-	case done.Attempt < c.FirstValidAttempt:
-		return nil
-	case done.Conflicts:
-		if len(c.Without) > 0 && c.Built == nil {
-			c.Built = s.data.Now
-		}
-		return nil
-	case (done.Build == "") == (done.Failure == ""):
+	case (done.Build == "") == (done.Failure == "") && !done.Conflicts:
 		return reject(Invalid, "give either the build or the failure")
 	case done.Build != "" && svc.Build(done.Build) == nil:
 		return reject(NotFound, "build %s is not registered", fleet.Short(done.Build))
-	case !svc.MayBuild(c) && (c.Build != "" || done.Build == ""):
-		// Another builder finished first. A later result replaces the earlier one only if it is a success and that was
-		// a failure.
-		return nil
+	case done.Build == "" && done.Attempt != c.Rebuilds+1:
+		return nil // The report is late, or has been repeated.
+	case svc.attemptsAt(c, done.Without, 0).settled != nil && !(svc.MayBuild(c) && done.Build != ""):
+		return nil // Another builder finished first.
 	}
-	if done.Failure != "" {
-		if done.Attempt != c.Rebuilds+1 {
-			return nil
-		}
-		c.FailedOn = append(c.FailedOn, builder)
-		if len(c.FailedOn) < failuresToBlame {
-			c.FirstFailure, c.FirstFailed = fleet.Clip(done.Failure, maxFailureBytes), s.data.Now
-			svc.requeue(c)
-			return nil
-		}
+	result := &api.BuildResult{
+		Without: done.Without, Builder: builder, Ended: s.data.Now, TookMs: done.TookMs, Build: done.Build, Conflicts: done.Conflicts,
+		Failure: fleet.Clip(done.Failure, maxFailureBytes), BuiltFrom: fleet.Line(done.BuiltFrom, maxSubjectBytes),
+		Control: fleet.Line(done.Control, maxSubjectBytes), ControlFailed: done.ControlFailure != "",
 	}
-	c.Build, c.BuildFailure, c.CulpritBecause = done.Build, fleet.Clip(done.Failure, maxFailureBytes), ""
-	c.Builder, c.BuildTookMs, c.Built, c.Storing = builder, done.TookMs, s.data.Now, ""
-	if c.Build != "" {
-		c.FailedOn, c.FirstFailure, c.FirstFailed = nil, "", nil
+	if c.Results = append(c.Results, result); len(c.Results) > keptBuildResults {
+		oldest := max(0, slices.IndexFunc(c.Results, func(r *api.BuildResult) bool { return r.Failure != "" }))
+		c.Results = slices.Delete(c.Results, oldest, oldest+1)
+	}
+	if done.Build == "" {
+		svc.requeue(c)
+	} else if slices.Equal(done.Without, c.Without) {
+		c.Storing = ""
 	}
 
-	// A commit broke the build if it fails and its parent builds. Builds finish in any order, so this result may also
-	// decide that question for the next commit.
-	for _, suspect := range []*api.Commit{c, svc.neighbour(c, 1)} {
-		if suspect.GetBuildFailure() == "" {
-			continue
-		}
-		if parent := svc.neighbour(suspect, -1); parent == nil || parent.Build != "" {
-			svc.blame(suspect, "it broke the build", suspect.FailedOn)
-		}
+	switch {
+	case done.Build != "" || result.Control != "" && !result.ControlFailed && !done.Conflicts:
+		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs-done.TookMs)
+	case result.ControlFailed && len(done.Without) == 0: // Otherwise the control is a commit that has never been built.
+		reason := fmt.Sprintf("commit %s was built before, and now fails to build on %s: %s", fleet.Short(done.Control), builder, done.ControlFailure)
+		s.beginIncident(svc, api.Incident_KIND_BUILDS, reason, nil, []string{builder})
 	}
 	return nil
 }
 
-// requeue makes a commit wait for a builder again. Failures of attempts that are already under way will be ignored.
+// requeue makes the attempts at a commit that are under way obsolete.
 func (svc *Service) requeue(c *api.Commit) {
-	c.Build, c.BuildFailure, c.CulpritBecause, c.Storing = "", "", "", ""
-	c.Builder, c.BuildTookMs, c.Built = "", 0, nil
-	c.Canary, c.CulpritProvedBy = nil, nil
+	c.Storing = ""
 	c.Rebuilds++
 	if svc.Next.GetSeq() == c.Seq {
 		svc.Next = nil
 	}
 }
 
-// startAfresh requeues a commit and forgets its earlier failures.
+// startAfresh forgets every attempt to build a commit, and what the canaries showed about its build unless that is barred.
 func (svc *Service) startAfresh(c *api.Commit) {
-	c.FailedOn, c.FirstFailure, c.FirstFailed = nil, "", nil
-	if c.Revert.GetCommit() == "" {
-		c.Revert = nil
+	if svc.heldBack(c.Build) && svc.Barred(c.Build) == nil {
+		svc.forgetCanaryRuns(c.Build)
 	}
+	c.Results, c.Revert = nil, nil
 	svc.requeue(c)
 }
 
-// worthRebuilding reports whether building a commit again could let it ship: it has no build, or a health verdict
-// rejected its build. A build that an operator rejected stays on record, because the train must keep avoiding that
-// commit.
+// worthRebuilding reports whether building a commit again could let it ship: it has no build, or its build has failed on hosts.
+// A build that an operator rejected stays on record, because the train must keep avoiding that commit.
 func (svc *Service) worthRebuilding(c *api.Commit) bool {
-	return !Skipped(c) && (c.Build == "" || c.Seq > svc.ShippedSeq && svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_VERDICT)
+	failed := svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_VERDICT || svc.heldBack(c.Build)
+	return svc.line.Entry(c) != nil && (c.Build == "" || c.Seq > svc.ShippedSeq && failed)
 }
 
-// sourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings.
-func (svc *Service) sourceChanged() {
+// sourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings. With other
+// paths, the commits that have been ignored since the last build may matter after all.
+func (svc *Service) sourceChanged(next *api.Source) {
 	for _, c := range svc.Queue() {
 		if svc.worthRebuilding(c) {
 			svc.startAfresh(c)
 		}
+	}
+	for _, c := range slices.Backward(svc.Commits) {
+		if slices.Equal(svc.Spec.Source.GetPaths(), next.GetPaths()) || !c.Ignored && !c.Dropped {
+			break
+		}
+		c.Ignored, svc.ShippedSeq = false, min(svc.ShippedSeq, c.Seq-1)
 	}
 }
 
@@ -234,48 +225,55 @@ func (s *State) rebuild(svc *Service, by string, req *api.RebuildRequest) error 
 	return nil
 }
 
-// MayBuild reports whether a builder may take a commit. That is so if it has not been built. It is also so for the
-// newest commit that could ship, until its build is stored in two regions, because the only copy may have been lost.
+// MayBuild reports whether a builder may take a commit. That is so if it has not been built, or its failure needs another look.
+// It is also so for a build that is needed and not in stores of two regions, because the only copy may have been lost.
 func (svc *Service) MayBuild(c *api.Commit) bool {
-	if Skipped(c) || len(c.Without) > 0 && c.Seq <= svc.ShippedSeq {
+	switch e := svc.line.Entry(c); {
+	case e == nil || e.Urgency == Needless || e.Convicted:
 		return false
-	}
-	if c.Built == nil {
-		return true
-	}
-	if c.Seq <= svc.ShippedSeq || len(c.Without) > 0 || svc.unshippable(c) {
-		return false
-	}
-	for later := svc.neighbour(c, 1); later != nil; later = svc.neighbour(later, 1) {
-		if !svc.unshippable(later) {
-			return false
-		}
-	}
-	return svc.Build(c.Build).GetReady() == nil
-}
-
-// unshippable reports whether a commit failed to build or had its build barred, and so can ship only as part of a later
-// one.
-func (svc *Service) unshippable(c *api.Commit) bool {
-	return c.BuildFailure != "" || c.Build != "" && svc.bars[barKey{build: c.Build}] != nil
-}
-
-// nameCulprit blames a commit whose build failed its verdict, once the commit just before it has shipped, unless the
-// settings may be at fault.
-func (svc *Service) nameCulprit() {
-	for _, c := range svc.Queue() {
-		if Skipped(c) {
-			continue
-		}
-		if bar := svc.Barred(c.Build); svc.blamesOwnCommit(bar) && !svc.FailedUnderUntriedSettings(c.Build) {
-			svc.blame(c, bar.Reason, bar.ProvedBy)
-		}
-		return
+	case e.Status == BuildFailed:
+		return e.Suspect || svc.WorthRetrying(e)
+	case e.Status == Untried || e.Status == Passed:
+		return svc.Build(c.Build).GetReady() == nil && svc.awaited(e)
+	default:
+		return e.Status == Unbuilt
 	}
 }
 
-func (s *State) stageNext(svc *Service, pick *api.Pick) error {
-	if err := svc.checkPick(pick, svc.Stageable); err != nil {
+// awaited reports whether an entry is the parent of a suspect, or the newest that could ship.
+func (svc *Service) awaited(e *Entry) bool {
+	newest := e.Seq > svc.ShippedSeq && !e.Ahead
+	for _, later := range svc.line {
+		if later.Parent == e && later.Suspect && later.Status == Failed {
+			return true
+		}
+		newest = newest && (later.Seq <= e.Seq || later.Failing() || later.Ahead)
+	}
+	return newest
+}
+
+// WorthRetrying reports whether a failing entry that can have no trial should be tried again from time to time. If the newest
+// commit failed by accident, nothing else would ever ship it.
+func (svc *Service) WorthRetrying(e *Entry) bool {
+	return e == svc.line.Head() && e.Seq > svc.ShippedSeq && !e.Convicted && !e.Ahead && (e.Fault == nil || !e.Fault.Suspect)
+}
+
+// BuildJob returns what a builder needs to know to build a commit. A suspect is built beside its parent.
+func (svc *Service) BuildJob(c *api.Commit) *api.ClaimCommitResponse {
+	job := &api.ClaimCommitResponse{Service: svc.Spec, Commit: proto.CloneOf(c), CleanCheckout: len(c.FailedOn) > 0}
+	for _, id := range c.Without {
+		job.LeaveOut = append(job.LeaveOut, svc.Change(svc.CommitByID(id)))
+	}
+	if e := svc.line.Entry(c); e != nil && e.Suspect && e.Status == BuildFailed {
+		if job.Control = e.Parent.Id; len(c.Without) > 0 {
+			job.Control = svc.Change(c).Before
+		}
+	}
+	return job
+}
+
+func (s *State) prefetchNext(svc *Service, pick *api.Pick) error {
+	if err := svc.checkPick(pick, svc.MayPrefetch); err != nil {
 		return err
 	}
 	svc.Next = &api.Pick{Seq: pick.Seq, Because: pick.Because, At: s.data.Now}
@@ -290,12 +288,12 @@ func (s *State) depart(svc *Service, pick *api.Pick) (*api.Rollout, error) {
 		return nil, reject(Conflict, "rollout %s is running, and a train overtakes nothing", r.Id)
 	}
 	c := svc.Commit(pick.Seq)
-	r, err := s.newRollout(svc, "train", svc.Build(c.Build), c)
+	r, err := s.rolloutOfBuild(svc, "train", svc.Build(c.Build), c)
 	if err != nil {
 		return nil, err
 	}
 	r.ChosenBecause = pick.Because
-	svc.accept(r)
+	svc.accept(r, svc.waitingChanges())
 	return r, nil
 }
 
@@ -309,30 +307,20 @@ func (svc *Service) checkPick(pick *api.Pick, fit func(*api.Commit) bool) error 
 	return nil
 }
 
-// markShipped records that a success carried every commit up to its own.
+// markShipped records that a success carried its changes to the settings, and every commit up to its own that it does not undo.
 func (svc *Service) markShipped(r *api.Rollout) {
+	for _, change := range svc.Changes {
+		if change.Rollout == r.Id && change.State == api.SettingsChange_STATE_WAITING {
+			change.State = api.SettingsChange_STATE_SHIPPED
+		}
+	}
 	for _, c := range svc.Queue() {
-		if c.Seq <= r.ToSeq && (!c.Dropped || c.Seq == r.ToSeq) && !c.Ignored && !svc.undoneBy(c, r.ToSeq) {
+		undone := c.RevertedWith != "" && svc.CommitByID(c.RevertedBy).GetSeq() <= r.ToSeq || slices.Contains(r.Release.Without, c.Id)
+		if c.Seq <= r.ToSeq && (!c.Dropped || c.Seq == r.ToSeq) && !c.Ignored && !undone {
 			c.ShippedIn, c.Shipped = r.Id, r.Ending.Ended
 		}
 	}
 	svc.ShippedSeq = max(svc.ShippedSeq, r.ToSeq)
-}
-
-// markWithdrawn puts back in the queue the commits that went out with a release which has been taken back.
-func (svc *Service) markWithdrawn(takenBack func(*api.Release) bool) {
-	brought := map[string]bool{}
-	for _, r := range svc.Rollouts {
-		brought[r.Id] = takenBack(r.Release)
-	}
-	for c := svc.Commit(svc.ShippedSeq); c != nil && (c.ShippedIn == "" || brought[c.ShippedIn]); c = svc.Commit(c.Seq - 1) {
-		c.ShippedIn, c.Shipped, svc.ShippedSeq = "", nil, c.Seq-1
-	}
-}
-
-// undoneBy reports whether a commit was reverted because of a culprit, by the commit with the given number or an earlier one.
-func (svc *Service) undoneBy(c *api.Commit, seq uint64) bool {
-	return c.RevertedWith != "" && svc.CommitByID(c.RevertedBy).GetSeq() <= seq
 }
 
 // passIgnored takes ignored commits off the front of the queue, since no rollout has to carry them.

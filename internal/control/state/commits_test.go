@@ -3,6 +3,7 @@ package state_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,24 +18,68 @@ func failedAttempt(commit string, attempt uint32) *api.Command {
 
 func TestAFailureThatIsReportedTwiceCountsOnce(t *testing.T) {
 	l := New(t, 3, nil)
-	l.Merge("c1")
+	l.Merge("parent", "c1")
+	l.Built("parent")
 	l.Must(failedAttempt("c1", 1))
-	l.Must(failedAttempt("c1", 1))
+	round := failedAttempt("c1", 2)
+	round.GetFinishCommit().Control = "parent"
+	l.Must(round)
+	l.Must(round)
 	if c := l.Svc().CommitByID("c1"); !l.Svc().MayBuild(c) || l.Culprits() != nil {
-		t.Fatalf("after one failure the commit is %v", c)
+		t.Fatalf("after one round of its trial the commit is %v", c)
 	}
-	l.Must(failedAttempt("c1", 2))
+	l.FailedOn("builder-b", "c1")
 	if named := l.Culprits(); !slices.Equal(named, []string{"c1"}) {
-		t.Fatalf("after two failures, %v are named", named)
+		t.Fatalf("after two rounds, %v are named", named)
+	}
+}
+
+func TestABuildThatFailsBesideItsParentIsAnIncident(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("c1", "c2")
+	l.FailedOn("builder-a", "c1")
+	l.FailedOn("builder-a", "c2")
+	for range 5 {
+		l.Time += time.Second
+		l.Finish("builder-b", &api.FinishCommitRequest{Commit: "c1", Failure: "no mirror", ControlFailure: "no mirror"})
+	}
+	if l.Svc().Incident(api.Incident_KIND_BUILDS) == nil || l.Culprits() != nil || notices(l, "incident.began") != 1 {
+		t.Fatalf("the incidents are %v, and the culprits %v", l.Svc().Incidents, l.Culprits())
+	}
+
+	// The mirror comes back in the middle of a round, which must not count against the suspect.
+	l.Time += time.Second
+	l.FailedOn("builder-b", "c1")
+	if l.Svc().Incident(api.Incident_KIND_BUILDS) != nil || notices(l, "incident.ended") != 1 {
+		t.Fatalf("the incidents are %v", l.Svc().Incidents)
+	}
+	for _, c := range l.Svc().Commits[1:] {
+		if c.BuildFailure != "" || c.Without != nil || !l.Svc().MayBuild(c) {
+			t.Errorf("after the incident, the commit is %v", c)
+		}
+	}
+}
+
+func TestOtherPathsBringBackTheCommitsThatWereIgnored(t *testing.T) {
+	l := reverting(t, 10)
+	observe(l, &api.Commit{Id: "ignored", Ignored: true})
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Source.Paths = []string{"app"}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	if c := l.Svc().CommitByID("ignored"); !l.Svc().MayBuild(c) {
+		t.Errorf("the commit is %v", c)
 	}
 }
 
 func TestAChangeOfSourceForgetsWhatTheOldOneMayHaveCaused(t *testing.T) {
 	l := New(t, 3, nil)
-	l.Merge("crashes", "broken", "building", "sound")
-	l.Built("crashes", "sound")
+	l.Merge("first", "crashes", "broken", "building", "sound")
+	l.Built("first", "crashes", "sound")
 	l.Broke("broken")
 	id := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: 1}}}).Rollout
+	l.Must(open(id, 0))
+	l.Must(succeed(id, 3))
+	id = l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: 2}}}).Rollout
 	l.Must(open(id, 0))
 	l.Must(&api.Command{Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: id, Cause: api.Cause_CAUSE_VERDICT, Reason: "crashed"}}})
 
@@ -47,7 +92,7 @@ func TestAChangeOfSourceForgetsWhatTheOldOneMayHaveCaused(t *testing.T) {
 	spec.Source.BuildCommand += " --corrected"
 	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
 	l.Must(failedAttempt("building", 1))
-	for _, c := range l.Svc().Commits {
+	for _, c := range l.Svc().Queue() {
 		if (c.Built != nil) != (c.Id == "sound") || c.CulpritBecause != "" || c.FailedOn != nil {
 			t.Errorf("commit %v", c)
 		}

@@ -133,11 +133,11 @@ func (s *State) ignoreHosts(svc *Service, encoded []byte) error {
 		return reject(Conflict, "%s has no rule for silent hosts", svc.Name())
 	}
 	by, before := "rollout.ignore_silent of "+svc.Name(), Hosts(svc.IgnoredHosts)
-	if added := s.hostNames(roaring.AndNot(hosts, before)); len(added) > 0 {
+	if added := s.HostNames(roaring.AndNot(hosts, before)); len(added) > 0 {
 		s.record(by, "stopped counting %s, silent for %v or gone for good",
 			strings.Join(added, ", "), fleet.Millis(svc.Spec.Policy.IgnoreSilent.AfterMs))
 	}
-	if removed := s.hostNames(roaring.AndNot(before, hosts)); len(removed) > 0 {
+	if removed := s.HostNames(roaring.AndNot(before, hosts)); len(removed) > 0 {
 		s.record(by, "no longer ignores %s", strings.Join(removed, ", "))
 	}
 	svc.IgnoredHosts = encodeIfAny(hosts)
@@ -151,7 +151,7 @@ func (s *State) ignoreHosts(svc *Service, encoded []byte) error {
 
 // nameIgnored adds to a success the hosts that the rule ignore_silent kept out of its count.
 func (s *State) nameIgnored(r *api.Rollout, ending *api.Ending) {
-	if ending.Ignored = s.hostNames(Hosts(r.IgnoredHosts)); len(ending.Ignored) == 0 {
+	if ending.Ignored = s.HostNames(Hosts(r.IgnoredHosts)); len(ending.Ignored) == 0 {
 		return
 	}
 	const maxNamed = 5

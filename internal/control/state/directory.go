@@ -150,3 +150,32 @@ func (s *State) Members(svc *Service) *roaring.Bitmap {
 	}
 	return svc.members
 }
+
+// RegionsOf returns the regions that the hosts are in, in order of name.
+func (d *directory) RegionsOf(hosts *roaring.Bitmap) (regions []string) {
+	for _, region := range d.regions {
+		if region.Hosts.Intersects(hosts) {
+			regions = append(regions, region.Name)
+		}
+	}
+	return regions
+}
+
+// HostNames returns the names of the hosts in a set.
+func (d *directory) HostNames(hosts *roaring.Bitmap) (names []string) {
+	for number := range roaring.Values(hosts) {
+		if host := d.Host(number); host != nil {
+			names = append(names, host.Name)
+		}
+	}
+	return names
+}
+
+// HostsNamed returns the set of the hosts with these names.
+func (d *directory) HostsNamed(names []string) *roaring.Bitmap {
+	hosts := roaring.New()
+	for _, name := range names {
+		hosts.Add(d.byName[name].GetNumber())
+	}
+	return hosts
+}

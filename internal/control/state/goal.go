@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -18,11 +17,15 @@ func (s *State) refresh(svc *Service) {
 	svc.ChangedIndex = s.data.Index
 	svc.trimGoodReleases()
 	svc.passIgnored()
-	s.cancelBarredRuns(svc)
-	svc.reviewCanaryResults()
-	svc.nameCulprit()
-	s.decideReverts(svc)
-	s.forgetOld(svc)
+	s.tidyCanaries(svc)
+	svc.forgetOldRecords()
+	svc.deriveLine()
+	svc.showLine()
+	s.showReverts(svc)
+	if !svc.MayPrefetch(svc.Commit(svc.Next.GetSeq())) {
+		svc.Next = nil
+	}
+	s.forgetOldBuilds(svc)
 
 	goal := svc.deriveGoal()
 	goal.Epoch = svc.Goal.GetEpoch()
@@ -42,8 +45,8 @@ func (s *State) refresh(svc *Service) {
 func (svc *Service) deriveGoal() *api.Goal {
 	return &api.Goal{
 		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
-		Assignments: svc.assignments(), Stable: svc.StableIn(svc.lastStage()), Fallback: at(svc.GoodIn(svc.lastStage()), 1),
-		Stage: svc.stages(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
+		Assignments: svc.assignments(), Stable: svc.StableIn(svc.lastStage()), Fallback: at(svc.goodIn(svc.lastStage()), 1),
+		Stage: svc.prefetches(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
 	}
 }
 
@@ -71,12 +74,12 @@ func (svc *Service) assignments() []*api.Assignment {
 	return assignments
 }
 
-// stages lists the builds that every member should fetch, most urgent first. The base of each is the build that hosts
+// prefetches lists the builds that every member should fetch, most urgent first. The base of each is the build that hosts
 // will hold just before it.
-func (svc *Service) stages() (stages []*api.Stage) {
+func (svc *Service) prefetches() (prefetches []*api.Stage) {
 	add := func(build string, size int64, base *api.Release) {
-		if build != "" && !slices.ContainsFunc(stages, func(s *api.Stage) bool { return s.Build == build }) {
-			stages = append(stages, newStage(build, size, base.GetBuild()))
+		if build != "" && !slices.ContainsFunc(prefetches, func(s *api.Stage) bool { return s.Build == build }) {
+			prefetches = append(prefetches, newPrefetch(build, size, base.GetBuild()))
 		}
 	}
 	candidate, stable, next := svc.Running().GetRelease(), svc.Stable(), svc.NextBuild()
@@ -92,10 +95,10 @@ func (svc *Service) stages() (stages []*api.Stage) {
 		add(r.Build, r.SizeBytes, before)
 		before = r
 	}
-	return stages
+	return prefetches
 }
 
-func newStage(build string, size int64, base string) *api.Stage {
+func newPrefetch(build string, size int64, base string) *api.Stage {
 	if base == build {
 		base = ""
 	}
@@ -122,7 +125,7 @@ func (svc *Service) GoalView() *api.GoalView {
 func Bookkeeping(cmd *api.Command) bool {
 	switch cmd.Kind.(type) {
 	case *api.Command_RegisterBuild, *api.Command_BuildStored, *api.Command_ObserveCommits, *api.Command_FinishCommit,
-		*api.Command_Rebuild, *api.Command_StageNext, *api.Command_Freeze, *api.Command_Thaw, *api.Command_LiftBar,
+		*api.Command_Rebuild, *api.Command_PrefetchNext, *api.Command_Freeze, *api.Command_Thaw, *api.Command_LiftBar,
 		*api.Command_Notified, *api.Command_Approve, *api.Command_FinishRevert:
 		return true
 	}
@@ -151,8 +154,7 @@ func (s *State) Revokes(cmd *api.Command) []fleet.Scope {
 }
 
 // copyFor returns a copy to which the command can be applied without affecting the original. A service's history is
-// long, so the copy shares the rollouts that cannot change: all but the newest and the one that a rollback would
-// withdraw. It also leaves out the commits that have shipped, which matter only to an order that starts a rollout.
+// long, so the copy shares what the command cannot change: ended rollouts and canary runs, and the commits that shipped long ago.
 func (svc *Service) copyFor(cmd *api.Command) *Service {
 	shallow := &api.ServiceRecord{}
 	svc.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
@@ -160,30 +162,25 @@ func (svc *Service) copyFor(cmd *api.Command) *Service {
 		return true
 	})
 	shallow.Rollouts, shallow.CanaryRuns = nil, nil
-	if cmd.GetStartRollout() == nil {
-		shallow.Commits = svc.Queue()
+	if mayWithdraw := cmd.GetRollback() != nil || svc.Running().GetStageIndex() > 0; !mayWithdraw && cmd.GetApplyService() == nil {
+		shallow.Commits = svc.window()
 	}
 	record := proto.CloneOf(shallow)
 
+	record.Commits = slices.Concat(svc.Commits[:len(svc.Commits)-len(record.Commits)], record.Commits)
 	record.Rollouts, record.CanaryRuns = slices.Clone(svc.Rollouts), slices.Clip(svc.CanaryRuns)
-	latest, stable := svc.Latest(), svc.Stable().GetRollout()
-	for i, r := range svc.Rollouts {
-		if r == latest || r.Id == stable {
-			record.Rollouts[i] = proto.CloneOf(r)
-		}
+	if r := svc.Running(); r != nil {
+		record.Rollouts[len(record.Rollouts)-1] = proto.CloneOf(r)
 	}
-	bars := map[barKey]*api.Bar{}
-	for _, bar := range record.Bars {
-		bars[barKey{bar.Build, bar.OnlyRelease}] = bar
+	scratch := &Service{
+		ServiceRecord: record, members: svc.members.Clone(), membersVersion: svc.membersVersion, canaries: svc.canaries.Clone(), runsOf: svc.runsOf,
 	}
-	var selected []*roaring.Bitmap
 	for _, hosts := range svc.selected {
-		selected = append(selected, hosts.Clone())
+		scratch.selected = append(scratch.selected, hosts.Clone())
 	}
-	return &Service{
-		ServiceRecord: record, selected: selected, members: svc.members.Clone(), membersVersion: svc.membersVersion, bars: bars,
-		canaries: svc.canaries.Clone(), canaryRuns: svc.canaryRuns,
-	}
+	scratch.indexBars()
+	scratch.deriveLine()
+	return scratch
 }
 
 // MarkDrained records in a command that the permits in these scopes have run out, and that no more are being granted.

@@ -24,9 +24,11 @@ const (
 	keptSpareBuilds = 10
 	// keptQueuedBuilds is how many of the newest unshipped commits keep their builds.
 	keptQueuedBuilds = 200
-	// keptShippedForCanaries is how many of the newest shipped commits may still be tried on the canaries.
-	keptShippedForCanaries = 50
-	keptCanaryRuns         = 1000
+	// shippedInLine is how many of the newest shipped commits may still be built and tried.
+	shippedInLine    = 50
+	keptCanaryRuns   = 1000
+	keptBuildResults = 8
+	keptIncidents    = 50
 	// keptUploads limits the builds that are kept because they are still being published: no store has them yet, or
 	// their builder has not finished the commit. Each is kept for as long as a rollout could wait for it.
 	keptUploads = 100
@@ -38,15 +40,22 @@ const (
 	maxQueuedCommits = 50_000
 )
 
-// forgetOld applies the retention policy. It never takes a commit that has not shipped, or a build that a goal, a
-// rollback or an upload needs.
-func (s *State) forgetOld(svc *Service) {
+// forgetOldRecords applies the retention policy to all but builds. It never takes a commit or a change that has not shipped.
+func (svc *Service) forgetOldRecords() {
 	svc.Rollouts = newest(svc.Rollouts, keptRollouts)
 	svc.Commits = newest(svc.Commits, len(svc.Queue())+keptShippedCommits)
 	if len(svc.Bars) > keptBars {
-		delete(svc.bars, barKey{svc.Bars[0].Build, svc.Bars[0].OnlyRelease})
+		delete(svc.bars, svc.Bars[0].Build)
 		svc.Bars = svc.Bars[1:]
 	}
+	oldestGood := at(svc.Good(), len(svc.Good())-1)
+	svc.Changes = slices.DeleteFunc(svc.Changes, func(change *api.SettingsChange) bool {
+		return change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence < oldestGood.GetSequence()
+	})
+}
+
+// forgetOldBuilds never takes a build that a goal, a rollback, a trial or an upload needs.
+func (s *State) forgetOldBuilds(svc *Service) {
 	if len(svc.Builds) > keptSpareBuilds {
 		needed := s.neededBuilds(svc)
 		svc.Builds = slices.DeleteFunc(svc.Builds, func(b *api.Build) bool { return !needed[b.Id] })
@@ -58,15 +67,23 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 		svc.Running().GetRelease().GetBuild(): true,
 		svc.NextBuild().GetId():               true,
 	}
-	for _, release := range svc.Good {
+	for _, release := range svc.Good() {
 		needed[release.Build] = true
 	}
-	queue := svc.Queue()
-	for _, c := range queue[max(0, len(queue)-keptQueuedBuilds):] {
-		needed[c.Build] = needed[c.Build] || !svc.neverShips(c)
+	for _, g := range svc.CanaryGroups {
+		needed[g.Base], needed[g.LastBuild] = true, true
 	}
-	for _, build := range svc.buildsForCanaries() {
-		needed[build] = true
+	for _, round := range svc.CanaryRounds {
+		for _, side := range round.Sides {
+			needed[side.Run.Build] = true
+		}
+	}
+	for i, e := range svc.line {
+		if i >= len(svc.line)-keptQueuedBuilds || e.Urgency == Blocking {
+			for _, build := range svc.mayYetRun(e) {
+				needed[build] = true
+			}
+		}
 	}
 	uploads := 0
 	for i, b := range slices.Backward(svc.Builds) {
@@ -85,6 +102,27 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 	return needed
 }
 
+// mayYetRun returns the builds that hosts may be given for an entry's sake: its own, and its parent's for a trial.
+func (svc *Service) mayYetRun(e *Entry) (builds []string) {
+	doomed := e.Fault != nil && e.Fault.Convicted && e != svc.line.Head()
+	toBeTried := len(svc.CanaryGroups) > 0 && (e.Status == Untried || e.Suspect)
+	if e.Seq > svc.ShippedSeq && !(doomed && e.Failing()) && !e.Convicted || toBeTried {
+		builds = append(builds, e.Build)
+	}
+	if e.Ahead && !doomed {
+		for _, r := range e.Results {
+			builds = append(builds, r.Build) // The suspect may yet be cleared.
+		}
+	}
+	if len(svc.CanaryGroups) > 0 && e == svc.line.Head() {
+		builds = append(builds, e.Build) // It is the next commit's parent.
+	}
+	if e.Parent != nil && (toBeTried || e.Seq > svc.ShippedSeq && e.Status == Unbuilt) {
+		builds = append(builds, e.Parent.Build)
+	}
+	return builds
+}
+
 // latestOfBuilders returns the latest ready build of each builder that has made one lately.
 func (s *State) latestOfBuilders(svc *Service) map[string]string {
 	latest := map[string]string{}
@@ -101,11 +139,11 @@ func (s *State) latestOfBuilders(svc *Service) map[string]string {
 
 // awaitsCommit reports whether a build's builder has yet to finish. The stores can report the build before it does.
 func (s *State) awaitsCommit(svc *Service, b *api.Build) bool {
-	if s.Node(b.RegisteredBy).GetRole() != api.Role_ROLE_BUILDER || len(svc.canaryRuns[b.Id]) > 0 {
+	if s.Node(b.RegisteredBy).GetRole() != api.Role_ROLE_BUILDER || len(svc.runsOf[b.Id]) > 0 {
 		return false
 	}
 	for _, c := range slices.Backward(svc.Commits) {
-		if c.Build == b.Id {
+		if slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Build == b.Id }) {
 			return false
 		}
 	}

@@ -6,10 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // reverting returns a log whose service reverts at most that many culprits an hour, and has built the commit "sound".
@@ -42,13 +45,7 @@ func notices(l *Log, event string) (n int) {
 	return n
 }
 
-// rebuilt reports a successful build of a commit's present attempt.
-func rebuilt(l *Log, id, word string) {
-	done := &api.FinishCommitRequest{Commit: id, Build: l.Publish(word), Attempt: l.Svc().CommitByID(id).Rebuilds + 1}
-	l.Must(&api.Command{Kind: &api.Command_FinishCommit{FinishCommit: done}})
-}
-
-func TestARevertExposesASecondCulpritByBuildsThatNeverShip(t *testing.T) {
+func TestARevertExposesASecondCulprit(t *testing.T) {
 	l := reverting(t, 10)
 	l.Merge("first", "conflicts", "between", "second")
 	l.Broke("first", "conflicts", "second")
@@ -67,14 +64,39 @@ func TestARevertExposesASecondCulpritByBuildsThatNeverShip(t *testing.T) {
 	if between.Build != "" {
 		t.Error("a build that began before the revert was taken for one without the culprit")
 	}
-	rebuilt(l, "between", "trial")
+	l.Finish("", &api.FinishCommitRequest{Commit: "between", Build: l.Publish("not pushed")})
 	byCommit := &api.Command{By: "ann", Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Commit: "between"}}}
-	if l.Svc().Shippable(between) || l.Do(byCommit).Err == nil || l.Do(Start("trial")).Err == nil {
-		t.Error("a build that is not on the branch may ship")
+	if l.Svc().Shippable(between) || l.Do(byCommit).Err == nil || l.Do(Start("not pushed")).Err == nil {
+		t.Error("a build of a commit that is not in the repository may ship")
 	}
 	l.Broke("second")
 	if !pending(l, "second") {
 		t.Errorf("the second culprit is %v", l.Svc().CommitByID("second"))
+	}
+}
+
+func TestACommitIsBuiltAheadWithoutASuspectAndShipsOnceThatIsReverted(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("bad", "later")
+	l.FailedOn("builder-a", "bad")
+	l.FailedOn("builder-a", "later")
+	later := l.Svc().CommitByID("later")
+	if !slices.Equal(later.Without, []string{"bad"}) {
+		t.Fatalf("during the trial, the later commit is %v", later)
+	}
+	l.BuiltAs("later", "ahead")
+	l.FailedOn("builder-b", "bad")
+	l.FailedOn("builder-a", "bad")
+	if !pending(l, "bad") || l.Svc().Shippable(later) || l.Do(Start("ahead")).Err == nil {
+		t.Fatalf("before the revert, the commits are %v", l.Svc().Commits)
+	}
+
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"bad"}})
+	id := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: later.Seq}}}).Rollout
+	l.Must(open(id, 0))
+	l.Must(succeed(id, 3))
+	if stable := l.Svc().Stable(); stable.Build != BuildID("ahead") || stable.BuiltFrom != "ref-later" || l.Svc().CommitByID("bad").Shipped != nil {
+		t.Errorf("the stable release is %v, and the commits are %v", stable, l.Svc().Commits)
 	}
 }
 
@@ -91,60 +113,142 @@ func TestACulpritWhoseFixHasBeenBuiltIsNotReverted(t *testing.T) {
 	}
 }
 
-func TestACulpritWhoseFixHasPassedTheCanariesIsNotReverted(t *testing.T) {
-	l := reverting(t, 10)
+// withCanaries makes h1 and h2 a group of canaries, on which the commit "sound" has passed.
+func withCanaries(l *Log) {
 	spec := proto.CloneOf(l.Svc().Spec)
 	spec.Policy.Canary = &api.Canaries{
 		Hosts: &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"h1", "h2"}}}}, GroupSize: 2,
 	}
 	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
 	l.Must(&api.Command{Kind: &api.Command_GroupCanaries{GroupCanaries: &api.GroupCanaries{Groups: [][]byte{hostsUpTo(2)}}}})
-	try := func(id string, result api.CanaryRun_Result) {
-		l.Must(&api.Command{Kind: &api.Command_StartCanaryRun{StartCanaryRun: &api.StartCanaryRun{Group: 1, Commit: id, Build: BuildID(id)}}})
-		end := &api.EndCanaryRun{Run: l.Svc().CanaryGroups[0].Run.Id, Result: result, HealthyHosts: hostsUpTo(2)}
-		if result == api.CanaryRun_RESULT_FAILED {
-			end.FailedHosts = hostsUpTo(2)
-		}
-		l.Must(&api.Command{Kind: &api.Command_EndCanaryRun{EndCanaryRun: end}})
+	try(l, "sound", passes)
+}
+
+// These are the ways in which a run can end, on whichever hosts it has.
+var (
+	passes   = &api.EndCanaryRound_Side{Result: api.CanaryRun_RESULT_PASSED, HealthyHosts: hostsUpTo(2)}
+	fails    = &api.EndCanaryRound_Side{Result: api.CanaryRun_RESULT_FAILED, FailedHosts: hostsUpTo(2)}
+	outlasts = &api.EndCanaryRound_Side{Result: api.CanaryRun_RESULT_CANCELLED, HealthyHosts: hostsUpTo(2)}
+	unknown  = &api.EndCanaryRound_Side{Result: api.CanaryRun_RESULT_CANCELLED}
+)
+
+func startRound(l *Log, sides ...*api.StartCanaryRound_Side) {
+	l.Must(&api.Command{Kind: &api.Command_StartCanaryRound{StartCanaryRound: &api.StartCanaryRound{Sides: sides}}})
+}
+
+func endRound(l *Log, sides ...*api.EndCanaryRound_Side) {
+	l.Time += time.Second
+	end := &api.EndCanaryRound{Run: l.Svc().CanaryRounds[0].Sides[0].Run.Id, Sides: sides}
+	l.Must(&api.Command{Kind: &api.Command_EndCanaryRound{EndCanaryRound: end}})
+}
+
+func try(l *Log, id string, ending *api.EndCanaryRound_Side) {
+	startRound(l, &api.StartCanaryRound_Side{Commit: id, Build: BuildID(id), Hosts: hostsUpTo(2)})
+	endRound(l, ending)
+}
+
+// trial plays a suspect's trial beside "sound". It takes the endings of the suspect and of its parent, round by round.
+func trial(l *Log, id string, endings ...*api.EndCanaryRound_Side) {
+	startRound(l, &api.StartCanaryRound_Side{Commit: id, Build: BuildID(id), Hosts: fleet.EncodeHosts(roaring.BitmapOf(1))},
+		&api.StartCanaryRound_Side{Commit: "sound", Build: BuildID("sound"), Hosts: fleet.EncodeHosts(roaring.BitmapOf(2))})
+	l.Must(&api.Command{Kind: &api.Command_OpenCanaryRound{OpenCanaryRound: l.Svc().CanaryRounds[0].Sides[0].Run.Id}})
+	for round := range slices.Chunk(endings, 2) {
+		endRound(l, round...)
 	}
-	l.Merge("bad", "fix")
-	l.Built("bad", "fix")
+}
+
+// suspected returns a log in which the commit "suspect" has failed on both canaries.
+func suspected(t *testing.T) *Log {
+	l := reverting(t, 10)
+	withCanaries(l)
+	l.Merge("suspect")
+	l.Built("suspect")
+	try(l, "suspect", fails)
+	return l
+}
+
+func TestOnlyTwoFailuresThatTheParentOutlastsConvict(t *testing.T) {
+	type endings = []*api.EndCanaryRound_Side
+	for name, c := range map[string]struct {
+		endings  endings
+		want     state.Status
+		incident bool
+	}{
+		"both rounds failed":              {endings{fails, outlasts, fails, outlasts}, state.Barred, false},
+		"both rounds passed":              {endings{passes, passes, passes, passes}, state.Passed, false},
+		"the first round only":            {endings{fails, outlasts, passes, passes}, state.Failed, false},
+		"the second round only":           {endings{passes, passes, fails, outlasts}, state.Failed, false},
+		"the parent fails too":            {endings{fails, fails}, state.Failed, true},
+		"the parent fails in round two":   {endings{fails, outlasts, fails, fails}, state.Failed, true},
+		"the parent has shown nothing":    {endings{fails, unknown}, state.Failed, false},
+		"the parent is silent in the end": {endings{fails, outlasts, fails, unknown}, state.Failed, false},
+	} {
+		l := suspected(t)
+		if l.Culprits() != nil || l.Svc().Barred(BuildID("suspect")) != nil || l.Do(Start("suspect")).Err == nil {
+			t.Fatal("a failure on the canaries must hold a build back, and do no more")
+		}
+		trial(l, "suspect", c.endings...)
+		convicted, incident := c.want == state.Barred, l.Svc().Incident(api.Incident_KIND_PROGRAMS) != nil
+		if got := l.Svc().Line().Head().Status; got != c.want || pending(l, "suspect") != convicted || (l.Culprits() != nil) != convicted ||
+			incident != c.incident || len(l.Svc().CanaryRounds) > 0 {
+			t.Errorf("%s: the status is %v, the incidents are %v, and the commit is %v", name, got, l.Svc().Incidents, l.Svc().Line().Head().Commit)
+		}
+	}
+}
+
+func TestARevertGoesWithItsEvidence(t *testing.T) {
+	verdict := func(l *Log) {
+		l.Must(&api.Command{By: "ann", Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Commit: "sound"}}})
+		l.Must(open(l.Svc().Running().Id, 0))
+		l.Must(succeed(l.Svc().Running().Id, 3))
+		l.Must(&api.Command{By: "ann", Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Commit: "suspect"}}})
+		l.Must(open(l.Svc().Running().Id, 0))
+		l.Must(fail(l.Svc().Running().Id, api.Cause_CAUSE_VERDICT))
+	}
+	l := suspected(t)
+	trial(l, "suspect", fails, outlasts, fails, outlasts)
+	l.Must(liftBar("suspect"))
+	if c := l.Svc().CommitByID("suspect"); c.Revert != nil || l.Culprits() != nil {
+		t.Fatalf("after the bar was lifted, the commit is %v", c)
+	}
+	verdict(l)
+	if l.Svc().RevertWanted(l.Svc().CommitByID("suspect")) || !strings.Contains(refusal(l, "suspect"), "trial") {
+		t.Fatalf("after a verdict that no host has proved, the commit is %v", l.Svc().CommitByID("suspect"))
+	}
+
+	l.Must(liftBar("suspect"))
+	try(l, "suspect", fails)
+	trial(l, "suspect", fails, outlasts, fails, outlasts)
+	if !pending(l, "suspect") {
+		t.Errorf("after a trial, the commit is %v", l.Svc().CommitByID("suspect"))
+	}
+}
+
+func TestACulpritWhoseFixHasPassedTheCanariesIsNotReverted(t *testing.T) {
+	l := suspected(t)
+	l.Merge("fix")
+	l.Built("fix")
+	trial(l, "suspect", fails, outlasts, fails, outlasts)
 	fix := l.Svc().CommitByID("fix")
-	try("sound", api.CanaryRun_RESULT_PASSED)
-	try("bad", api.CanaryRun_RESULT_FAILED)
-	if !pending(l, "bad") || l.Svc().Shippable(fix) {
+	if !pending(l, "suspect") || l.Svc().Shippable(fix) || !l.Svc().MayBeFixed(l.Svc().CommitByID("suspect"), nil) {
 		t.Fatalf("while the fix is untried, the commits are %v", l.Svc().Commits)
 	}
-	try("fix", api.CanaryRun_RESULT_PASSED)
-	if pending(l, "bad") || !l.Svc().Shippable(fix) {
+	try(l, "fix", passes)
+	if pending(l, "suspect") || !l.Svc().Shippable(fix) {
 		t.Errorf("once the fix has passed, the commits are %v", l.Svc().Commits)
 	}
 }
 
-func TestAFailureThatTwoNodesHaveNotProvedIsNotReverted(t *testing.T) {
+func TestARevertWaitsForAConflictingCommitButNotForABusyBranch(t *testing.T) {
 	l := reverting(t, 10)
-	l.Merge("bad")
-	l.FailedOn("builder-a", "bad")
-	l.FailedOn("builder-a", "bad")
-	if pending(l, "bad") || !strings.Contains(refusal(l, "bad"), "only one builder") {
-		t.Errorf("after failures on one builder: %v", l.Svc().CommitByID("bad"))
+	l.Merge("bad", "conflicts", "other", "another")
+	l.Broke("bad")
+	waits := func(conflicting ...string) bool { return l.Svc().MayBeFixed(l.Svc().CommitByID("bad"), conflicting) }
+	if waits() || !waits("conflicts") || !waits("not yet seen") {
+		t.Errorf("it waits: %v, %v, %v", waits(), waits("conflicts"), waits("not yet seen"))
 	}
-
-	// A stolen relay can bring about a verdict, but has no host's key.
-	l = New(t, 3, nil)
-	spec := proto.CloneOf(l.Svc().Spec)
-	spec.Source.OnCulprit = api.Source_ON_CULPRIT_REVERT
-	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
-	l.Merge("sound", "framed")
-	l.Built("sound", "framed")
-	id := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: 1}}}).Rollout
-	l.Must(open(id, 0))
-	l.Must(succeed(id, 3))
-	id = l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: 2}}}).Rollout
-	l.Must(open(id, 0))
-	l.Must(&api.Command{Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: id, Cause: api.Cause_CAUSE_VERDICT, Reason: "crashed"}}})
-	if pending(l, "framed") || !strings.Contains(refusal(l, "framed"), "two hosts") {
-		t.Errorf("after a verdict without proofs: %v", l.Svc().CommitByID("framed"))
+	if l.FailedOn("builder-a", "conflicts"); waits("conflicts") {
+		t.Error("it waits for a commit that has failed too")
 	}
 }
 
@@ -190,14 +294,20 @@ func TestARefusedRevertIsAnnouncedOnceAndTriedAgainWhenTheSourceChanges(t *testi
 	}
 }
 
-func TestARevertThatAForcePushRemovesIsNotRepeated(t *testing.T) {
+func TestACulpritThatAForcePushBringsBackIsRevertedAgain(t *testing.T) {
 	l := reverting(t, 10)
 	l.Merge("bad", "later")
 	l.Broke("bad")
 	observe(l, &api.Commit{Id: "revert", Reverts: []string{"bad"}})
+	l.Built("revert")
+	id := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: 4}}}).Rollout
+	l.Must(open(id, 0))
+	l.Must(succeed(id, 3))
+
 	seen := &api.ObserveCommitsRequest{After: "revert", Rewritten: true, Fork: "later", Commits: []*api.Commit{{Id: "other"}}}
 	l.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: seen}})
-	if bad := l.Svc().CommitByID("bad"); bad.RevertedBy != "" || l.Svc().RevertWanted(bad) || l.Svc().CommitByID("later").Without != nil {
+	l.Broke("other")
+	if !pending(l, "bad") || !slices.Equal(l.Culprits(), []string{"bad"}) || l.Svc().CommitByID("later").Without != nil {
 		t.Errorf("the commits are %v", l.Svc().Commits)
 	}
 }

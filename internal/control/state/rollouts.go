@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -92,19 +93,16 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	}
 	// An order can come before the leader has put a new host in its stage. The rollout must count that host all the same.
 	undo := s.regroup(svc)
-	r, err := s.newRollout(svc, cmd.By, build, commit)
+	r, err := s.rolloutOfBuild(svc, cmd.By, build, commit)
 	if undo(); err != nil {
 		return nil, err
 	}
-	if svc.meantForBuild(cmd.By, build.Id) {
-		svc.restoreSettings(r)
-	}
 	if running != nil {
-		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN,
+		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN,
 			fmt.Sprintf("overtaken by rollout %s, ordered by %s", r.Id, cmd.By))
 	}
 	s.regroup(svc)
-	svc.accept(r)
+	svc.accept(r, svc.waitingChanges())
 	s.record(cmd.By, "started rollout %s of build %s to %s", r.Id, fleet.Short(build.Id), svc.Name())
 	return r, nil
 }
@@ -116,8 +114,8 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 	}
 	if req.Build != "" {
 		build, err := FindBuild(req.Build, svc)
-		if err == nil && svc.onlyForTrial(build.Id) {
-			err = reject(Conflict, "build %s leaves out a reverted commit, and is not on the branch: ship the revert", fleet.Short(build.Id))
+		if err == nil && svc.offTheBranch(build.Id) {
+			err = reject(Conflict, "build %s leaves out a commit of the branch: ship a commit with --commit", fleet.Short(build.Id))
 		}
 		return build, nil, err
 	}
@@ -125,8 +123,8 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 	switch {
 	case err != nil:
 		return nil, nil, err
-	case c.RevertedWith != "" || len(c.Without) > 0:
-		return nil, nil, reject(Conflict, "commit %s contains a culprit that has been reverted: ship the revert, or a later commit",
+	case c.RevertedWith != "" || len(c.Without) > 0 && !svc.MayPrefetch(c):
+		return nil, nil, reject(Conflict, "commit %s contains a suspect or a culprit: ship its revert, or a later commit",
 			fleet.Short(c.Id))
 	case c.BuildFailure != "":
 		return nil, nil, reject(Conflict, "commit %[1]s did not build: see `fleetwave where %[1]s`, "+
@@ -140,45 +138,63 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 	return svc.Build(c.Build), c, nil
 }
 
-// newRollout returns a rollout with its counted hosts, release and policy fixed. It does not change the state.
-func (s *State) newRollout(svc *Service, by string, build *api.Build, commit *api.Commit) (*api.Rollout, error) {
-	if bar := svc.Barred(build.Id); bar != nil {
-		return nil, reject(Conflict, "build %[1]s is barred (%[2]s): ship a different one or, if the build was not at fault, "+
-			"have an admin run `fleetwave unbar %[3]s %[1]s --reason ...`", fleet.Short(build.Id), bar.Reason, svc.Name())
+// offTheBranch reports whether a build was made without some commit, and no commit on the branch has the same bytes.
+func (svc *Service) offTheBranch(build string) bool {
+	var asItIs, without bool
+	for _, c := range svc.Commits {
+		for _, r := range c.Results {
+			asItIs, without = asItIs || r.Build == build && len(r.Without) == 0, without || r.Build == build && len(r.Without) > 0
+		}
 	}
-	return s.newRolloutIn(svc, 0, by, build, commit)
+	return without && !asItIs && !slices.ContainsFunc(svc.Good(), func(r *api.Release) bool { return r.Build == build })
 }
 
-func (s *State) newRolloutIn(svc *Service, stage int, by string, build *api.Build, commit *api.Commit) (*api.Rollout, error) {
+// rolloutOfBuild returns a rollout that brings a build to the first stage, with every waiting change. The commit may be nil.
+func (s *State) rolloutOfBuild(svc *Service, by string, build *api.Build, commit *api.Commit) (*api.Rollout, error) {
+	const remedy = "ship a different one or, if the build was not at fault, have an admin run `fleetwave unbar %[2]s %[1]s --reason ...`"
+	if bar := svc.Barred(build.Id); bar != nil {
+		return nil, reject(Conflict, "build %[1]s is barred (%[3]s): "+remedy, fleet.Short(build.Id), svc.Name(), bar.Reason)
+	}
+	e := svc.line.Entry(commit)
+	if e == nil && svc.heldBack(build.Id) || e != nil && e.Status == Failed {
+		return nil, reject(Conflict, "build %[1]s has failed on the canaries, and has not been cleared: "+remedy, fleet.Short(build.Id), svc.Name())
+	}
+	release := &api.Release{Build: build.Id, SizeBytes: build.SizeBytes, Commit: commit.GetId(), Without: commit.GetWithout()}
+	if e != nil {
+		release.BuiltFrom = e.attempts.settled.GetBuiltFrom()
+	}
+	r, err := s.newRollout(svc, 0, by, svc.withSettings(release, svc.waitingChanges()))
+	if err == nil {
+		r.FromSeq, r.ToSeq = min(svc.ShippedSeq, commit.GetSeq()), commit.GetSeq()
+	}
+	return r, err
+}
+
+// newRollout returns a rollout of a release, which it takes over, with its counted hosts and policy fixed. It does not change the state.
+func (s *State) newRollout(svc *Service, stage int, by string, release *api.Release) (*api.Rollout, error) {
 	counted, stageName := s.CountedIn(svc, stage), at(svc.Spec.Stages, stage).GetName()
 	if counted.IsEmpty() {
 		return nil, reject(Conflict, "no host matches %s%s: enrol some, or change `hosts` in its service file",
 			svc.Name(), suffix(" in stage ", stageName))
 	}
-
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", build.Id, s.data.Serial, s.data.Now.WallUnixMs))
-	id := hex.EncodeToString(sum[:6])
-	var canaries []byte
-	if hosts := roaring.And(s.outOfCountAsCanaries(svc), s.HostsIn(svc, stage)); !hosts.IsEmpty() {
-		canaries = fleet.EncodeHosts(hosts)
-	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", release.Build, s.data.Serial, s.data.Now.WallUnixMs))
+	release.Rollout = hex.EncodeToString(sum[:6])
 	return &api.Rollout{
-		Id: id, Service: svc.Name(), Previous: svc.StableIn(stage), Policy: svc.Spec.Policy, OrderedBy: by, Accepted: s.data.Now,
-		Stage: stageName, StageIndex: uint32(stage),
-		Release: &api.Release{
-			Id: fleet.ReleaseID(build.Id, svc.settings()), Build: build.Id, Run: svc.settings(),
-			SizeBytes: build.SizeBytes, Rollout: id, Commit: commit.GetId(), SettingsRevision: svc.settingsRevision(),
-			Sequence: svc.nextSequence(),
-		},
-		CountedHosts: fleet.EncodeHosts(counted), HostCount: uint32(counted.GetCardinality()), CanaryHosts: canaries,
-		FromSeq: min(svc.ShippedSeq, commit.GetSeq()), ToSeq: commit.GetSeq(), IgnoredHosts: encodeIfAny(svc.ignoredAmong(s.countableIn(svc, stage))),
-		SettingsRevision: svc.SettingsRevision, SettingsWithheld: svc.SettingsWithdrawnWith != "",
+		Id: release.Rollout, Service: svc.Name(), Release: release, Previous: svc.StableIn(stage), Policy: svc.Spec.Policy,
+		OrderedBy: by, Accepted: s.data.Now, Stage: stageName, StageIndex: uint32(stage), SettingsRevision: release.SettingsRevision,
+		CountedHosts: fleet.EncodeHosts(counted), HostCount: uint32(counted.GetCardinality()),
+		CanaryHosts:  encodeIfAny(roaring.And(s.outOfCountAsCanaries(svc), s.HostsIn(svc, stage))),
+		IgnoredHosts: encodeIfAny(svc.ignoredAmong(s.countableIn(svc, stage))),
 	}, nil
 }
 
-func (svc *Service) accept(r *api.Rollout) {
-	svc.Rollouts, svc.Next = append(svc.Rollouts, r), nil
-	svc.LastSequence = r.Release.Sequence
+// accept starts a rollout in the first stage, which carries these changes to the settings.
+func (svc *Service) accept(r *api.Rollout, changes []*api.SettingsChange) {
+	r.SettingsRevision, r.SettingsWithheld = svc.SettingsRevision, len(fleet.ChangedSettings(svc.next, svc.Spec.Run)) > 0
+	svc.Rollouts, svc.Next, svc.LastSequence = append(svc.Rollouts, r), nil, r.Release.Sequence
+	for _, change := range changes {
+		change.Rollout, change.Sequence = r.Id, r.Release.Sequence
+	}
 }
 
 // running returns the running rollout, or an error if that does not have this id.
@@ -249,7 +265,10 @@ func (s *State) openWave(svc *Service, open *api.OpenWave) error {
 	if InLastWave(r) {
 		svc.WaveHosts = nil
 	} else {
-		svc.WaveHosts = fleet.EncodeHosts(roaring.Or(Hosts(svc.WaveHosts), added))
+		added.Or(Hosts(svc.WaveHosts))
+		wave := OpenWave(r)
+		svc.WaveHosts = fleet.EncodeHosts(added)
+		wave.ExtraHosts = max(wave.Size, uint32(added.AndCardinality(Hosts(r.CountedHosts)))) - wave.Size
 	}
 	return nil
 }
@@ -287,7 +306,7 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 
 	ending := &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED, Decided: cmd.Decided, HealthyCount: uint32(healthy)}
 	ending.Reason = fmt.Sprintf("%d of %d hosts proved healthy through the last bake", healthy, r.HostCount)
-	if ending.Canaries = s.hostNames(Hosts(r.CanaryHosts)); len(ending.Canaries) > 0 {
+	if ending.Canaries = s.HostNames(Hosts(r.CanaryHosts)); len(ending.Canaries) > 0 {
 		all := int(r.HostCount) + len(ending.Canaries)
 		ending.Reason += fmt.Sprintf(" (%.1f%% of %d, with the %d canaries that are out of the count)",
 			100*float64(healthy)/float64(all), all, len(ending.Canaries))
@@ -306,53 +325,49 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 		recall.Superseded = true
 	}
 	svc.markShipped(r)
+	s.endIncident(svc, api.Incident_KIND_PROGRAMS, OpenWave(r).Opened.FleetMs)
 	svc.dropOldBases()
 	return nil
 }
 
 func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 	r, err := svc.running(failure.Rollout)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case failure.Cause == api.Cause_CAUSE_VERDICT && len(r.Waves) > 0:
-	case failure.Cause == api.Cause_CAUSE_STALLED && len(r.Waves) > 0:
-	case failure.Cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
-	case failure.Cause == api.Cause_CAUSE_OVERTAKEN && svc.BuildLost(r):
+	}
+	hosts, err := fleet.DecodeHosts(failure.FailedHosts)
+	switch cause, opened := failure.Cause, len(r.Waves) > 0; {
+	case cause == api.Cause_CAUSE_VERDICT && opened:
+		s.withdraw(svc, withdrawal{
+			bad: r, cause: cause, reason: failure.Reason, decided: cmd.Decided, by: "the verdict in stage " + r.Stage, comment: failure.Reason,
+		})
+	case cause == api.Cause_CAUSE_INCIDENT && opened && err == nil:
+		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
+		s.beginIncident(svc, api.Incident_KIND_PROGRAMS, failure.Reason, s.RegionsOf(hosts), s.HostNames(hosts))
+	case cause == api.Cause_CAUSE_STALLED && opened, cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
+		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
+		if r.SettingsOnly { // They go ahead of every commit, and so must not keep trying.
+			svc.rejectChanges(svc.changesIn(r.Release.Sequence-1, r.Release), r, false)
+		}
+	case cause == api.Cause_CAUSE_OVERTAKEN && svc.BuildLost(r):
+		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
 	default:
-		return reject(Conflict, "rollout %s has given no grounds for %v", r.Id, failure.Cause)
-	}
-	if r.StageIndex > 0 && failure.Cause == api.Cause_CAUSE_VERDICT {
-		s.rejectInLaterStage(svc, cmd.Decided, failure.Reason)
-	} else {
-		s.rollBack(svc, cmd.Decided, failure.Cause, failure.Reason)
-	}
-	if proven, err := fleet.DecodeHosts(failure.FailedHosts); err == nil && svc.Barred(r.Release.Build) != nil {
-		svc.Barred(r.Release.Build).ProvedBy = s.hostNames(proven)
-	}
-	// A verdict blames the settings only if the build is the stable one. A new build may be at fault itself, and its fix
-	// may need the new settings.
-	sameBuild := r.StageIndex == 0 && r.Release.Build == svc.Stable().GetBuild()
-	if failure.Cause == api.Cause_CAUSE_VERDICT && sameBuild && svc.keepsChanges(r.Release, svc.Stable()) {
-		svc.SettingsWithdrawnWith = r.Id
+		return reject(Conflict, "rollout %s has given no grounds for %v", r.Id, cause)
 	}
 	return nil
 }
 
-// rollBack ends the running rollout as rolled back. That removes its assignment from the goal, so all its hosts return
+// endRolledBack ends the running rollout as rolled back. That removes its assignment from the goal, so all its hosts return
 // to the stable release at once.
-func (s *State) rollBack(svc *Service, decided *api.Stamp, cause api.Cause, reason string) {
-	r := svc.Running()
-	if cause == api.Cause_CAUSE_VERDICT || cause == api.Cause_CAUSE_OPERATOR {
-		svc.bar(r, cause, reason)
-	}
-	s.endRolledBack(svc, decided, cause, reason)
-}
-
-// endRolledBack is rollBack without the bar.
 func (s *State) endRolledBack(svc *Service, decided *api.Stamp, cause api.Cause, reason string) {
 	r := svc.Running()
-	s.recall(svc, r, decided)
+	if stage := int(r.StageIndex); len(r.Waves) > 0 && r.Release.Id != svc.StableIn(stage).GetId() {
+		hosts := svc.WaveHosts
+		if InLastWave(r) {
+			hosts = fleet.EncodeHosts(s.HostsIn(svc, stage))
+		}
+		s.recall(svc, r, hosts, decided)
+	}
 	s.end(svc, &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: cause, Reason: reason, Decided: decided})
 	svc.Next = nil
 }
@@ -368,7 +383,6 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 		svc.Turns = nil
 	}
 	svc.EndedIndex = s.data.Index
-	svc.settleSettingsRequest(r)
 	if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
 		svc.notify(r, "rollout.succeeded")
 	} else {
@@ -379,6 +393,15 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 // notify queues an event's webhooks in the same command as the event, so that a change of leader cannot lose them.
 func (svc *Service) notify(r *api.Rollout, event string) {
 	svc.announce(r.Id+"-"+strings.TrimPrefix(event, "rollout."), &api.Notice{Type: event, Rollout: r.Id})
+}
+
+// announce queues one webhook for each receiver, in the same command as the event.
+func (svc *Service) announce(id string, event *api.Notice) {
+	for i, url := range svc.Spec.Notify {
+		notice := proto.CloneOf(event)
+		notice.Id, notice.Url = fmt.Sprintf("%s-%d", id, i), url
+		svc.Outbox = newest(append(svc.Outbox, notice), keptNotices)
+	}
 }
 
 // stopTrain freezes a service that ships from a branch, so that the next train does not bring back what an operator has
@@ -410,7 +433,10 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 	case api.SteerRequest_ACTION_ABORT:
 		did = "aborted"
 		reason := "aborted by " + cmd.By + suffix(": ", req.Reason)
-		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, reason)
+		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, reason)
+		if r.StageIndex == 0 && r.Previous != nil {
+			svc.rejectChanges(svc.changesIn(r.Release.Sequence-1, r.Release), r, true)
+		}
 		if r.ChosenBecause != "" {
 			svc.stopTrain(r, reason)
 		}

@@ -39,12 +39,17 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 	secrets := append(slices.Clone(s.data.Secrets), secret)
 
 	svc, _ := s.Service(secret.Service)
-	if svc != nil && slices.ContainsFunc(fleet.SecretRefs(svc.Spec.Run), func(ref *api.SecretRef) bool { return ref.Name == secret.Name }) {
+	if svc != nil {
 		spec := proto.CloneOf(svc.Spec)
 		if err := fleet.PinSecrets(spec, secrets); err != nil {
 			return reject(Invalid, "%v", err)
 		}
-		s.reviseSecrets(svc, spec, cmd)
+		if !proto.Equal(spec, svc.Spec) {
+			svc.Spec, svc.SettingsRevision = spec, svc.SettingsRevision+1
+		}
+		// It is queued even if the newest settings do not use the secret, since a rollback may bring back some that do.
+		s.enqueue(svc, cmd, &api.SettingsChange{Secret: &api.SecretRef{Name: secret.Name, Version: secret.Version, Id: secret.Id}})
+		s.refresh(svc)
 	}
 	s.data.Secrets = secrets
 	s.dropSecrets(func(old *api.Secret) bool {
@@ -52,21 +57,6 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 	})
 	s.record(cmd.By, "set secret %s of %s, to version %d", secret.Name, secret.Service, secret.Version)
 	return nil
-}
-
-// reviseSecrets makes a revision in which only the version of a secret differs. If the settings had been withdrawn, they
-// stay so unless new versions have replaced everything that the undone release changed.
-func (s *State) reviseSecrets(svc *Service, spec *api.Service, cmd *api.Command) {
-	svc.Spec = spec
-	svc.SettingsRevision++
-	if svc.SettingsWithdrawnWith != "" {
-		_, undone, err := s.FindRollout(svc.SettingsWithdrawnWith)
-		if err == nil && !svc.keepsChanges(undone.Release, svc.Stable()) {
-			svc.SettingsWithdrawnWith = ""
-		}
-	}
-	s.requestSettings(svc, cmd)
-	s.refresh(svc)
 }
 
 func (s *State) deleteSecret(by string, req *api.DeleteSecretRequest) error {
@@ -80,6 +70,9 @@ func (s *State) deleteSecret(by string, req *api.DeleteSecretRequest) error {
 			req.Name, req.Service, keptGoodReleases)
 	}
 	s.dropSecrets(named)
+	if svc != nil {
+		svc.Changes = slices.DeleteFunc(svc.Changes, func(change *api.SettingsChange) bool { return change.Secret.GetName() == req.Name })
+	}
 	s.record(by, "deleted secret %s of %s", req.Name, req.Service)
 	return nil
 }
@@ -94,27 +87,27 @@ func (svc *Service) liveSettings() []*api.Run {
 	if svc == nil {
 		return nil
 	}
-	runs := []*api.Run{svc.Spec.Run, svc.Running().GetRelease().GetRun()}
-	for _, release := range slices.Concat(svc.Good, fleet.Releases(svc.Goal)) {
+	runs := []*api.Run{svc.Spec.Run, svc.next, svc.Running().GetRelease().GetRun()}
+	for _, release := range slices.Concat(svc.Good(), fleet.Releases(svc.Goal)) {
 		runs = append(runs, release.Run)
 	}
 	return runs
 }
 
-func refersTo(secret *api.Secret) func(*api.SecretRef) bool {
-	return func(ref *api.SecretRef) bool { return ref.Id == secret.Id }
+func refersTo(id string) func(*api.SecretRef) bool {
+	return func(ref *api.SecretRef) bool { return ref.Id == id }
 }
 
 func (svc *Service) usesSecret(secret *api.Secret) bool {
 	return slices.ContainsFunc(svc.liveSettings(), func(run *api.Run) bool {
-		return slices.ContainsFunc(fleet.SecretRefs(run), refersTo(secret))
+		return slices.ContainsFunc(fleet.SecretRefs(run), refersTo(secret.Id))
 	})
 }
 
 // upcomingSecrets returns the variables of the newest settings, if those use other secrets than the stable release does.
 // Hosts then fetch the secrets while they wait for their wave.
 func (svc *Service) upcomingSecrets() *api.Run {
-	next := svc.settings()
+	next := svc.next
 	refs := fleet.SecretRefs(next)
 	same := func(a, b *api.SecretRef) bool { return a.Id == b.Id }
 	if svc.Deleted || len(refs) == 0 || slices.EqualFunc(refs, fleet.SecretRefs(svc.Stable().GetRun()), same) {
@@ -137,7 +130,7 @@ func (s *State) SecretsFor(caller *api.Node, service string, ids []string) (secr
 		allowed = append(allowed, fleet.SecretsOn(run, host)...)
 	}
 	for _, secret := range s.data.Secrets {
-		if secret.Service == service && slices.Contains(ids, secret.Id) && slices.ContainsFunc(allowed, refersTo(secret)) {
+		if secret.Service == service && slices.Contains(ids, secret.Id) && slices.ContainsFunc(allowed, refersTo(secret.Id)) {
 			secrets = append(secrets, secret)
 		}
 	}

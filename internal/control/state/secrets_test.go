@@ -92,7 +92,7 @@ func TestAGoodSecretReplacesARejectedOneButBringsNothingElseBack(t *testing.T) {
 		t.Errorf("hosts are not told to fetch the new version: %v", l.Svc().Goal)
 	}
 	l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
-	if l.Svc().SettingsWaiting() || l.Svc().Barred(BuildID("v1")) != nil {
+	if l.Svc().DueChanges() != nil || l.Svc().Barred(BuildID("v1")) != nil {
 		t.Fatal("the rejected secret is tried again, or the build is barred for it")
 	}
 	l.Must(setSecret("main", "main-3"))
@@ -103,11 +103,25 @@ func TestAGoodSecretReplacesARejectedOneButBringsNothingElseBack(t *testing.T) {
 		t.Errorf("the versions that are kept are %s", got)
 	}
 
-	setEnv(l, "MODE", "bad")
+	// A variable and a secret fail together. Each then has a try by itself, and only the variable stays out.
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Run.Env = map[string]string{"MODE": "bad"}
+	l.Must(&api.Command{RollOut: true, Kind: &api.Command_ApplyService{ApplyService: spec}})
+	for tries := 0; l.Svc().DueChanges() != nil; tries++ {
+		if id := settingsOpened(l); tries == 3 {
+			t.Fatal("the changes keep rolling out")
+		} else if l.Svc().Running().Release.Run.Env["MODE"] == "bad" {
+			l.Must(fail(id, api.Cause_CAUSE_VERDICT))
+		} else {
+			l.Must(succeed(id, 3))
+		}
+	}
+	if got := l.Svc().Stable().Run.Secrets["PASSWORD"].Id; got != "main-4" {
+		t.Errorf("the variable took the secret with it, and hosts have %s", got)
+	}
 	l.Must(setSecret("main", "main-5"))
-	l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
-	l.Must(setSecret("main", "main-6"))
-	if l.Svc().SettingsWaiting() {
-		t.Error("setting a secret brings back a variable that was withdrawn")
+	settingsOpened(l)
+	if run := l.Svc().Running().Release.Run; run.Env["MODE"] == "bad" || run.Secrets["PASSWORD"].Id != "main-5" {
+		t.Errorf("setting a secret rolls out %v", run)
 	}
 }

@@ -23,22 +23,32 @@ type Service struct {
 	members, canaries *roaring.Bitmap
 	membersVersion    uint64
 	// selected has, for each stage, the members whose labels put them there. It is as recent as members.
-	selected   []*roaring.Bitmap
-	bars       map[barKey]*api.Bar
-	canaryRuns map[string][]*api.CanaryRun // those that have ended, by build
-	// digest is that of the settings in digested.
-	digested *api.Run
-	digest   string
+	selected []*roaring.Bitmap
+
+	// The rest is derived from the record.
+	bars   map[string]*api.Bar         // by build
+	runsOf map[string][]*api.CanaryRun // those that have ended, by build
+	// next is the settings that the next build gets, and nextDigest names them.
+	next       *api.Run
+	nextDigest string
+	line       Line
+	agenda     []*Entry
 }
 
 func newService(record *api.ServiceRecord) *Service {
-	svc := &Service{ServiceRecord: record, bars: map[barKey]*api.Bar{}}
+	svc := &Service{ServiceRecord: record}
 	svc.forgetMembers()
 	svc.setCanaryRuns(record.CanaryRuns)
-	for _, bar := range record.Bars {
-		svc.bars[barKey{bar.Build, bar.OnlyRelease}] = bar
-	}
+	svc.indexBars()
+	svc.deriveLine()
 	return svc
+}
+
+func (svc *Service) indexBars() {
+	svc.bars = make(map[string]*api.Bar, len(svc.Bars))
+	for _, bar := range svc.Bars {
+		svc.bars[bar.Build] = bar
+	}
 }
 
 // Name is the service's name.
@@ -56,10 +66,10 @@ func (svc *Service) Running() *api.Rollout {
 }
 
 // Stable returns the newest release that succeeded and was not withdrawn, or nil. With stages, it is the first stage's.
-func (svc *Service) Stable() *api.Release { return at(svc.Good, 0) }
+func (svc *Service) Stable() *api.Release { return svc.StableIn(0) }
 
 // fallback returns the good release before the stable one, or nil.
-func (svc *Service) fallback() *api.Release { return at(svc.Good, 1) }
+func (svc *Service) fallback() *api.Release { return at(svc.Good(), 1) }
 
 // at returns an entry of a list, or nil if there is none there.
 func at[T any](list []*T, i int) *T {
@@ -107,12 +117,11 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	}
 
 	svc := s.services[spec.Name]
-	revised := svc == nil || svc.revisedBy(spec.Run)
 	switch {
 	case (svc == nil || svc.Deleted) && len(slices.DeleteFunc(s.Services(), (*Service).GetDeleted)) >= maxServices:
 		return nil, reject(Conflict, "the fleet has %d services, which is the limit", maxServices)
 	case svc == nil:
-		svc = newService(&api.ServiceRecord{Spec: spec})
+		svc = newService(&api.ServiceRecord{Spec: spec, Stages: []*api.StageRecord{{}}})
 		s.services[spec.Name] = svc
 		s.data.Services = append(s.data.Services, svc.ServiceRecord)
 		slices.SortFunc(s.data.Services, func(a, b *api.ServiceRecord) int { return cmp.Compare(a.Spec.Name, b.Spec.Name) })
@@ -129,16 +138,13 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 		svc.setStages(spec.Stages)
 	}
 	if !proto.Equal(svc.Spec.Source, spec.Source) {
-		svc.sourceChanged()
+		svc.sourceChanged(spec.Source)
 	}
+	s.applySettings(svc, cmd, spec.Run)
 	svc.Spec, svc.Deleted = spec, false
 	svc.forgetMembers()
 	_ = s.regroupStages(svc) // If a rollout is running, the leader regroups afterwards.
 	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })
-	if revised {
-		svc.SettingsRevision, svc.SettingsWithdrawnWith = svc.SettingsRevision+1, ""
-	}
-	s.requestSettings(svc, cmd)
 	s.record(cmd.By, "applied service %s", spec.Name)
 	for _, build := range cmd.LiftBars {
 		s.liftBar(svc, cmd.By, build, "the settings that it ran under have been replaced")
@@ -148,16 +154,18 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 
 func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	if svc.Running() != nil {
-		s.rollBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, cmd.By+" deleted the service")
+		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, cmd.By+" deleted the service")
 	}
-	svc.Deleted, svc.Good, svc.Builds, svc.FrozenBecause = true, nil, nil, ""
+	for _, stage := range svc.Stages {
+		stage.Good = nil
+	}
+	svc.Deleted, svc.Builds, svc.FrozenBecause = true, nil, ""
 	svc.Commits, svc.Head, svc.Next = nil, "", nil
 	svc.ShippedSeq, svc.ThawedSeq = 0, 0
-	svc.Outbox, svc.CanaryGroups = nil, nil
+	svc.CanaryGroups, svc.CanaryRounds, svc.DoubtedHosts, svc.Incidents = nil, nil, nil, nil
 	svc.setCanaryRuns(nil)
-	svc.SettingsRequested = nil
+	svc.Outbox, svc.Changes, svc.Recalls = nil, nil, nil
 	s.dropSecrets(func(secret *api.Secret) bool { return secret.Service == svc.Name() })
-	svc.SettingsWithdrawnWith, svc.Recalls = "", nil
 	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
 }
 

@@ -9,39 +9,112 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// settings returns the settings (the run section of the service file) for the next rollout. Each change to them is a
-// revision. A rollout uses the newest revision. If that was withdrawn along with a release that contained it, the
-// rollout uses the stable release's settings instead.
-func (svc *Service) settings() *api.Run {
-	if svc.SettingsWithdrawnWith != "" {
-		return svc.Stable().Run
-	}
-	return svc.Spec.Run
+// The settings are the run section of the service file. Each application of a different one is a change, and so is each new
+// version of a secret. A new release has the stable release's settings with the waiting changes on top. A change that has been
+// rejected stays out until somebody makes it again.
+
+// settingsDigest names one version of the settings.
+func settingsDigest(run *api.Run) string { return fleet.ReleaseID("", run) }
+
+// sameSubject reports whether two changes are both of the run section, or both of one secret. The later replaces the earlier.
+func sameSubject(a, b *api.SettingsChange) bool { return a.Secret.GetName() == b.Secret.GetName() }
+
+// enqueue adds a change. An earlier one with the same subject is forgotten, unless hosts have it or are getting it.
+func (s *State) enqueue(svc *Service, cmd *api.Command, change *api.SettingsChange) {
+	change.Revision, change.Author, change.Made, change.Held = svc.SettingsRevision, cmd.By, s.data.Now, !cmd.RollOut
+	svc.Changes = append(slices.DeleteFunc(svc.Changes, func(old *api.SettingsChange) bool {
+		return sameSubject(old, change) && old.State != api.SettingsChange_STATE_SHIPPED && !svc.carrying(old)
+	}), change)
 }
 
-// settingsRevision returns the revision that those settings come from.
-func (svc *Service) settingsRevision() uint32 {
-	if svc.SettingsWithdrawnWith != "" {
-		return svc.Stable().SettingsRevision
-	}
-	return svc.SettingsRevision
+func (svc *Service) carrying(change *api.SettingsChange) bool {
+	return svc.Running() != nil && change.Rollout == svc.Running().Id
 }
 
-// revisedBy reports whether applying these settings makes a new revision. Applying withdrawn settings again does, even
-// if they are unchanged.
-func (svc *Service) revisedBy(run *api.Run) bool {
-	return svc.SettingsWithdrawnWith != "" || !proto.Equal(svc.Spec.Run, run)
+// applySettings takes the run section of a file that is being applied, before that replaces the service's own.
+func (s *State) applySettings(svc *Service, cmd *api.Command, run *api.Run) {
+	latest := svc.latestApplied()
+	if svc.SettingsRevision == 0 || !proto.Equal(svc.Spec.Run, run) || latest.GetState() == api.SettingsChange_STATE_REJECTED {
+		svc.SettingsRevision++
+		s.enqueue(svc, cmd, &api.SettingsChange{Run: run})
+	} else if latest != nil {
+		latest.Held = !cmd.RollOut
+	}
 }
 
-// keepsChanges reports whether the newest settings still contain any of the changes between the release before and this
-// release. If so, undoing the release must withdraw the settings, or the next rollout would bring the change back.
-func (svc *Service) keepsChanges(release, before *api.Release) bool {
-	if release == nil || before == nil {
-		return false
+// latestApplied returns the newest change of the run section, or nil if that shipped long ago.
+func (svc *Service) latestApplied() (latest *api.SettingsChange) {
+	for _, change := range svc.Changes {
+		if change.Run != nil {
+			latest = change
+		}
 	}
-	changedSince := fleet.ChangedSettings(release.Run, svc.Spec.Run)
-	return slices.ContainsFunc(fleet.ChangedSettings(before.Run, release.Run),
-		func(key string) bool { return !slices.Contains(changedSince, key) })
+	return latest
+}
+
+// SettingsRejectedWith returns the rollout with which the run section that was applied last has been rejected, or is empty.
+func (svc *Service) SettingsRejectedWith() string {
+	if latest := svc.latestApplied(); latest.GetState() == api.SettingsChange_STATE_REJECTED {
+		return latest.Rollout
+	}
+	return ""
+}
+
+// waitingChanges returns the changes that go out with the next build, oldest first.
+func (svc *Service) waitingChanges() (waiting []*api.SettingsChange) {
+	for _, change := range svc.Changes {
+		if change.State != api.SettingsChange_STATE_REJECTED {
+			waiting = slices.DeleteFunc(waiting, func(old *api.SettingsChange) bool { return sameSubject(old, change) })
+		}
+		if change.State == api.SettingsChange_STATE_WAITING {
+			waiting = append(waiting, change)
+		}
+	}
+	return waiting
+}
+
+// DueChanges returns the changes that are to roll out by themselves now, on the stable build. They go together, unless they
+// have failed together.
+func (svc *Service) DueChanges() []*api.SettingsChange {
+	due := slices.DeleteFunc(svc.waitingChanges(), (*api.SettingsChange).GetHeld)
+	if i := slices.IndexFunc(due, func(change *api.SettingsChange) bool { return change.Alone && svc.alters(change) }); i >= 0 {
+		return due[i : i+1]
+	}
+	if !svc.alters(due...) {
+		return nil
+	}
+	return due
+}
+
+// alters reports whether some changes would make a difference to the stable release.
+func (svc *Service) alters(changes ...*api.SettingsChange) bool {
+	return len(changes) > 0 && svc.Stable() != nil && !proto.Equal(svc.Stable().Run, svc.settingsWith(changes))
+}
+
+// settingsWith returns the stable release's settings with some changes on top. A first release has the newest of everything.
+func (svc *Service) settingsWith(changes []*api.SettingsChange) *api.Run {
+	if svc.Stable() == nil {
+		return svc.Spec.Run
+	}
+	run := svc.Stable().Run
+	for _, change := range changes {
+		// A secret keeps its version through a change of the run section. One that is new there gets its newest.
+		versions := slices.Concat(fleet.SecretRefs(svc.Spec.Run), fleet.SecretRefs(run))
+		if change.Run != nil {
+			run = change.Run
+		} else {
+			versions = append(versions, change.Secret)
+		}
+		run = proto.CloneOf(run)
+		for _, ref := range fleet.SecretRefs(run) {
+			for _, version := range versions {
+				if version.Name == ref.Name {
+					ref.Version, ref.Id = version.Version, version.Id
+				}
+			}
+		}
+	}
+	return run
 }
 
 // PendingSettings describes the newest settings, if they neither run nor are rolling out. Otherwise it returns nil.
@@ -53,103 +126,76 @@ func (svc *Service) PendingSettings() *api.PendingSettings {
 	if newest == nil || proto.Equal(newest.Run, svc.Spec.Run) {
 		return nil
 	}
-	return &api.PendingSettings{
-		Revision: svc.SettingsRevision, Changes: fleet.ChangedSettings(newest.Run, svc.Spec.Run),
-		WithdrawnWith: svc.SettingsWithdrawnWith, RollOut: svc.SettingsWaiting(),
+	pending := &api.PendingSettings{
+		Revision: svc.SettingsRevision, Changes: fleet.ChangedSettings(newest.Run, svc.next), Rejected: fleet.ChangedSettings(svc.next, svc.Spec.Run),
+		RollOut: slices.ContainsFunc(svc.waitingChanges(), func(c *api.SettingsChange) bool { return !c.Held && !svc.carrying(c) && svc.alters(c) }),
 	}
-}
-
-// BarredUnderReplaced returns the builds that were barred under the revision that these settings would replace, oldest
-// first. If the settings are unchanged it returns none or, with orLast, those barred under the previous revision.
-func (svc *Service) BarredUnderReplaced(run *api.Run, orLast bool) (builds []string) {
-	revision := svc.SettingsRevision
-	if !svc.revisedBy(run) {
-		if !orLast {
-			return nil
-		}
-		revision--
-	}
-	for _, bar := range svc.Bars {
-		// A bar on a build with particular settings does not prevent running it with others.
-		inTheWay := bar.OnlyRelease == "" || bar.OnlyRelease == fleet.ReleaseID(bar.Build, run)
-		if bar.SettingsRevision == revision && inTheWay && !slices.Contains(builds, bar.Build) {
-			builds = append(builds, bar.Build)
+	for _, change := range svc.Changes {
+		if change.State == api.SettingsChange_STATE_REJECTED && len(fleet.ChangedSettings(newest.Run, svc.next)) == 0 {
+			pending.Changes, pending.WithdrawnWith = pending.Rejected, change.Rollout
 		}
 	}
-	return builds
+	return pending
 }
 
-// requestSettings notes who gave the newest settings, and whether they are to roll out by themselves.
-func (s *State) requestSettings(svc *Service, cmd *api.Command) {
-	svc.SettingsAuthor, svc.SettingsRequested = cmd.By, nil
-	if cmd.RollOut {
-		svc.SettingsRequested = s.data.Now
-	}
-}
-
-// SettingsWaiting reports whether the newest settings have yet to roll out by themselves. Settings that are barred with
-// the stable build cannot, and go out with the next build instead.
-func (svc *Service) SettingsWaiting() bool {
-	stable := svc.Stable()
-	return svc.SettingsRequested != nil && stable != nil && !proto.Equal(stable.Run, svc.settings()) && svc.Barred(stable.Build) == nil
-}
-
-// canarySettings returns the settings under which canaries try commits. Those that are about to roll out by themselves
-// are left out until they have succeeded, so that a fault in them is not blamed on a commit.
-func (svc *Service) canarySettings() *api.Run {
-	if svc.SettingsWaiting() {
-		return svc.Stable().Run
-	}
-	return svc.settings()
-}
-
-// rollOutSettings starts a rollout of the stable build with the newest settings.
+// rollOutSettings starts a rollout of the stable build with the changes that are due.
 func (s *State) rollOutSettings(svc *Service, revision uint32) (*api.Rollout, error) {
-	if !svc.SettingsWaiting() || revision != svc.SettingsRevision || svc.Running() != nil || svc.FrozenBecause != "" {
+	due := svc.DueChanges()
+	if len(due) == 0 || revision != svc.SettingsRevision || svc.Running() != nil || svc.FrozenBecause != "" {
 		return nil, reject(Conflict, "revision %d of the settings of %s cannot roll out now", revision, svc.Name())
 	}
-	stable := svc.Stable()
-	r, err := s.newRollout(svc, svc.SettingsAuthor, svc.Build(stable.Build), nil)
+	release := proto.CloneOf(svc.Stable())
+	r, err := s.newRollout(svc, 0, due[len(due)-1].Author, svc.withSettings(release, due))
 	if err != nil {
 		return nil, err
 	}
-	r.SettingsOnly, r.Release.Commit = true, stable.Commit
-	svc.accept(r)
+	r.SettingsOnly = true
+	svc.accept(r, due)
 	return r, nil
 }
 
-// settleSettingsRequest is called when a rollout has ended. Settings get one attempt, by themselves or with a build that
-// their author ships. If they only rode along with somebody else's build and that failed, they still get theirs.
-func (svc *Service) settleSettingsRequest(r *api.Rollout) {
-	attempted := r.OrderedBy == svc.SettingsAuthor && r.Ending.Cause != api.Cause_CAUSE_OVERTAKEN
-	if r.StageIndex == 0 && r.SettingsRevision == svc.SettingsRevision && (attempted || r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED) {
-		svc.SettingsRequested = nil
+// withSettings completes a release that is to enter the first stage with some changes.
+func (svc *Service) withSettings(release *api.Release, changes []*api.SettingsChange) *api.Release {
+	release.Run, release.SettingsRevision = svc.settingsWith(changes), svc.Stable().GetSettingsRevision()
+	for _, change := range changes {
+		release.SettingsRevision = max(release.SettingsRevision, change.Revision)
 	}
+	release.Id, release.Sequence = fleet.ReleaseID(release.Build, release.Run), svc.LastSequence+1
+	return release
 }
 
-// FailedUnderUntriedSettings reports whether a verdict rejected a build together with settings that no build had succeeded with,
-// and that the stable release does not have either. Such a verdict does not show which of the two was at fault.
-func (svc *Service) FailedUnderUntriedSettings(build string) bool {
-	for _, r := range slices.Backward(svc.Rollouts) {
-		if r.Release.Build == build && r.Ending.GetCause() == api.Cause_CAUSE_VERDICT {
-			return r.Previous != nil && !proto.Equal(r.Release.Run, r.Previous.Run) && !proto.Equal(r.Release.Run, svc.Stable().GetRun())
+// changesIn returns the changes that the releases in a range of sequences brought, and that made a difference to the last of them.
+func (svc *Service) changesIn(after uint64, last *api.Release) []*api.SettingsChange {
+	return slices.DeleteFunc(slices.Clone(svc.Changes), func(change *api.SettingsChange) bool {
+		brought := change.State == api.SettingsChange_STATE_SHIPPED || change.State == api.SettingsChange_STATE_WAITING && change.Sequence == last.Sequence
+		used := change.Secret == nil || slices.ContainsFunc(fleet.SecretRefs(last.Run), refersTo(change.Secret.Id))
+		return !brought || !used || change.Sequence <= after || change.Sequence > last.Sequence
+	})
+}
+
+// rejectChanges keeps some changes out, because of a rollout that has been undone. Unless an operator undid it, changes that
+// failed together first get a try each by itself, so that none takes another with it.
+func (svc *Service) rejectChanges(changes []*api.SettingsChange, r *api.Rollout, byOperator bool) {
+	for _, change := range changes {
+		if len(changes) > 1 && !byOperator && !change.Alone {
+			change.State, change.Alone = api.SettingsChange_STATE_WAITING, true
+			continue
+		}
+		change.State, change.Rollout = api.SettingsChange_STATE_REJECTED, r.Id
+		// A file that was applied meanwhile goes too if it still has any of what was rejected.
+		if latest := svc.latestApplied(); change.Run != nil && latest != change && keepsChanges(r.Previous.GetRun(), r.Release.Run, latest.Run) {
+			latest.State, latest.Rollout = api.SettingsChange_STATE_REJECTED, r.Id
 		}
 	}
-	return false
 }
 
-// meantForBuild reports whether settings that have just failed by themselves were probably written for this build. A
-// script that applies a file and then ships may need longer than the leader waits, and its new command or variables need
-// not suit the old build. That verdict must not leave the new build with the old settings.
-func (svc *Service) meantForBuild(shipper, build string) bool {
-	last := svc.Latest()
-	return last.GetSettingsOnly() && last.Id == svc.SettingsWithdrawnWith && last.OrderedBy == shipper &&
-		last.Ending.Cause == api.Cause_CAUSE_VERDICT && last.Release.Build != build
+// keepsChanges reports whether the latest settings still have any of the differences between two earlier versions.
+func keepsChanges(before, changed, latest *api.Run) bool {
+	changedSince := fleet.ChangedSettings(changed, latest)
+	return slices.ContainsFunc(fleet.ChangedSettings(before, changed), func(key string) bool { return !slices.Contains(changedSince, key) })
 }
 
-// restoreSettings ends the withdrawal of the newest settings, and gives them to a rollout that is about to be accepted.
-func (svc *Service) restoreSettings(r *api.Rollout) {
-	svc.SettingsWithdrawnWith, r.SettingsWithheld = "", false
-	r.Release.Run, r.Release.SettingsRevision = svc.Spec.Run, svc.SettingsRevision
-	r.Release.Id = fleet.ReleaseID(r.Release.Build, r.Release.Run)
+// SettingsChangedAt returns the fleet time of the latest change.
+func (svc *Service) SettingsChangedAt() int64 {
+	return at(svc.Changes, len(svc.Changes)-1).GetMade().GetFleetMs()
 }

@@ -13,26 +13,22 @@ import (
 )
 
 // This file moves releases through a service's stages. Each stage has its own hosts and its own good releases, and each
-// rollout is for one stage. Commits, ships, settings and canaries all lead into the first. A service without stages
-// behaves as if it had one, at position 0.
+// rollout is for one stage. Commits, ships, settings and canaries all lead into the first. A service whose file names no
+// stages has one.
 
 // maxWaiting limits the releases at one gate, because every member keeps their builds on its disk.
 const maxWaiting = 3
 
-// GoodIn returns the releases that succeeded in a stage and were not withdrawn, newest first.
-func (svc *Service) GoodIn(stage int) []*api.Release { return *svc.goodList(stage) }
+// goodIn returns the releases that succeeded in a stage and were not withdrawn, newest first.
+func (svc *Service) goodIn(stage int) []*api.Release { return svc.Stages[stage].Good }
 
-func (svc *Service) goodList(stage int) *[]*api.Release {
-	if stage == 0 {
-		return &svc.Good
-	}
-	return &svc.Stages[stage].Good
-}
+// Good returns the first stage's good releases, which include those of all the others.
+func (svc *Service) Good() []*api.Release { return svc.goodIn(0) }
 
 // StableIn returns the release that a stage runs between rollouts, or nil.
-func (svc *Service) StableIn(stage int) *api.Release { return at(svc.GoodIn(stage), 0) }
+func (svc *Service) StableIn(stage int) *api.Release { return at(svc.goodIn(stage), 0) }
 
-func (svc *Service) lastStage() int { return max(0, len(svc.Stages)-1) }
+func (svc *Service) lastStage() int { return len(svc.Stages) - 1 }
 
 // stageNamed returns the position of a stage.
 func (svc *Service) stageNamed(name string) (int, error) {
@@ -121,7 +117,7 @@ func sameStageName(a, b *api.RolloutStage) bool { return a.Name == b.Name }
 // one. No release can get through such a stage, so the stages cannot be expected to run the same one first. The releases that wait
 // at its gate go on to the next.
 func (s *State) removeEmptyStages(svc *Service, next []*api.RolloutStage) bool {
-	if svc.Running() != nil || len(next) >= len(svc.Stages) {
+	if svc.Running() != nil || len(next) >= len(svc.Spec.Stages) {
 		return false
 	}
 	var kept []*api.RolloutStage
@@ -133,7 +129,8 @@ func (s *State) removeEmptyStages(svc *Service, next []*api.RolloutStage) bool {
 		}
 	}
 	if len(next) == 0 && len(kept) == 1 {
-		svc.Stages = nil
+		svc.Stages = svc.Stages[:1]
+		svc.Stages[0].Hosts = nil
 		return true
 	}
 	if !slices.EqualFunc(kept, next, sameStageName) {
@@ -171,16 +168,13 @@ func (svc *Service) checkNewStages(next []*api.RolloutStage) error {
 
 // setStages gives the service a record for each of these stages. New stages all begin with the last one's good releases.
 func (svc *Service) setStages(next []*api.RolloutStage) {
-	if len(svc.Stages) == len(next) && slices.EqualFunc(svc.Spec.Stages, next, sameStageName) {
+	if len(svc.Stages) == max(1, len(next)) && slices.EqualFunc(svc.Spec.Stages, next, sameStageName) {
 		return
 	}
-	good := svc.GoodIn(svc.lastStage())
+	good := svc.goodIn(svc.lastStage())
 	svc.Stages = nil
-	for i := range max(1, len(next)) {
-		if len(next) > 0 {
-			svc.Stages = append(svc.Stages, &api.StageRecord{})
-		}
-		*svc.goodList(i) = slices.Clone(good)
+	for range max(1, len(next)) {
+		svc.Stages = append(svc.Stages, &api.StageRecord{Good: slices.Clone(good)})
 	}
 }
 
@@ -188,7 +182,7 @@ func (svc *Service) setStages(next []*api.RolloutStage) {
 func (svc *Service) stageAssignment(stage int, hosts []byte) *api.Assignment {
 	return &api.Assignment{
 		Hosts: hosts, Group: svc.StageGroup(stage), Good: svc.goodIfAhead(stage),
-		Release: svc.StableIn(stage), Fallback: at(svc.GoodIn(stage), 1),
+		Release: svc.StableIn(stage), Fallback: at(svc.goodIn(stage), 1),
 	}
 }
 
@@ -197,7 +191,7 @@ func (svc *Service) goodIfAhead(stage int) *api.GoodReleases {
 	if stage == svc.lastStage() {
 		return nil
 	}
-	return &api.GoodReleases{Stable: svc.StableIn(stage), Fallback: at(svc.GoodIn(stage), 1)}
+	return &api.GoodReleases{Stable: svc.StableIn(stage), Fallback: at(svc.goodIn(stage), 1)}
 }
 
 // waveAssignment gives the running rollout's release to the hosts of its open waves.
@@ -213,28 +207,21 @@ func (svc *Service) waveAssignment(r *api.Rollout) *api.Assignment {
 	return a
 }
 
-// nextSequence numbers a release that is entering the first stage. It is zero if the service has never had stages.
-func (svc *Service) nextSequence() uint64 {
-	if len(svc.Stages) == 0 && svc.LastSequence == 0 {
-		return 0
-	}
-	return svc.LastSequence + 1
-}
-
 // recordSuccess makes a release the stable one of its rollout's stage, and sends it on to the next gate. Older releases at
 // the gate behind it are done with, since it carries their changes.
 func (svc *Service) recordSuccess(r *api.Rollout) {
-	stage, good := int(r.StageIndex), svc.goodList(int(r.StageIndex))
-	*good = slices.DeleteFunc(*good, func(old *api.Release) bool { return old.Id == r.Release.Id })
-	*good = slices.Insert(*good, 0, r.Release)
+	stage := int(r.StageIndex)
+	svc.Stages[stage].Good = slices.Insert(slices.DeleteFunc(svc.goodIn(stage), sameRelease(r.Release)), 0, r.Release)
 	svc.leaveGate(r)
 	if stage < svc.lastStage() {
 		joinGate(svc.Stages[stage+1], r.Release, r.Ending.Ended)
 	}
 }
 
-// joinGate makes a release wait at a gate. It must be newer than those that wait there already.
+// joinGate makes a release wait at a gate. It must be newer than those that wait there already. Any of those that failed its
+// soak can never finish it now, and leaves.
 func joinGate(gate *api.StageRecord, release *api.Release, since *api.Stamp) {
+	gate.Waiting = slices.DeleteFunc(gate.Waiting, (*api.WaitingRelease).GetFailedSoak)
 	if len(gate.Waiting) >= maxWaiting {
 		// The newcomer replaces the newest that nobody has approved. The oldest stay, or no soak would ever end.
 		drop := 0
@@ -246,6 +233,18 @@ func joinGate(gate *api.StageRecord, release *api.Release, since *api.Stamp) {
 		gate.Waiting = slices.Delete(gate.Waiting, drop, drop+1)
 	}
 	gate.Waiting = append(gate.Waiting, &api.WaitingRelease{Release: release, Since: since})
+}
+
+// restartSoak starts the soak of the newest release at a gate again. The older ones that have not finished theirs have been soaking
+// as a part of it.
+func (s *State) restartSoak(svc *Service, stage int) error {
+	waiting := at(svc.Stages, stage).GetWaiting()
+	for i, w := range waiting {
+		if i == len(waiting)-1 || s.data.Now.FleetMs < svc.SoakEndsMs(stage, w) {
+			w.Since, w.FailedSoak = s.data.Now, true
+		}
+	}
+	return nil
 }
 
 // leaveGate takes a rollout's release, and the older ones, away from the gate of its stage.
@@ -278,20 +277,18 @@ func (s *State) enterStage(svc *Service, enter *api.EnterStage) (*api.Rollout, e
 	case svc.Running() != nil || svc.FrozenBecause != "":
 		return nil, reject(Conflict, "%s is frozen, or has a running rollout", svc.Name())
 	}
-	r, err := s.newRolloutIn(svc, stage, "stages", svc.Build(w.Release.Build), nil)
+	r, err := s.newRollout(svc, stage, "stages", proto.CloneOf(w.Release))
 	if err != nil {
 		return nil, err
 	}
-	r.Release = proto.CloneOf(w.Release)
-	r.Release.Rollout, r.ApprovedBy = r.Id, w.ApprovedBy
-	r.SettingsRevision, r.SettingsWithheld = r.Release.SettingsRevision, false
+	r.ApprovedBy = w.ApprovedBy
 	r.ChosenBecause = "it succeeded in stage " + svc.Spec.Stages[stage-1].Name + suffix(", and was approved by ", w.ApprovedBy)
 	svc.Rollouts = append(svc.Rollouts, r)
 	return r, nil
 }
 
 // ShippedAs returns the sequence of the first release that brought a commit to the first stage. It is zero if that was too
-// long ago, or before there were stages.
+// long ago.
 func (svc *Service) ShippedAs(c *api.Commit) uint64 {
 	return svc.rollout(c.ShippedIn).GetRelease().GetSequence()
 }
@@ -306,7 +303,7 @@ func (s *State) approve(svc *Service, by string, req *api.ApproveRequest) (*api.
 		return nil, err
 	}
 	w.ApprovedBy = by
-	s.record(by, "approved build %s%s of %s for stage %s%s", fleet.Short(w.Release.Build),
+	s.record(by, "approved %s%s of %s for stage %s%s", fleet.DescribeRelease(w.Release, svc.StableIn(stage)),
 		suffix(", of commit ", fleet.Short(w.Release.Commit)), svc.Name(), svc.Spec.Stages[stage].Name, suffix(": ", req.Reason))
 	return cmp.Or(svc.rollout(w.Release.Rollout), svc.Latest()), nil
 }
@@ -328,7 +325,7 @@ func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *a
 			return svc.NeedsApproval(i, w) && hasCommit &&
 				strings.HasPrefix(w.Release.Build, req.Build) && strings.HasPrefix(w.Release.Rollout, req.Rollout)
 		}))
-		switch name := svc.Spec.Stages[i].Name; {
+		switch name := at(svc.Spec.Stages, i).GetName(); {
 		case w == nil || req.Stage != "" && req.Stage != name:
 		case found != nil:
 			return 0, nil, reject(Conflict, "stages %s and %s of %s both wait for an approval: choose one with --stage",
@@ -348,17 +345,17 @@ func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *a
 // barred, and so leaves the others too.
 func (svc *Service) trimGoodReleases() {
 	gone := func(r *api.Release) bool {
-		return !slices.ContainsFunc(svc.Good, func(good *api.Release) bool { return good.Id == r.Id })
+		return !slices.ContainsFunc(svc.goodIn(0), sameRelease(r))
 	}
 	neededLater := map[string]bool{}
 	for stage := svc.lastStage(); stage >= 0; stage-- {
 		var kept []*api.Release
-		for _, r := range svc.GoodIn(stage) {
+		for _, r := range svc.goodIn(stage) {
 			if !gone(r) && (len(kept) < keptGoodReleases || neededLater[r.Id]) {
 				kept, neededLater[r.Id] = append(kept, r), true
 			}
 		}
-		*svc.goodList(stage) = kept
+		svc.Stages[stage].Good = kept
 		if stage > 0 {
 			gate := svc.Stages[stage]
 			gate.Waiting = slices.DeleteFunc(gate.Waiting, func(w *api.WaitingRelease) bool { return gone(w.Release) })

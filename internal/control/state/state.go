@@ -8,11 +8,14 @@
 //   - a success follows every wave and the whole last bake, comes before the deadline, and names every host that is
 //     not among the 99.5% proven healthy;
 //   - no wave opens on a build that is not ready, and no rollout starts on one that is barred;
-//   - a canary run ends once, runs only a ready build that is not barred, passes only after a whole bake, and fails only
-//     on two hosts;
+//   - a canary run ends once, runs only a ready build that is not barred, and passes only after a whole bake;
+//   - a commit is convicted, and so reverted, only after it has failed twice beside its parent, which did not;
 //   - a release enters a stage only after its success in the one before, its soak and its approval, and never after a newer one;
 //   - a goal follows from its service's record, and every different goal has a higher epoch;
 //   - no release is taken from a host until the leader has seen the permits for it run out.
+//
+// The log keeps results and operators' orders. Suspects, culprits, reverts and the order of work are derived from those after
+// every command: start at line.go.
 //
 // Callers may read the messages that a State hands out, until the next Apply, and must not change them. Nodes, goals,
 // releases and member lists are replaced rather than changed, so those may be kept.
@@ -31,7 +34,7 @@ import (
 
 const (
 	// format is the version of the snapshot's layout.
-	format = 1
+	format = 2
 
 	keptReceipts     = 10_000
 	keptAuditRecords = 10_000
@@ -235,8 +238,8 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.finishRevert(svc, cmd.By, kind.FinishRevert)
 	case *api.Command_Rebuild:
 		return nil, s.rebuild(svc, cmd.By, kind.Rebuild)
-	case *api.Command_StageNext:
-		return nil, s.stageNext(svc, kind.StageNext)
+	case *api.Command_PrefetchNext:
+		return nil, s.prefetchNext(svc, kind.PrefetchNext)
 	case *api.Command_Depart:
 		return s.depart(svc, kind.Depart)
 	case *api.Command_RollOutSettings:
@@ -252,11 +255,6 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_Fail:
 		return nil, s.fail(svc, cmd, kind.Fail)
 	case *api.Command_Rollback:
-		if len(svc.Stages) > 0 {
-			return s.rollBackStages(svc, cmd, kind.Rollback)
-		} else if kind.Rollback.GetStage() != "" {
-			return nil, reject(NotFound, "%s has no stages", svc.Name())
-		}
 		return s.rollback(svc, cmd, kind.Rollback)
 	case *api.Command_Approve:
 		return s.approve(svc, cmd.By, kind.Approve)
@@ -270,14 +268,14 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return s.steer(svc, cmd, kind.Steer)
 	case *api.Command_GroupCanaries:
 		return nil, s.groupCanaries(svc, kind.GroupCanaries)
-	case *api.Command_StartCanaryRun:
-		return nil, s.startCanaryRun(svc, kind.StartCanaryRun)
-	case *api.Command_OpenCanaryRun:
-		return nil, s.openCanaryRun(svc, kind.OpenCanaryRun)
-	case *api.Command_CanariesStarted:
-		return nil, s.canariesStarted(svc, kind.CanariesStarted)
-	case *api.Command_EndCanaryRun:
-		return nil, s.endCanaryRun(svc, cmd, kind.EndCanaryRun)
+	case *api.Command_StartCanaryRound:
+		return nil, s.startCanaryRound(svc, kind.StartCanaryRound)
+	case *api.Command_OpenCanaryRound:
+		return nil, s.openCanaryRound(svc, kind.OpenCanaryRound)
+	case *api.Command_EndCanaryRound:
+		return nil, s.endCanaryRound(svc, cmd, kind.EndCanaryRound)
+	case *api.Command_RestartSoak:
+		return nil, s.restartSoak(svc, int(kind.RestartSoak))
 	case *api.Command_LetSwitch:
 		return nil, s.letSwitch(svc, kind.LetSwitch)
 	case *api.Command_IgnoreHosts:
@@ -315,7 +313,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 			byFleet := fleet.Millis(s.data.Now.FleetMs - r.Accepted.FleetMs)
 			r.LostMs = max(r.LostMs, (byWall - byFleet).Milliseconds())
 			if s.now() >= GiveUpAt(r) || byWall < byFleet-wallSlack {
-				s.rollBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE,
+				s.endRolledBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE,
 					"the deadline may have passed while too few controllers were up to keep time")
 			}
 		}

@@ -316,7 +316,7 @@ func TestNothingGrowsWithoutBound(t *testing.T) {
 	if size[6000] > size[3000]*101/100 {
 		t.Errorf("the snapshot grew from %d to %d bytes", size[3000], size[6000])
 	}
-	for _, release := range l.Svc().Good {
+	for _, release := range l.Svc().Good() {
 		if l.Svc().Build(release.Build) == nil {
 			t.Errorf("build %s was collected, and a rollback may need it", release.Build)
 		}

@@ -59,10 +59,10 @@ func (m *Machine) attestFailure(c *api.Challenge) (statement string, met bool) {
 		return "the release's requests have gone worse here", true
 	case c.ByTraffic:
 		return "that release's requests have not gone worse here", false
-	case record.GetFailed() && (!c.AtStart || record.StartupMs == 0):
+	case record.GetFailed():
 		return "the release has failed here", true
 	}
-	return "that release has not failed here in that way", false
+	return "that release has not failed here", false
 }
 
 // attestHealth reports whether the release is as healthy here as the challenge says, with a statement for the log.

@@ -52,7 +52,7 @@ func (b *builderNode) revert(repository Reverter, service, culprit string, then 
 		return
 	}
 	b.call(func(t *Term, reply func(func())) {
-		if !t.driver.Leader.ConfirmRevert(b.Name, service, culprit) {
+		if answer := t.driver.Leader.ConfirmRevert(b.Name, &api.ExtendClaimRequest{Service: service, Commit: culprit}); answer.Lost || answer.Wait {
 			reply(then)
 			return
 		}

@@ -52,7 +52,9 @@ type Config struct {
 	HostsPerRegion int
 	// Regions replaces the usual three. There must be at least three, and 250 nodes at most.
 	Regions []string
-	Log     *slog.Logger
+	// Builders is how many regions have a builder. Zero means one.
+	Builders int
+	Log      *slog.Logger
 }
 
 // A Fleet is the processes of one local fleet.
@@ -90,7 +92,7 @@ func Start(ctx context.Context, cfg Config) (_ *Fleet, err error) {
 	if f.Regions == nil {
 		f.Regions = defaultRegions
 	}
-	f.Nodes = layOut(f.claim.Addr().(*net.TCPAddr), f.Regions, cfg.HostsPerRegion)
+	f.Nodes = layOut(f.claim.Addr().(*net.TCPAddr), f.Regions, cfg.HostsPerRegion, max(1, cfg.Builders))
 
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -110,7 +112,7 @@ func claimAddresses() (claim net.Listener, err error) {
 	return nil, fmt.Errorf("finding free loopback addresses: %w", err)
 }
 
-func layOut(claimed *net.TCPAddr, regions []string, hostsPerRegion int) (nodes []*api.Node) {
+func layOut(claimed *net.TCPAddr, regions []string, hostsPerRegion, builders int) (nodes []*api.Node) {
 	add := func(role api.Role, name, region, rack string) {
 		address := net.TCPAddr{IP: slices.Clone(claimed.IP.To4()), Port: claimed.Port}
 		address.IP[3] += byte(1 + len(nodes))
@@ -124,7 +126,7 @@ func layOut(claimed *net.TCPAddr, regions []string, hostsPerRegion int) (nodes [
 	addServers(api.Role_ROLE_CONTROLLER, regions[:3])
 	addServers(api.Role_ROLE_RELAY, regions)
 	addServers(api.Role_ROLE_STORE, regions[:2])
-	addServers(api.Role_ROLE_BUILDER, regions[:1])
+	addServers(api.Role_ROLE_BUILDER, regions[:builders])
 	for _, region := range regions {
 		for i := range hostsPerRegion {
 			add(api.Role_ROLE_HOST, fmt.Sprintf("%s-%d", region, i+1), region, fmt.Sprintf("rack-%d", 1+i/hostsPerRack))

@@ -127,25 +127,43 @@ func (l *Log) Merge(ids ...string) {
 func (l *Log) Built(ids ...string) {
 	l.T.Helper()
 	for _, id := range ids {
-		l.Must(&api.Command{
-			Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: id, Build: l.Publish(id)}},
-		})
+		l.BuiltAs(id, id)
 	}
 }
 
-// FailedOn says that one attempt to build a commit has failed.
-func (l *Log) FailedOn(builder, id string) {
+// BuiltAs says that the present attempt at a commit has made the ready build that a word stands for.
+func (l *Log) BuiltAs(id, word string) {
 	l.T.Helper()
-	failed := &api.FinishCommitRequest{Commit: id, Failure: "exit status 1", Attempt: l.Svc().CommitByID(id).Rebuilds + 1}
-	l.Must(&api.Command{By: builder, Kind: &api.Command_FinishCommit{FinishCommit: failed}})
+	l.Finish("", &api.FinishCommitRequest{Commit: id, Build: l.Publish(word), BuiltFrom: "ref-" + id})
 }
 
-// Broke says that commits do not build, on either of two builders.
+// Finish reports the result of the job that a builder would be given for a commit now.
+func (l *Log) Finish(builder string, done *api.FinishCommitRequest) {
+	l.T.Helper()
+	job := l.Svc().BuildJob(l.Svc().CommitByID(done.Commit))
+	done.Attempt, done.Without, done.Control = job.Commit.Rebuilds+1, job.Commit.Without, job.Control
+	if done.Without == nil {
+		done.BuiltFrom = ""
+	}
+	l.Must(&api.Command{By: builder, Kind: &api.Command_FinishCommit{FinishCommit: done}})
+}
+
+// FailedOn says that one attempt to build a commit has failed. If that was a round of a trial, the control was built.
+func (l *Log) FailedOn(builder, id string) {
+	l.T.Helper()
+	l.Finish(builder, &api.FinishCommitRequest{Commit: id, Failure: "exit status 1"})
+}
+
+// Broke says that commits do not build, and that those which become suspects fail their trials.
 func (l *Log) Broke(ids ...string) {
 	l.T.Helper()
 	for _, id := range ids {
 		l.FailedOn("builder-a", id)
-		l.FailedOn("builder-b", id)
+		for _, builder := range []string{"builder-b", "builder-a"} {
+			if e := l.Svc().Line().Entry(l.Svc().CommitByID(id)); e.Suspect {
+				l.FailedOn(builder, id)
+			}
+		}
 	}
 }
 

@@ -1,0 +1,2 @@
+run:
+  env: {PASSWORD: {secret: password}}

@@ -1,0 +1,17 @@
+name: app
+source:
+  repository: $WORK/origin
+  build: WORLD=$WORLD sh build
+  output: out
+  poll: 100ms
+  on_culprit: revert
+run:
+  command: [sh, run]
+  user: $USER
+  env: {WORLD: $WORLD, MODE: old}
+  listen: ":$APP_PORT"
+  health: {http: /healthz, interval: 200ms, timeout: 10s}
+  drain: 1s
+rollout:
+  bake: 2s
+notify: [$WEBHOOK]

@@ -1,0 +1,273 @@
+package rollout
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file hands the service's agenda to the groups of canaries, and tells the train which commits they have cleared.
+
+const (
+	// maxCancelledRuns is how often one release is tried without a result, before it is left to the waves.
+	maxCancelledRuns = 4
+	// probeDoubtedEvery is how often a group whose hosts are all doubted runs the stable release, to show that they work again.
+	probeDoubtedEvery = 30 * time.Second
+)
+
+// A placement is a round that is to start, and its first group.
+type placement struct {
+	group *canaryGroup
+	start *api.StartCanaryRound
+}
+
+// plan gives the available groups, best first, the most urgent rounds that they can make.
+func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []placement) {
+	if len(available) == 0 || svc.FrozenBecause != "" {
+		return nil
+	}
+	if incident := svc.Incident(api.Incident_KIND_PROGRAMS); incident != nil {
+		return k.probeIncident(svc, incident)
+	}
+	// place starts a run on the first available group that suits it. A nil entry stands for the stable release.
+	place := func(e *state.Entry, suits func(*canaryGroup) bool) {
+		start := func(p placement) bool { return e != nil && p.start.Sides[0].Build == cmp.Or(e.Build, e.Storing) }
+		if i := slices.IndexFunc(available, suits); i >= 0 && (e != nil || svc.Stable() != nil) && !slices.ContainsFunc(placed, start) {
+			placed = append(placed, runOn(svc, available[i], e))
+			available = slices.Delete(available, i, i+1)
+		}
+	}
+	var uploading []*state.Entry
+	first := firstToTry(svc, svc.Queue())
+	for _, e := range svc.Agenda() {
+		switch region := k.regionFor(e); {
+		case len(available) == 0:
+			return placed
+		case e.Canaries.Running != nil || offLimits(svc, e, first) || svc.Build(cmp.Or(e.Build, e.Storing)) == nil:
+		case e.Urgency == state.Spare && 4*len(available) <= len(k.groups):
+			// Work that no commit is waiting for leaves a quarter of the groups free for work that comes later.
+		case e.Status == state.Failed && e.Suspect && count(k.trusted()) > 1:
+			groups, start := k.trialOf(svc, e, available)
+			if start != nil {
+				placed = append(placed, placement{groups[0], start})
+			}
+			available = slices.DeleteFunc(available, func(g *canaryGroup) bool { return slices.Contains(groups, g) })
+		case e.Status == state.Failed && (e.Suspect || svc.WorthRetrying(e)):
+			// A canary that is alone first shows that it can run the stable release.
+			if count(k.trusted()) == 1 && e.Canaries.Last == svc.CanaryRuns[len(svc.CanaryRuns)-1] && svc.Stable() != nil {
+				place(nil, k.trustedIn(""))
+			} else if k.waitedSinceFailure(e, fleet.RetryPause) && ready(svc, e) {
+				place(e, k.trustedIn(k.ifTrusted(e.Canaries.ConfinedTo())))
+			}
+		case e.Failing() || k.cleared(e) || svc.Barred(e.Storing) != nil:
+		case ready(svc, e):
+			place(e, k.trustedIn(region))
+		case e.Status == state.Unbuilt && k.builds.BuiltOrUploading(k.now(), svc, e.Commit):
+			uploading = append(uploading, e)
+		}
+	}
+	for _, e := range uploading { // A group that has nothing better to do can fetch a build while the stores do.
+		place(e, func(g *canaryGroup) bool { return g.free && k.trustedIn(k.regionFor(e))(g) })
+	}
+	place(nil, func(g *canaryGroup) bool {
+		return g.free && !g.live.IsEmpty() && g.trusted.IsEmpty() && k.now() >= fleet.Millis(g.Freed.GetFleetMs())+probeDoubtedEvery
+	})
+	return placed
+}
+
+func ready(svc *state.Service, e *state.Entry) bool {
+	return svc.Build(cmp.Or(e.Build, e.Storing)).GetReady() != nil
+}
+
+// runOn returns the start of a single run on a whole group. A nil entry stands for the stable release.
+func runOn(svc *state.Service, g *canaryGroup, e *state.Entry) placement {
+	side := &api.StartCanaryRound_Side{Build: svc.StableIn(int(g.Stage)).GetBuild(), Hosts: g.Hosts}
+	if e != nil {
+		side.Commit, side.Build = e.Id, cmp.Or(e.Build, e.Storing)
+	}
+	return placement{g, &api.StartCanaryRound{Sides: []*api.StartCanaryRound_Side{side}}}
+}
+
+// offLimits reports whether a commit must stay off the canaries. What an operator rolled back may have a fault that no check
+// can see, and a commit that shipped under other settings need not work with these.
+func offLimits(svc *state.Service, e *state.Entry, firstToTry uint64) bool {
+	if e.Seq > svc.ShippedSeq {
+		return e.Seq < firstToTry
+	}
+	return e.Urgency == state.Spare && (e.Seq < svc.ThawedSeq || e.Shipped.GetFleetMs() <= svc.SettingsChangedAt())
+}
+
+// trusted returns the canaries that could judge a build now.
+func (k *canaries) trusted() *roaring.Bitmap {
+	hosts := roaring.New()
+	for _, g := range k.groups {
+		hosts.Or(g.trusted)
+	}
+	return hosts
+}
+
+// trustedIn returns a test for the groups that have a trusted host in a region. An empty region means any.
+func (k *canaries) trustedIn(region string) func(*canaryGroup) bool {
+	return func(g *canaryGroup) bool {
+		return !g.trusted.IsEmpty() && (region == "" || slices.Contains(k.state.RegionsOf(g.trusted), region))
+	}
+}
+
+// ifTrusted returns a region if a canary there could judge a build, or might once it has reported. Otherwise it is empty.
+func (k *canaries) ifTrusted(region string) string {
+	if region == "" || k.hadTimeForReports() && !slices.ContainsFunc(k.groups, k.trustedIn(region)) {
+		return ""
+	}
+	return region
+}
+
+// regionFor returns where a commit must pass before the train may take it. It is usually empty, for anywhere.
+func (k *canaries) regionFor(e *state.Entry) string { return k.ifTrusted(e.Region()) }
+
+// cleared reports whether the canaries have passed a commit, or can say nothing about it.
+func (k *canaries) cleared(e *state.Entry) bool {
+	return e != nil && !e.Failing() && e.Build != "" &&
+		(e.Canaries.PassedIn(k.regionFor(e)) || e.Canaries.Cancelled >= maxCancelledRuns && e.Canaries.Running == nil)
+}
+
+// waitedSinceFailure reports whether a pause has gone by since a failing commit's last run. It grows with the failure's age.
+func (k *canaries) waitedSinceFailure(e *state.Entry, pause func(age time.Duration) time.Duration) bool {
+	first, last := fleet.Millis(e.Canaries.Failures[0].Ended.FleetMs), fleet.Millis(e.Canaries.Last.Ended.FleetMs)
+	return k.now() >= last+pause(last-first)
+}
+
+// trialOf returns the groups that a suspect's trial needs, and its start if they are all free. If the failures were in one
+// region, both sides are there if it has two canaries.
+func (k *canaries) trialOf(svc *state.Service, e *state.Entry, available []*canaryGroup) (groups []*canaryGroup, start *api.StartCanaryRound) {
+	if !ready(svc, e) || !ready(svc, e.Parent) || e.Canaries.Last.Round > 0 && !k.waitedSinceFailure(e, fleet.ProbePause) {
+		return nil, nil
+	}
+	failed, eligible := k.state.HostsNamed(e.Canaries.FailedOn()), k.trusted()
+	near := roaring.And(eligible, k.hostsInRegions([]string{e.Canaries.ConfinedTo()}))
+	if count(near) > 1 {
+		eligible = near
+	}
+	free := func(g *canaryGroup) bool { return g.free && slices.Contains(available, g) }
+	candidates := slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return !g.hosts.Intersects(eligible) })
+	slices.SortStableFunc(candidates, func(a, b *canaryGroup) int {
+		return cmp.Or(trueFirst(a.hosts.Intersects(near), b.hosts.Intersects(near)), trueFirst(free(a), free(b)),
+			trueFirst(a.hosts.Intersects(failed), b.hosts.Intersects(failed)))
+	})
+	hosts := roaring.New()
+	for _, g := range candidates {
+		if count(hosts) < 2 {
+			groups = append(groups, g)
+			hosts.Or(roaring.And(g.hosts, eligible))
+		}
+	}
+	if slices.ContainsFunc(groups, func(g *canaryGroup) bool { return !free(g) }) {
+		return groups, nil
+	}
+
+	// The hosts that have failed are dealt first, so that each side gets its share of them.
+	sides := []*roaring.Bitmap{roaring.New(), roaring.New()}
+	for i, host := range slices.Concat(roaring.And(hosts, failed).ToArray(), roaring.AndNot(hosts, failed).ToArray()) {
+		sides[i%2].Add(host)
+	}
+	return groups, &api.StartCanaryRound{Sides: []*api.StartCanaryRound_Side{
+		{Commit: e.Id, Build: e.Build, Hosts: fleet.EncodeHosts(sides[0])},
+		{Commit: e.Parent.Id, Build: e.Parent.Build, Hosts: fleet.EncodeHosts(sides[1])},
+	}}
+}
+
+func trueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// groupsIn returns the groups that could show an incident to be over.
+func (k *canaries) groupsIn(incident *api.Incident) []*canaryGroup {
+	hosts := k.hostsInRegions(incident.Regions)
+	return slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return !g.live.Intersects(hosts) })
+}
+
+// probeIncident makes one run at a time where the incident showed. The stable release and the newest build take turns, since
+// the cure may be a commit.
+func (k *canaries) probeIncident(svc *state.Service, incident *api.Incident) []placement {
+	groups, failed := k.groupsIn(incident), k.state.HostsNamed(incident.FailedOn)
+	untouched := func(g *canaryGroup) bool { return !g.live.Intersects(failed) }
+	if svc.Spec.Run.Replace == api.Run_REPLACE_STOP_FIRST && slices.ContainsFunc(groups, func(g *canaryGroup) bool { return !untouched(g) }) {
+		groups = slices.DeleteFunc(groups, untouched) // A run there would stop programs that are healthy.
+	}
+	began, lastEnded := fleet.Millis(incident.Began.FleetMs), time.Duration(0)
+	var last *api.CanaryRun
+	if n := len(svc.CanaryRuns); n > 0 {
+		last = svc.CanaryRuns[n-1]
+		lastEnded = fleet.Millis(last.Ended.FleetMs)
+	}
+	probing := func(round *canaryRound) bool { return fleet.Millis(round.Sides[0].Run.Started.FleetMs) >= began }
+	groups = slices.DeleteFunc(groups, func(g *canaryGroup) bool { return !g.free })
+	if len(groups) == 0 || slices.ContainsFunc(k.rounds, probing) || k.now() < lastEnded+fleet.ProbePause(k.now()-began) {
+		return nil
+	}
+	g := slices.MinFunc(groups, func(a, b *canaryGroup) int { return cmp.Compare(a.Freed.GetFleetMs(), b.Freed.GetFleetMs()) })
+	first := firstToTry(svc, svc.Queue())
+	for _, e := range slices.Backward(svc.Line()) {
+		commitsTurn := svc.Stable() == nil || last.GetCommit() == "" && lastEnded >= began && g.Stage == 0
+		if commitsTurn && e.Seq > svc.ShippedSeq && e.Seq >= first && ready(svc, e) && e.Status >= state.Untried && e.Status != state.Barred && e.Canaries.Running == nil {
+			return []placement{runOn(svc, g, e)}
+		}
+	}
+	if svc.StableIn(int(g.Stage)) == nil {
+		return nil
+	}
+	return []placement{runOn(svc, g, nil)}
+}
+
+// A prospect is a commit that the train could take, and when.
+type prospect struct {
+	commit *api.Commit
+	at     time.Duration // zero if it is cleared already
+}
+
+// prospects returns the commits after a given seq that are cleared or likely to be, oldest first.
+func (k *canaries) prospects(svc *state.Service, after uint64) (prospects []prospect) {
+	after = max(after, svc.ShippedSeq, max(1, firstToTry(svc, svc.Queue()))-1)
+	for _, e := range svc.Line() {
+		if e.Seq <= after {
+			continue
+		}
+		if at, likely := k.expect(svc, e); likely {
+			prospects = append(prospects, prospect{e.Commit, at})
+		}
+	}
+	return prospects
+}
+
+// expect returns when the train will be able to take a commit, or false if it is not likely to.
+func (k *canaries) expect(svc *state.Service, e *state.Entry) (time.Duration, bool) {
+	if e.Failing() || e.Ahead || e.Status != state.Unbuilt && !svc.MayPrefetch(e.Commit) {
+		return 0, false
+	}
+	if k.cleared(e) {
+		return 0, svc.Shippable(e.Commit)
+	}
+	bake, usual := fleet.Millis(svc.Spec.Policy.BakeMs), fleet.Millis(e.Seen.FleetMs)+k.usualDelay
+	at := max(usual, k.now()+bake+StepEvery)
+	if run := k.run(e.Canaries.Running); run != nil {
+		if !run.failed.IsEmpty() {
+			return 0, false
+		}
+		at = max(cmp.Or(run.bakeEnds(), at), k.now()+StepEvery)
+	} else if k.now() > usual && (e.Built != nil || len(e.Without) > 0) {
+		return 0, false // It has been passed over for newer commits, or is being built a second time.
+	}
+	// A commit on top of a fault may be its fix, but that is not likely until it has survived most of its bake.
+	return at, e.Fault == nil || at <= k.now()+bake/3
+}

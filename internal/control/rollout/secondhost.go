@@ -1,0 +1,78 @@
+package rollout
+
+import (
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+)
+
+// When a build has failed on one host out of a few, that may be an accident or the first sign of a bad build. The rollout goes
+// no further until a second host has run the build for as long as the first did. If that fails too, the build is rolled back.
+
+const (
+	// secondHostMargin allows for the second host to fail a little later after its start than the first did.
+	secondHostMargin = 3 * time.Second
+	// maxTimedHosts is the most hosts among which a single failure can matter: with more, a success can do without one.
+	maxTimedHosts = 200
+)
+
+// firstHost holds the times from which the first failed host's running time is worked out. A new leader has missed the true
+// times, and so waits less.
+type firstHost struct {
+	startedAt map[uint32]time.Duration // when each host was first seen to have started the build
+	failedAt  time.Duration            // zero if no host has failed
+}
+
+func (p *progress) timeFirstHost() {
+	if count(p.assigned) >= maxTimedHosts {
+		return
+	}
+	for host := range roaring.Values(p.started) {
+		if _, known := p.firstHost.startedAt[host]; !known {
+			p.firstHost.startedAt[host] = p.now()
+		}
+	}
+	if p.firstHost.failedAt == 0 && !p.failed.IsEmpty() {
+		p.firstHost.failedAt = p.now()
+	}
+}
+
+// secondHosts returns the hosts that could be the second. It is empty if none is called for. The hosts are in the failed
+// host's region if possible, since a build can be bad in one region only.
+func (p *progress) secondHosts() *roaring.Bitmap {
+	if count(p.failed) != 1 || count(p.assigned) >= flakyOneIn && !p.cannotSucceed() {
+		return roaring.New()
+	}
+	able := roaring.AndNot(p.holding, roaring.FastOr(p.failed, p.evidence.flaky, p.cannotRun()))
+	for _, region := range p.state.Regions() {
+		if region.Hosts.Intersects(p.failed) && region.Hosts.Intersects(able) {
+			return roaring.And(able, region.Hosts)
+		}
+	}
+	return able
+}
+
+// needsSecondHost reports whether to add one of those hosts to the wave now. It first waits to see whether the wave's other hosts
+// fail, so that a build that is bad everywhere reaches as few hosts as possible.
+func (p *progress) needsSecondHost(second *roaring.Bitmap) bool {
+	if second.IsEmpty() || second.Intersects(p.assigned) || !p.mayChangeWave() || count(p.silent()) > 1 {
+		return false
+	}
+	others := roaring.AndNot(p.assigned, roaring.Or(p.failed, p.cannotRun()))
+	noneCanTry := !others.Intersects(p.holding) && p.hadTimeForReports()
+	return others.IsEmpty() || noneCanTry || p.outlastedFailure(others)
+}
+
+// outlastedFailure reports whether one of these hosts is healthy, and has run the build for longer than the failed host did.
+func (p *progress) outlastedFailure(hosts *roaring.Bitmap) bool {
+	if hosts.IsEmpty() {
+		return false
+	}
+	lasted := p.firstHost.failedAt - p.firstHost.startedAt[p.failed.Minimum()]
+	for host := range roaring.Values(roaring.And(hosts, p.healthy)) {
+		if p.now() >= p.firstHost.startedAt[host]+lasted+secondHostMargin {
+			return true
+		}
+	}
+	return false
+}
