@@ -119,7 +119,8 @@ func (w *run) Latency(_, _ *world.Process) time.Duration {
 }
 
 // Behaviour has a program that crashes after it is ready do so within the shortest bake.
-func (w *run) Behaviour(h *world.Host, build string) scenario.Behaviour {
+func (w *run) Behaviour(h *world.Host, release *api.Release) scenario.Behaviour {
+	build := release.Build
 	if w.hidesDefect(w.hostNamed[h.Name], build) {
 		return scenario.Behaviour{Kind: healthy}
 	}

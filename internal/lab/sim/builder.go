@@ -65,13 +65,13 @@ func (b *builder) Build(job *world.Job) {
 		cmd := &api.Command{Service: svc.Name, Kind: &api.Command_FinishCommit{FinishCommit: done}}
 		b.Order(cmd, func(state.Result) { job.End() })
 	}
-	output := c.build
+	output, outage := c.build, job.Fails()
 	run := func() {
 		switch {
 		case job.Over:
 		case output == nil:
 			finish(&api.FinishCommitRequest{Conflicts: true, Attempt: job.Attempt})
-		case output.behaviour.Kind == scenario.BuildFails || output.behaviour.Kind == scenario.BuildFlaky && !c.flaked.Swap(true):
+		case outage, output.behaviour.Kind == scenario.BuildFails, output.behaviour.Kind == scenario.BuildFlaky && !c.flaked.Swap(true):
 			finish(&api.FinishCommitRequest{Failure: "exit status 1", Attempt: job.Attempt})
 		default:
 			b.publish(job, output, func() { finish(&api.FinishCommitRequest{Build: output.ID, Attempt: job.Attempt}) })

@@ -83,6 +83,18 @@ type activeFault struct {
 	history.Fault
 	until time.Duration
 	undos []func()
+	// endOutage is set while an outage is in one of its down periods.
+	endOutage func()
+}
+
+// setOutage takes down what an outage is of, or brings it back.
+func (w *run) setOutage(a *activeFault, down bool) {
+	if down && a.endOutage == nil {
+		a.endOutage = w.world.BeginOutage(world.Outage{Of: a.Spec.Of, Region: a.Spec.Target.Region})
+	} else if !down && a.endOutage != nil {
+		a.endOutage()
+		a.endOutage = nil
+	}
 }
 
 // fireDue strikes the faults whose moment has come, and undoes those whose time is up.
@@ -91,6 +103,11 @@ func (w *run) fireDue() {
 		return
 	}
 	w.undo(func(a *activeFault) bool { return w.Now() >= a.until })
+	for _, a := range w.active {
+		if a.Spec.Do == scenario.Outage {
+			w.setOutage(a, a.Spec.IsDownAfter(w.Now()-a.Began))
+		}
+	}
 	for i, f := range w.Faults {
 		n := w.fired[i]
 		due := n == 0 && w.due(f.When) ||
@@ -147,7 +164,7 @@ func (w *run) due(when scenario.When) bool {
 
 func (w *run) draw(f scenario.Fault, index, firing int) (nodes []scenario.Node) {
 	switch f.Do {
-	case scenario.Partition:
+	case scenario.Partition, scenario.Outage:
 		return nil
 	case scenario.Join:
 		for range f.Count {
@@ -159,7 +176,7 @@ func (w *run) draw(f scenario.Fault, index, firing int) (nodes []scenario.Node) 
 	struck := map[string]bool{}
 	for _, a := range w.active {
 		for _, name := range a.Nodes {
-			struck[name] = a.Spec.Do != scenario.Join || struck[name]
+			struck[name] = a.Spec.Do != scenario.Join && a.Spec.Target.Role != scenario.Program || struck[name]
 		}
 	}
 	now := scenario.Situation{Struck: func(name string) bool { return struck[name] }, SentBytes: func(name string) (sent int64) {
@@ -188,6 +205,12 @@ func (w *run) strike(f scenario.Fault, nodes []scenario.Node) {
 	case scenario.Partition:
 		w.partition(f.Sides, 1)
 		a.undos = append(a.undos, func() { w.partition(f.Sides, -1) })
+	case scenario.Outage:
+		w.setOutage(a, true)
+		a.undos = append(a.undos, func() { w.setOutage(a, false) })
+		if f.Of == scenario.OfRequests {
+			w.note("an outage of requests changes nothing, since the simulator has no verdicts from the traffic")
+		}
 	case scenario.Join:
 		for _, n := range nodes {
 			w.swarm.Add(n)
@@ -207,6 +230,10 @@ func (w *run) strike(f scenario.Fault, nodes []scenario.Node) {
 }
 
 func (w *run) strikeNode(f scenario.Fault, m *machine) (undo func()) {
+	if f.Target.Role == scenario.Program {
+		m.host.KillPrograms()
+		return func() {}
+	}
 	// The programs go first and come back first, so that a new agent finds new supervisors.
 	processes := []*world.Process{m.Process}
 	if m.host != nil && f.StopsHost() {

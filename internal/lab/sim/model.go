@@ -81,11 +81,13 @@ func (m model) roundTrip(p *world.Process, controllers int) time.Duration {
 	return trips[controllers-1]
 }
 
-func (m model) Behaviour(h *world.Host, build string) scenario.Behaviour {
-	if b := m.w.builds[build]; program.Applies(b.behaviour, b.confined, h.Name, h.Region) {
-		return b.behaviour
+func (m model) Behaviour(h *world.Host, release *api.Release) scenario.Behaviour {
+	b, behaviour := m.w.builds[release.Build], scenario.Behaviour{Kind: scenario.Healthy}
+	if program.Applies(b.behaviour, b.confined, h.Name, h.Region) {
+		behaviour = b.behaviour
 	}
-	return scenario.Behaviour{Kind: scenario.Healthy}
+	behaviour.Start = m.w.service(b.service).StartOf(behaviour)
+	return behaviour
 }
 
 func (m model) Compare(request *rollout.Analysis) rollout.Finding {
@@ -124,9 +126,13 @@ func (r recorder) ProgramChanging(e world.ProgramEvent) {
 	site, now := r.w.siteOf[e.Host.Clock], e.Host.Now()
 	build, pid := e.Program.Release.Build, int(e.Program.Pid)
 	if what, ok := loggedChanges[e.Change]; ok {
-		site.events = append(site.events, history.Event{At: now, Process: &history.Process{
+		logged := &history.Process{
 			What: what, Host: e.Host.Name, Service: e.Service, Program: build, Build: build, PID: pid, Forked: e.Program.StartedAt,
-		}})
+			Outage: e.Cause,
+		}
+		if e.Cause != world.Killed { // A program that is killed logs nothing.
+			site.events = append(site.events, history.Event{At: now, Process: logged})
+		}
 	}
 
 	probe := &history.Probe{Sent: now, PreviousSent: now, Host: e.Host.Name, Service: e.Service}

@@ -234,7 +234,7 @@ func (b *build) delta(base *payload, piece int) int {
 // definition is the order that defines the service, as in a real run. The first build goes out in one wave, with no bake.
 func (svc *service) definition(afterWarmUp bool) *api.Command {
 	millis := func(s scenario.Seconds) int64 { return s.Duration().Milliseconds() }
-	var longestStart scenario.Seconds
+	longestStart := svc.Start
 	for _, st := range svc.w.Steps {
 		for _, b := range st.Behaviours() {
 			longestStart = max(longestStart, b.Start)

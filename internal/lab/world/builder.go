@@ -1,13 +1,13 @@
 package world
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/builder"
 	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
 // These are as in package builder.
@@ -64,17 +64,17 @@ func (w *World) AddBuilder(p *Process, repository Repository, services []string)
 
 // watch tells the leader of the commits that come after the last one that it knows.
 func (b *builderNode) watch(service string) {
-	// The leader of the term informed is known to have the first so many commits.
+	// The leader of the term informed is known to have the branch up to this head.
 	var informed *Term
-	known := 0
+	known := ""
 	b.While(pollEvery, func() bool {
 		branch := b.repository.Branch(service)
-		if len(branch) == known && informed == b.World.Log.Leader() {
+		if b.Lacks(scenario.OfGit) || head(branch) == known && informed == b.World.Log.Leader() {
 			return true
 		}
 		b.report(service, branch, func(t *Term, upToDate bool) {
 			if upToDate {
-				informed, known = t, len(branch)
+				informed, known = t, head(branch)
 			}
 		})
 		return true
@@ -85,10 +85,8 @@ func (b *builderNode) watch(service string) {
 func (b *builderNode) report(service string, branch []string, then func(t *Term, upToDate bool)) {
 	b.call(func(t *Term, reply func(func())) {
 		record, _ := t.state.Service(service)
-		head := slices.Index(branch, record.Head)
-		seen := &api.ObserveCommitsRequest{Service: service, After: record.Head, Commits: b.describe(service, branch[head+1:])}
-		// A head that is not on the branch is newer than this call, which another builder has overtaken.
-		if len(seen.Commits) == 0 || head < 0 && record.Head != "" {
+		seen := b.changeSince(service, record.Head, branch)
+		if len(seen.GetCommits()) == 0 {
 			reply(func() { then(t, true) })
 			return
 		}
@@ -97,11 +95,21 @@ func (b *builderNode) report(service string, branch []string, then func(t *Term,
 	}, nil)
 }
 
+func head(branch []string) string {
+	if len(branch) == 0 {
+		return ""
+	}
+	return branch[len(branch)-1]
+}
+
 func (b *builderNode) describe(service string, ids []string) (commits []*api.Commit) {
 	for _, id := range ids {
 		c := &api.Commit{Id: id}
 		if reverter, ok := b.repository.(Reverter); ok {
 			c.Reverts = reverter.Reverts(service, id)
+		}
+		if untidy, ok := b.repository.(UntidyRepository); ok {
+			c.Merged = untidy.Merged(service, id)
 		}
 		commits = append(commits, c)
 	}
@@ -167,6 +175,9 @@ func (j *Job) AwaitTurn(then func()) {
 		})
 	}, nil)
 }
+
+// Fails reports whether an outage makes a build command fail that starts now.
+func (j *Job) Fails() bool { return j.builder.Lacks(scenario.OfBuilds) }
 
 // Builder is the name of the builder that has the job.
 func (j *Job) Builder() string { return j.builder.Name }

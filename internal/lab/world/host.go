@@ -8,6 +8,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/hostdriver"
+	"github.com/fleetwave/fleetwave/internal/host/reconcile"
 )
 
 // A Disk holds a host's builds and its memory. It calls Host.BuildsChanged when a build has arrived.
@@ -39,6 +40,7 @@ func (w *World) AddHost(p *Process, disk Disk) *Host {
 	h.Programs.Machine = p.Machine
 	h.Programs.onStop = func() { clear(h.supervisors) }
 	p.onStart, p.onStop = h.startAgent, h.stopAgent
+	w.hosts = append(w.hosts, h)
 	h.startAgent()
 	return h
 }
@@ -57,7 +59,7 @@ func (h *Host) Serving(service string) *api.Program {
 // CrashServing crashes the program that has a service's traffic, if there is one.
 func (h *Host) CrashServing(service string) {
 	if s := h.supervisors[service]; s != nil && s.serving() != nil {
-		s.crash(s.serving())
+		s.crash(s.serving(), Killed)
 		s.announce()
 	}
 }
@@ -75,7 +77,7 @@ func (h *Host) startAgent() {
 	a := &agent{Host: h}
 	h.agent = a
 	a.driver = hostdriver.New(hostdriver.Config{
-		Env: a, Identity: identity{h}, Builds: h.disk, Entropy: entropy{h.Random}, Random: h.Random,
+		Env: a, Identity: identity{h}, Builds: h.disk, Secrets: allSecrets{}, Entropy: entropy{h.Random}, Random: h.Random,
 		Log: h.World.AgentLog.With("host", h.Name), Tracer: h.World.Observer.AgentStarting(h),
 	}, h.disk.Load())
 	a.later(0, func() {})
@@ -135,6 +137,12 @@ func (a *agent) ConnectSupervisor(service string, changed func(*api.SupervisorSt
 	s.announce()
 	return s.client
 }
+
+// allSecrets is the hostdriver.Secrets of a host that has every secret as soon as it is set.
+type allSecrets struct{}
+
+func (allSecrets) Want(string, reconcile.SecretWants)     {}
+func (allSecrets) Missing(string, []*api.SecretRef) error { return nil }
 
 // identity is a host's hostdriver.Identity.
 type identity struct{ host *Host }

@@ -6,6 +6,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/builder"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
 // A Reverter is a Repository to which builders can push reverts.
@@ -43,6 +44,10 @@ func (b *builderNode) claimRevert(repository Reverter) {
 // still wanted, pushes it, and looks again.
 func (b *builderNode) revert(repository Reverter, service, culprit string, then func()) {
 	branch := repository.Branch(service)
+	if b.Lacks(scenario.OfGit) || !slices.Contains(branch, culprit) {
+		b.After(pollEvery, then)
+		return
+	}
 	later := b.describe(service, branch[slices.Index(branch, culprit)+1:])
 	if revert := builder.FindRevert(later, culprit); revert != "" {
 		done := &api.FinishRevertRequest{Service: service, Culprit: culprit, Commit: revert}

@@ -11,6 +11,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
+// readyPoll is how often a starting program that fails its health check is checked again.
+const readyPoll = 200 * ms
+
 // A Supervisor obeys orders as internal/host/supervisor does: it starts, switches and makes way only before the order's
 // permit has run out. Its programs behave as the Model says.
 type Supervisor struct {
@@ -31,6 +34,14 @@ type Program struct {
 	// StartedAt is a true time. Those in the embedded message are on the host's boot clock.
 	StartedAt time.Duration
 	behaviour scenario.Behaviour
+	// sick says that its own behaviour has made it fail its checks for good. failedChecks counts those that it has failed
+	// in a row because of an outage, and monitored says that the next has been scheduled.
+	sick, monitored bool
+	failedChecks    uint32
+}
+
+func (p *Program) live() bool {
+	return p.Phase != api.Program_PHASE_DRAINING && p.Phase != api.Program_PHASE_ENDED
 }
 
 // A Change is something that happens to a program.
@@ -42,6 +53,8 @@ const (
 	GetsReady      Change = "gets ready"
 	TakesTraffic   Change = "takes the traffic"
 	TurnsUnhealthy Change = "turns unhealthy"
+	Recovers       Change = "recovers"
+	TimesOut       Change = "does not get ready in time"
 	Crashes        Change = "crashes"
 	IsStopped      Change = "is stopped"
 )
@@ -53,6 +66,13 @@ type ProgramEvent struct {
 	Change  Change
 	// Order is the one that causes the change, if any does.
 	Order *api.SupervisorOrder
+	// Cause is set for a failure that the program's own behaviour did not bring about: to the kind of outage, or to Killed.
+	Cause string
+}
+
+// Fails reports whether the change is a failure of the program.
+func (e ProgramEvent) Fails() bool {
+	return e.Change == Crashes || e.Change == TurnsUnhealthy || e.Change == TimesOut
 }
 
 // A supervisorClient is one agent's connection to a supervisor.
@@ -80,7 +100,11 @@ func (s *Supervisor) announce() {
 	c, process := s.client, s.Host.Programs
 	state := &api.SupervisorState{Version: 1, Done: c.done, AtNs: s.bootNs()}
 	for _, p := range s.Programs {
-		state.Programs = append(state.Programs, proto.CloneOf(p.Program))
+		shown := proto.CloneOf(p.Program)
+		if p.failedChecks > 0 || !p.Healthy {
+			shown.HealthySinceNs = 0
+		}
+		state.Programs = append(state.Programs, shown)
 	}
 	s.heardAt = max(s.heardAt, process.Now()+process.delay(HearSupervisor))
 	c.agent.later(s.heardAt-process.Now(), func() { c.changed(state) })
@@ -89,7 +113,11 @@ func (s *Supervisor) announce() {
 func (s *Supervisor) bootNs() int64 { return int64(s.Host.boot()) }
 
 func (s *Supervisor) observe(p *Program, change Change, order *api.SupervisorOrder) {
-	s.Host.World.Observer.ProgramChanging(ProgramEvent{s, p, change, order})
+	s.Host.World.Observer.ProgramChanging(ProgramEvent{Supervisor: s, Program: p, Change: change, Order: order})
+}
+
+func (s *Supervisor) observeFailure(p *Program, change Change, cause string) {
+	s.Host.World.Observer.ProgramChanging(ProgramEvent{Supervisor: s, Program: p, Change: change, Cause: cause})
 }
 
 func (s *Supervisor) obey(order *api.SupervisorOrder) {
@@ -126,16 +154,35 @@ func (s *Supervisor) start(order *api.SupervisorOrder, start *api.StartProgram) 
 	}
 	s.observe(p, Starts, order)
 
-	p.behaviour = process.World.Model.Behaviour(s.Host, start.Release.Build)
+	p.behaviour = process.World.Model.Behaviour(s.Host, start.Release)
 	launch, timeout := process.delay(Launch), fleet.Millis(start.StartTimeoutMs)
 	switch ready := launch + p.behaviour.Start.Duration(); {
 	case p.behaviour.Kind == scenario.CrashOnStart:
-		s.unlessStopped(p, launch, func() { s.crash(p) })
+		s.unlessStopped(p, launch, func() { s.crash(p, "") })
+	case process.Lacks(scenario.OfStart):
+		s.unlessStopped(p, launch, func() { s.crash(p, scenario.OfStart) })
 	case p.behaviour.Kind == scenario.NeverReady || ready > timeout:
-		s.unlessStopped(p, timeout, func() { s.end(p, api.Program_FAULT_NEVER_READY, "never got ready") })
+		s.unlessStopped(p, timeout, func() { s.timeOut(p, "") })
 	default:
-		s.unlessStopped(p, ready, func() { s.getReady(p) })
+		s.unlessStopped(p, ready, func() { s.awaitReady(p, timeout) })
 	}
+}
+
+// awaitReady has a program that has finished starting get ready, as soon as it can pass a health check.
+func (s *Supervisor) awaitReady(p *Program, timeout time.Duration) {
+	switch {
+	case !s.Host.Lacks(scenario.OfHealth):
+		s.getReady(p)
+	case s.Host.Now() >= p.StartedAt+timeout:
+		s.timeOut(p, scenario.OfHealth)
+	default:
+		s.unlessStopped(p, readyPoll, func() { s.awaitReady(p, timeout) })
+	}
+}
+
+func (s *Supervisor) timeOut(p *Program, cause string) {
+	s.observeFailure(p, TimesOut, cause)
+	s.end(p, api.Program_FAULT_NEVER_READY, "never got ready")
 }
 
 func (s *Supervisor) getReady(p *Program) {
@@ -143,11 +190,11 @@ func (s *Supervisor) getReady(p *Program) {
 	p.Phase, p.Healthy, p.ReadyNs = api.Program_PHASE_READY, true, s.bootNs()
 	switch lasts, check := p.behaviour.S.Duration(), p.Release.Run.Health; p.behaviour.Kind {
 	case scenario.CrashAfter:
-		s.unlessStopped(p, lasts, func() { s.crash(p) })
+		s.unlessStopped(p, lasts, func() { s.crash(p, "") })
 	case scenario.UnhealthyAfter:
 		s.unlessStopped(p, lasts, func() {
 			s.observe(p, TurnsUnhealthy, nil)
-			p.HealthySinceNs = 0
+			p.sick, p.HealthySinceNs = true, 0
 		})
 		s.unlessStopped(p, lasts+fleet.Millis(check.IntervalMs*int64(check.Failures)), func() {
 			s.blame(p, api.Program_FAULT_UNHEALTHY, "failed its checks")
@@ -158,15 +205,15 @@ func (s *Supervisor) getReady(p *Program) {
 // unlessStopped has something happen to a program after a delay, if it is still running and has not been told to stop.
 func (s *Supervisor) unlessStopped(p *Program, d time.Duration, happen func()) {
 	s.Host.Programs.After(d, func() {
-		if p.Phase != api.Program_PHASE_DRAINING && p.Phase != api.Program_PHASE_ENDED {
+		if p.live() {
 			happen()
 			s.announce()
 		}
 	})
 }
 
-func (s *Supervisor) crash(p *Program) {
-	s.observe(p, Crashes, nil)
+func (s *Supervisor) crash(p *Program, cause string) {
+	s.observeFailure(p, Crashes, cause)
 	s.end(p, api.Program_FAULT_CRASHED, "exited with status 1")
 }
 

@@ -56,8 +56,8 @@ type Model interface {
 	Delay(p *Process, op Operation) time.Duration
 	// Latency is the time that one message takes.
 	Latency(from, to *Process) time.Duration
-	// Behaviour says what a build will do on a host, this time that it is started.
-	Behaviour(h *Host, build string) scenario.Behaviour
+	// Behaviour says what a release will do on a host, this time that it is started, if there is no outage.
+	Behaviour(h *Host, release *api.Release) scenario.Behaviour
 	Compare(request *rollout.Analysis) rollout.Finding
 }
 
@@ -105,6 +105,8 @@ type World struct {
 	// Cuts counts, for a pair of regions, the faults that stop messages from the first to the second.
 	Cuts map[[2]string]int
 
+	outages          map[Outage]int
+	hosts            []*Host
 	stores           []*Store
 	followers        []*follower
 	memberList       *api.MemberList
@@ -115,7 +117,7 @@ type World struct {
 
 // New returns a world with no nodes.
 func New(cfg Config) *World {
-	w := &World{Config: cfg, Cuts: map[[2]string]int{}}
+	w := &World{Config: cfg, Cuts: map[[2]string]int{}, outages: map[Outage]int{}}
 	w.Log = &Log{w: w, Truth: state.New()}
 	return w
 }

@@ -1,0 +1,36 @@
+package world
+
+import (
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// An UntidyRepository is one whose branch has merge commits, and is now and then rewritten by a force push.
+type UntidyRepository interface {
+	Repository
+	// Merged returns the commits that a merge commit brought in.
+	Merged(service, commit string) []string
+	// Ancestry returns the line of first parents that ends in a commit, oldest first, even if that is no longer on the branch.
+	Ancestry(service, commit string) []string
+}
+
+// changeSince says how a branch differs from what a leader with some head knows. It is nil if that head is newer than the
+// builder's view of the branch, because another builder has been quicker.
+func (b *builderNode) changeSince(service, known string, branch []string) *api.ObserveCommitsRequest {
+	seen := &api.ObserveCommitsRequest{Service: service, After: known}
+	shared := slices.Index(branch, known) + 1
+	if shared == 0 && known != "" {
+		untidy, ok := b.repository.(UntidyRepository)
+		if !ok || slices.Contains(untidy.Branch(service), known) || !slices.Contains(untidy.Branch(service), head(branch)) {
+			return nil
+		}
+		// The head of a branch that has only been cut short is reported again, since the fleet may run a later commit.
+		for former := untidy.Ancestry(service, known); shared < len(branch)-1 && branch[shared] == former[shared]; {
+			shared++
+		}
+		seen.Rewritten, seen.Fork = true, head(branch[:shared])
+	}
+	seen.Commits = b.describe(service, branch[shared:])
+	return seen
+}
