@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -14,42 +15,58 @@ import (
 
 func exploreCommand() *cobra.Command {
 	var seeds, first, replay uint64
+	var with, without []string
 	cmd := &cobra.Command{
 		Use:   "explore --seeds N",
 		Short: "Run the deciding code under random faults, in virtual time",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			mix, err := explore.ParseMix(with, without)
+			if err != nil {
+				return err
+			}
 			if cmd.Flags().Changed("seed") {
-				return summariseSeeds([]explore.Report{explore.Run(replay, os.Stdout)})
+				return summariseSeeds([]explore.Report{explore.Run(replay, mix, os.Stdout)})
 			}
-			reports := make([]explore.Report, seeds)
-			var runs errgroup.Group
-			runs.SetLimit(runtime.GOMAXPROCS(0))
-			for i := range reports {
-				runs.Go(func() error { reports[i] = explore.Run(first+uint64(i), nil); return nil })
-			}
-			_ = runs.Wait() // A run has no error but its violations.
-			return summariseSeeds(reports)
+			return summariseSeeds(inParallel(int(seeds), func(i int) explore.Report { return explore.Run(first+uint64(i), mix, nil) }))
 		},
 	}
 	cmd.Flags().Uint64Var(&seeds, "seeds", 100, "how many seeds to play")
-	cmd.Flags().Uint64Var(&first, "first", 0,
-		fmt.Sprintf("the first of them; from %d on, the service is run stop-first, and from 2000000000 on hosts take turns", explore.FirstStopFirstSeed))
+	cmd.Flags().Uint64Var(&first, "first", 0, "the first of them")
 	cmd.Flags().Uint64Var(&replay, "seed", 0, "replay this one seed, and print all that happens")
+	cmd.Flags().StringSliceVar(&with, "with", nil, fmt.Sprint("give every seed these `features`, of ", explore.Features))
+	cmd.Flags().StringSliceVar(&without, "without", nil, "give no seed these `features`")
 	return cmd
 }
 
+// seedsGCPercent trades memory for time: a seed keeps only megabytes alive, and makes garbage all the while.
+const seedsGCPercent = 800
+
+// inParallel plays some runs, one on each core at a time.
+func inParallel[R any](count int, play func(i int) R) []R {
+	debug.SetGCPercent(seedsGCPercent)
+	reports := make([]R, count)
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range reports {
+		runs.Go(func() error { reports[i] = play(i); return nil })
+	}
+	_ = runs.Wait() // A run has no error but its violations.
+	return reports
+}
+
 func summariseSeeds(reports []explore.Report) error {
-	var total explore.Counts
-	failed := 0
+	counts, excuses, failed := explore.Counts{}, explore.Counts{}, 0
 	for _, r := range reports {
-		total.Add(r.Counts)
+		counts.Add(r.Counts)
+		excuses.Add(r.Excuses)
 		if len(r.Violations) > 0 {
 			failed++
-			fmt.Printf("seed %d: VIOLATION %s\n", r.Seed, r.Violations[0])
+			fmt.Printf("seed %d %v: VIOLATION %s\n", r.Seed, r.Features, r.Violations[0])
 		}
 	}
-	fmt.Printf("%d seeds, %d with a violation: %v\n", len(reports), failed, total)
+	fmt.Printf("What happened:\n%vWhy an accusation of something sound was excused:\n%v", counts, excuses)
+	fmt.Printf("%d seeds, %d with a violation\n", len(reports), failed)
 	if failed > 0 {
 		return machine.ExitError(1)
 	}

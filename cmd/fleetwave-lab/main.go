@@ -38,6 +38,7 @@ func main() {
 			machinesCommand(),
 			loadTestCommand(),
 			exploreCommand(),
+			incidentsCommand(),
 			verdictsCommand(),
 			deltaCommand(),
 			rivalCommand(),

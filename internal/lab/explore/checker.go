@@ -29,14 +29,12 @@ const (
 // A checker is the world's Observer, and holds all that it sees against the promises. It works from what hosts really do,
 // and not from what they report.
 type checker struct {
-	w      *run
-	policy *api.Policy
+	w *run
 
-	rollouts []*watched
-	started  map[string]string // rollout, by key
-	goals    map[uint64]*api.Goal
-	// succeeded has every build that has ever been in a success.
-	succeeded map[string]bool
+	rollouts  []*watched
+	started   map[string]string // rollout, by key
+	goals     map[uint64]*api.Goal
+	successes []success
 	periods   map[*host][]period
 	// offGoal is when each host was last seen not to be serving a build that has been taken from it.
 	offGoal map[*host]time.Duration
@@ -45,10 +43,19 @@ type checker struct {
 	lastShown uint64
 	// knownToAll is a build whose withdrawal every host is able to hear of, or else empty.
 	knownToAll string
-	// crashed has every program that has crashed, and blamed the culprits that have been checked.
-	crashed map[hostAndBuild]bool
-	blamed  map[string]bool
-	order   stageOrder
+	order      stageOrder
+
+	attempts map[*world.Program]*attempt
+	// accused has the bars and the culprits that stood at the last entry of the log, and thefts the times at which relays were stolen.
+	accused map[string]bool
+	thefts  []*spell
+	changes map[string]change // by mark
+}
+
+// A success is the commit of a rollout's success.
+type success struct {
+	build *build
+	at    time.Duration
 }
 
 // A watched is what the checker knows of one rollout.
@@ -82,25 +89,25 @@ type knowledge struct {
 
 func newChecker(w *run) *checker {
 	return &checker{
-		w: w, started: map[string]string{}, goals: map[uint64]*api.Goal{}, succeeded: map[string]bool{},
+		w: w, started: map[string]string{}, goals: map[uint64]*api.Goal{},
 		periods: map[*host][]period{}, offGoal: map[*host]time.Duration{}, orders: map[*api.SupervisorOrder]knowledge{},
-		crashed: map[hostAndBuild]bool{}, blamed: map[string]bool{},
+		attempts: map[*world.Program]*attempt{}, changes: map[string]change{},
 	}
 }
 
 func (c *checker) watching(id string) *watched {
 	i := slices.IndexFunc(c.rollouts, func(r *watched) bool { return r.id == id })
 	if i < 0 {
-		c.rollouts = append(c.rollouts, &watched{id: id, acceptedAt: c.w.now(), elections: c.w.counts.Elections})
+		c.rollouts = append(c.rollouts, &watched{id: id, acceptedAt: c.w.now(), elections: c.w.counts[Elections]})
 		i = len(c.rollouts) - 1
 	}
 	return c.rollouts[i]
 }
 
 func (c *checker) Elected(t *world.Term, lostEntries int) {
-	c.w.counts.Elections++
+	c.w.counts[Elections]++
 	if lostEntries > 0 {
-		c.w.counts.LossyElections++
+		c.w.counts[LossyElections]++
 	}
 	c.w.note("%s leads term %d; %d entries are lost", t.Name, t.Number, lostEntries)
 }
@@ -119,7 +126,7 @@ func (c *checker) Proposed(t *world.Term, cmd *api.Command) {
 }
 
 func (c *checker) Committed(cmd *api.Command, result state.Result) {
-	if cmd.Service == "" && cmd.GetBeginTerm() == nil {
+	if cmd.Service == "" && cmd.GetBeginTerm() == nil || len(c.w.Log.Truth.Services()) == 0 {
 		return
 	}
 	w, svc := c.w, c.w.service()
@@ -127,17 +134,22 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 	if result.Err != nil {
 		return
 	}
-	if r := svc.Running(); r != nil {
+	c.noteChange(cmd)
+	if r := svc.Running(); r != nil && !slices.ContainsFunc(c.rollouts, func(seen *watched) bool { return seen.id == r.Id }) {
 		c.watching(r.Id)
+		w.note("rollout %s is of build %s from %q, with %v", r.Id, fleet.Short(r.Release.Build), r.Release.Commit, marksOf(r.Release.Run))
 		c.checkOnBranch(r)
+		c.checkChanges(r)
 	}
-	c.checkCulprits()
+	c.checkAccusations()
 	c.checkStages(cmd, result.Rollout)
 	switch kind := cmd.Kind.(type) {
 	case *api.Command_EndCanaryRun:
 		c.checkCanaryEnding(kind.EndCanaryRun)
 	case *api.Command_LetSwitch:
-		w.counts.Turns++
+		w.counts[TurnsGiven]++
+	case *api.Command_LiftBar:
+		w.counts[BarsLifted]++
 	case *api.Command_Depart:
 		c.checkPassedCanaries(svc.Running())
 	case *api.Command_StartRollout:
@@ -155,7 +167,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 	case *api.Command_OpenWave:
 		r, seen := svc.Running(), c.watching(kind.OpenWave.Rollout)
 		if opened := len(r.Waves) > seen.waves; opened && len(r.Waves) > 1 && r.Waves[len(r.Waves)-2].PromotedBy == "" {
-			if baked := w.now() - seen.reachedAt; baked < fleet.Millis(c.policy.BakeMs)*98/100 {
+			if baked := w.now() - seen.reachedAt; baked < fleet.Millis(c.w.spec.Policy.BakeMs)*98/100 {
 				w.violate("P6", "wave %d of rollout %s opened after a bake of %v", len(r.Waves), r.Id, baked)
 			}
 		}
@@ -163,7 +175,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 	case *api.Command_Rollback:
 		_, undone, _ := w.Log.Truth.FindRollout(result.Rollout)
 		if undone.GetWithdrawal() != nil && svc.ChangedIndex == w.Log.Truth.Index() {
-			w.counts.Withdrawals++
+			w.counts[Withdrawals]++
 		}
 	}
 }
@@ -171,7 +183,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 // checkSuccess counts the hosts that really were healthy through the last bake.
 func (c *checker) checkSuccess(r *api.Rollout) {
 	w, healthy, counted := c.w, 0, 0
-	c.succeeded[r.Release.Build] = true
+	c.successes = append(c.successes, success{w.source.buildOf[r.Release.Build], w.now()})
 	decidedAt := c.watching(r.Id).successAt
 	for _, h := range w.hosts {
 		if h.stage() != int(r.StageIndex) {
@@ -188,7 +200,7 @@ func (c *checker) checkSuccess(r *api.Rollout) {
 			if s.to == 0 {
 				s.to = w.now()
 			}
-			return s.release == r.Release.Id && s.to-s.from >= fleet.Millis(c.policy.BakeMs)*98/100 &&
+			return s.release == r.Release.Id && s.to-s.from >= fleet.Millis(c.w.spec.Policy.BakeMs)*98/100 &&
 				s.to >= decidedAt-freshWithin
 		})
 		listed := slices.ContainsFunc(r.Ending.Missing, func(m *api.MissingHost) bool { return m.Name == h.Name })
@@ -227,6 +239,9 @@ func (c *checker) Shown(t *world.Term, svc *state.Service) {
 			seen.seenRunning = true
 		default:
 			c.noteEnding(seen, ending, svc.EndedIndex > w.Log.Durable)
+			if r := svc.Rollouts[i]; ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK || r.Withdrawal != nil {
+				c.noteUndone(r)
+			}
 		}
 	}
 }
@@ -241,9 +256,9 @@ func (c *checker) noteEnding(seen *watched, ending *api.Ending, notDurable bool)
 		seen.ending, seen.notDurable = proto.CloneOf(ending), notDurable
 		w.note("rollout %s is shown as %v: %s", seen.id, ending.Outcome, ending.Reason)
 		if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
-			w.counts.Successes++
+			w.counts[Successes]++
 		} else {
-			w.counts.Rollbacks++
+			w.counts[Rollbacks]++
 		}
 	case ending.Outcome != seen.ending.Outcome || !seen.notDurable && !proto.Equal(ending, seen.ending):
 		// A rollback that was shown at the deadline, before it was durable, may be repeated in other words.
@@ -274,14 +289,16 @@ func (c *checker) Ordered(s *world.Supervisor, order *api.SupervisorOrder) {
 
 func (c *checker) ProgramChanging(e world.ProgramEvent) {
 	h, p, known := c.w.hostNamed[e.Host.Name], e.Program.Program, c.orders[e.Order]
-	c.w.note("%s: build %s %v", h.Name, fleet.Short(p.Release.Build), e.Change)
+	c.w.note("%s: build %s %v %s", h.Name, fleet.Short(p.Release.Build), e.Change, e.Cause)
+	c.noteAttempt(e)
 	switch {
 	case e.Change == world.Starts:
 		c.checkAlone(e.Supervisor, e.Program)
 		c.checkIntact(h, p.Release)
 		c.checkActivation(h, p.Release, known.goal, known.cutOff)
-	case e.Change == world.Crashes:
-		c.crashed[hostAndBuild{h.Name, p.Release.Build}] = true
+	case e.Change == world.Recovers && p.Phase == api.Program_PHASE_SERVING:
+		c.nowServing(h, p.Release)
+		return
 	case e.Change == world.TakesTraffic:
 		c.checkActivation(h, p.Release, known.goal, known.cutOff)
 		c.nowServing(h, p.Release)
@@ -315,11 +332,12 @@ func (c *checker) assigns(h *host, release *api.Release) bool {
 
 // checkActivation looks at a start or a switch, as it happens.
 func (c *checker) checkActivation(h *host, release *api.Release, known *api.Goal, cutOff bool) {
-	c.w.counts.Activations++
+	c.w.counts[Activations]++
 	c.checkStageOrder(h, release)
-	switch lastGood := c.succeeded[release.Build] && !slices.Contains(known.GetWithdrawn(), release.Build); {
+	succeeded := slices.ContainsFunc(c.successes, func(s success) bool { return s.build.id == release.Build })
+	switch lastGood := succeeded && !slices.Contains(known.GetWithdrawn(), release.Build); {
 	case cutOff && lastGood && release.Build != c.knownToAll:
-		c.w.counts.CutOffStarts++
+		c.w.counts[CutOffStarts]++
 	case c.assigns(h, release):
 	case c.w.service().Barred(release.Build) != nil:
 		c.w.violate("P5", "%s activated build %s after its rollback", h.Name, fleet.Short(release.Build))
@@ -360,7 +378,7 @@ func (c *checker) checkTimeLimits() {
 	}
 	if r := w.service().Running(); r != nil {
 		seen := c.watching(r.Id)
-		limit := deadline + seen.excused + electionCost*time.Duration(max(0, w.counts.Elections-seen.elections-1))
+		limit := fleet.Millis(r.Policy.DeadlineMs) + seen.excused + electionCost*time.Duration(max(0, w.counts[Elections]-seen.elections-1))
 		// A rollout whose rollback was shown and then lost has ended for all who asked. Shown checks that it stays so.
 		if took := w.now() - seen.acceptedAt; took > limit && seen.ending == nil {
 			w.violate("P1", "rollout %s has had no ending for %v", r.Id, took)
@@ -379,18 +397,24 @@ func (c *checker) checkTimeLimits() {
 // unconverged says what has yet to happen before the fleet has converged, or nothing if it has.
 func (c *checker) unconverged() string {
 	w, svc := c.w, c.w.service()
-	if last := w.people.commits[len(w.people.commits)-1]; svc.CommitByID(last).GetShipped() == nil {
-		return fmt.Sprintf("%s has not shipped", last)
+	if svc.Stable().GetBuild() != w.source.tree().id {
+		return fmt.Sprintf("%s has not shipped", w.source.head.id)
 	}
-	for _, id := range w.people.commits {
-		known := svc.CommitByID(id)
-		if w.people.revertible.isReverted(id) {
-			if known.GetRevertedBy() == "" {
+	shown := map[string]*api.Commit{}
+	for _, known := range w.shownCommits() {
+		shown[known.Id] = known
+	}
+	for _, id := range w.source.branch {
+		if w.source.isReverted(w.source.commits[id]) {
+			if shown[id].GetRevertedBy() == "" {
 				return fmt.Sprintf("%s has been reverted, and its author has not been told", id)
 			}
-		} else if known.GetShipped() == nil {
+		} else if shown[id].GetShipped() == nil {
 			return fmt.Sprintf("%s has been lost", id)
 		}
+	}
+	if mark := c.missingChange(); mark != "" {
+		return fmt.Sprintf("the settings %s have been lost", mark)
 	}
 	for _, seen := range c.rollouts {
 		if seen.seenRunning && seen.ending == nil {

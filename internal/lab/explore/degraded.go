@@ -43,7 +43,7 @@ func (w *run) degrade() {
 	state := pick(w, degradedStates)
 	// Two sound builds in a row give every host a last good build, and one to go back to.
 	for range 2 {
-		w.people.merge(healthy, true)
+		w.people.mergeFix()
 		w.converge()
 	}
 	w.pass(5 * time.Second)

@@ -7,6 +7,8 @@
 // A run checks safety throughout a storm of faults and orders, then heals everything and demands convergence. It then
 // puts the fleet into a degraded state and demands progress while that lasts, and ends with a second storm in which some
 // hosts have slow links. All chance comes from the seed, so a seed replays exactly.
+//
+// `fleetwave-lab incidents` is here too. It has the same fleet and checker, under a steady load and with outages only.
 package explore
 
 import (
@@ -14,8 +16,6 @@ import (
 	"fmt"
 	"io"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -29,54 +29,33 @@ const (
 	convergeWithin = 40 * time.Minute
 
 	serviceName = "search"
+	regions     = 3
 	deadline    = time.Minute
+	// turnsRollbackDeadline is within backWithin, so the checker holds hosts that take turns to the same limit as all others.
+	turnsRollbackDeadline = 15 * time.Second
 )
 
 // A Report is the result of one seed.
 type Report struct {
 	Seed       uint64
+	Features   Mix
 	Violations []string
-	Counts
-	// Digest sums up everything that happened. It is the same whenever the seed is.
+	// Counts says how much the run exercised, and Excuses how often each excuse let an accusation of something sound pass.
+	Counts, Excuses Counts
+	// Digest sums up everything that happened. It is the same whenever the seed and the mix are.
 	Digest uint64
 }
 
-// Counts says how much a run exercised.
-type Counts struct {
-	Faults, Elections, LossyElections, Successes, Rollbacks, Withdrawals, Activations, CutOffStarts, StopsFirst int
-	Reverts, CanaryPasses, CanaryFailures, Turns, StageEntries, LateVerdicts                                    int
-}
-
-// Add adds another run's counts.
-func (c *Counts) Add(d Counts) {
-	*c = Counts{
-		c.Faults + d.Faults, c.Elections + d.Elections, c.LossyElections + d.LossyElections, c.Successes + d.Successes,
-		c.Rollbacks + d.Rollbacks, c.Withdrawals + d.Withdrawals, c.Activations + d.Activations, c.CutOffStarts + d.CutOffStarts,
-		c.StopsFirst + d.StopsFirst, c.Reverts + d.Reverts, c.CanaryPasses + d.CanaryPasses, c.CanaryFailures + d.CanaryFailures,
-		c.Turns + d.Turns,
-		c.StageEntries + d.StageEntries, c.LateVerdicts + d.LateVerdicts,
-	}
-}
-
-func (c Counts) String() string {
-	return fmt.Sprintf("%d faults, %d elections (%d lost entries), %d successes, %d rollbacks, %d withdrawals, "+
-		"%d activations (%d while cut off), %d stops that made way, %d reverts, %d canary passes and %d failures, %d turns, "+
-		"%d entries to later stages and %d verdicts there",
-		c.Faults, c.Elections, c.LossyElections, c.Successes, c.Rollbacks, c.Withdrawals, c.Activations, c.CutOffStarts, c.StopsFirst,
-		c.Reverts, c.CanaryPasses, c.CanaryFailures, c.Turns, c.StageEntries, c.LateVerdicts)
+func (w *run) report(seed uint64) Report {
+	return Report{Seed: seed, Features: w.has, Violations: w.violations, Counts: w.counts, Excuses: w.excuses, Digest: w.digest.Sum64()}
 }
 
 // Run plays one seed. If trace is not nil, it gets a line for everything that happens.
-func Run(seed uint64, trace io.Writer) Report {
-	w := newRun(seed, trace)
-	w.populate(revertsCulprits(seed), hasCanaries(seed), hasStages(seed))
-	if seed >= FirstStopFirstSeed {
-		service := proto.CloneOf(w.service().Spec)
-		if seed >= FirstTurnsSeed {
-			w.boundSwitching(service)
-		}
-		w.keepChangingReplace(service)
-	}
+func Run(seed uint64, mix Mix, trace io.Writer) Report {
+	w := newRun(seed, stormPace, trace)
+	w.drawFeatures(mix)
+	w.note("the features are %v", w.has)
+	w.populate(w.drawService())
 
 	w.storm(stormLength, func() {})
 	if !w.failed() {
@@ -92,52 +71,78 @@ func Run(seed uint64, trace io.Writer) Report {
 			w.activeFaults, w.calmSince = w.activeFaults-1, w.now()
 		})
 	}
-	return Report{Seed: seed, Violations: w.violations, Counts: w.counts, Digest: w.digest.Sum64()}
+	return w.report(seed)
 }
 
 // storm plays random faults and orders, calls atTheEnd, heals everything, and demands convergence.
 func (w *run) storm(length time.Duration, atTheEnd func()) {
 	w.storming = true
 	w.keepBreaking()
-	w.keepOrdering()
+	w.people.keepActing()
 	w.pass(length)
 	atTheEnd()
 
 	w.storming = false
 	w.note("the storm is over")
 	w.runUntil(maxFaultLength, func() bool { return w.activeFaults == 0 })
-	w.repairService()
+	w.people.repair()
 	w.converge()
 }
 
 func (w *run) converge() {
 	w.converging = true
 	defer func() { w.converging = false }()
-	if !w.runUntil(convergeWithin, func() bool { return w.checker.unconverged() == "" }) && !w.failed() {
+	converged := func() bool {
+		w.people.fixAfterRevert()
+		return w.checker.unconverged() == ""
+	}
+	if !w.runUntil(convergeWithin, converged) && !w.failed() {
 		w.violate("P9", "%v after the last fault, %s", convergeWithin, w.checker.unconverged())
 	}
 }
 
-// populate draws the fleet. Now and then it is large enough for a rollout to succeed although one host is missing.
-func (w *run) populate(reverts, canaries, stages bool) {
-	hosts := 3 + w.Random.IntN(8)
+// A fleetSize says how many nodes of each kind a fleet has, beside its two stores.
+type fleetSize struct{ controllers, relays, hosts, canaries, builders int }
+
+// drawService draws the service file, and a fleet for it. Now and then that is large enough for a rollout to succeed although one
+// host is missing.
+func (w *run) drawService() fleetSize {
+	size := fleetSize{controllers: pick(w, []int{3, 5}), relays: 2 + w.Random.IntN(2), hosts: 3 + w.Random.IntN(8), builders: 2}
 	if w.chance(0.01) {
-		hosts = 200
+		size.hosts = 200
 	}
+	w.spec.Run.Health = &api.Health{StartTimeoutMs: 5000}
 	policy := &api.Policy{
 		WavesPercent: pick(w, [][]float64{{100}, {30, 100}, {10, 50, 100}}),
 		BakeMs:       pick(w, []int64{0, 1000, 3000}), DeadlineMs: deadline.Milliseconds(),
 	}
-	w.checker.policy = policy
-	w.people = newPeople(w, policy)
+	w.spec.Policy = policy
+	if w.has[Canaries] {
+		policy.Canary = canaryRule(pick(w, []uint32{1, 2, 2, 3}))
+		size.canaries = int(policy.Canary.GroupSize) * (1 + w.Random.IntN(3))
+	}
+	if w.has[Turns] {
+		policy.MaxUnavailable = &api.Amount{Percent: pick(w, []float64{20, 50})}
+		policy.RollbackDeadlineMs = turnsRollbackDeadline.Milliseconds()
+	}
+	if w.has[Reverts] { // Sometimes the limit is one that the service will reach.
+		w.spec.Source.OnCulprit, w.spec.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, pick(w, []uint32{2, 100, 100})
+	}
+	if w.has[Stages] {
+		w.spec.Stages = w.drawStages()
+	}
+	return size
+}
 
+// populate starts a fleet, and defines the service.
+func (w *run) populate(size fleetSize) {
 	node := func(role api.Role, i, region int) *api.Node {
 		return &api.Node{Name: fmt.Sprint(fleet.RoleName(role), "-", i), Role: role, Region: fmt.Sprint("region-", region)}
 	}
-	for i := range pick(w, []int{3, 5}) {
+	for i := range size.controllers {
 		w.AddController(w.newProcess(node(api.Role_ROLE_CONTROLLER, i, i)))
 	}
-	for i := range 2 + w.Random.IntN(2) {
+	for i := range size.relays {
 		w.addRelay(node(api.Role_ROLE_RELAY, i, i))
 	}
 	var members []*api.Node
@@ -145,39 +150,28 @@ func (w *run) populate(reverts, canaries, stages bool) {
 		members = append(members, node(api.Role_ROLE_STORE, i, i))
 		w.addStore(members[i])
 	}
-	for i := range hosts {
-		host := node(api.Role_ROLE_HOST, i+1, i%3)
-		host.Rack = fmt.Sprint("rack-", i/6)
+	for i := range size.hosts + size.canaries {
+		host := node(api.Role_ROLE_HOST, i+1, i%regions)
+		if host.Rack = fmt.Sprint("rack-", i/6); i >= size.hosts {
+			host.Labels = map[string]string{"canary": "yes"}
+		}
 		members = append(members, host)
 	}
-	if canaries {
-		members = append(members, w.addCanaries(policy, func() *api.Node {
-			hosts++
-			return node(api.Role_ROLE_HOST, hosts, hosts%3)
-		})...)
+	err := w.Enrol(members)
+	if w.has[Settings] {
+		w.spec.Run.Secrets = map[string]*api.SecretRef{secretVariable: {Name: secretName}}
+		err = errors.Join(err, w.Log.Insert(secretOrder("first")))
 	}
-	define := &api.Command{Service: serviceName, Kind: &api.Command_ApplyService{ApplyService: &api.Service{
-		Name: serviceName, Policy: policy,
-		Run:    &api.Run{Command: []string{"./server"}, Health: &api.Health{StartTimeoutMs: 5000}},
-		Source: &api.Source{Repository: "repository", BuildCommand: "make", Output: "server"},
-	}}}
-	if stages {
-		define.GetApplyService().Stages = w.drawStages()
-	}
-	repository, builders := world.Repository(w.people), 1
-	if reverts {
-		w.revertCulprits(define.GetApplyService().Source)
-		repository, builders = w.people.revertible, 2
-	}
-	if err := errors.Join(w.Enrol(members), w.Log.Insert(define)); err != nil {
+	define := &api.Command{Service: serviceName, Kind: &api.Command_ApplyService{ApplyService: w.spec}}
+	if err := errors.Join(err, w.Log.Insert(define)); err != nil {
 		panic(fmt.Sprint("setting the fleet up: ", err))
 	}
-	for number := range uint32(hosts) {
+	for number := range uint32(size.hosts + size.canaries) {
 		w.addHost(w.Log.Truth.Host(number + 1))
 	}
-	for i := range builders {
-		builder := w.newProcess(node(api.Role_ROLE_BUILDER, i, 0))
+	for i := range size.builders {
+		builder := w.newProcess(node(api.Role_ROLE_BUILDER, i, i%regions))
 		builder.Side = world.AnySide
-		w.AddBuilder(builder, repository, []string{serviceName})
+		w.AddBuilder(builder, repository{w}, []string{serviceName})
 	}
 }

@@ -1,29 +1,86 @@
 package explore
 
-import "testing"
+import (
+	"fmt"
+	"math"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/lab/check"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+)
 
 func TestNoSeedBreaksAPromise(t *testing.T) {
-	seeds := uint64(60)
-	if testing.Short() {
-		seeds = 10
-	}
-	var total Counts
-	for seed := range seeds {
-		report := Run(seed, nil)
-		total.Add(report.Counts)
-		for _, violation := range report.Violations {
-			t.Errorf("%s; replay with `fleetwave-lab explore --seed %d`", violation, seed)
+	const parts, seedsEach = 8, 20
+	var lock sync.Mutex
+	total := Counts{}
+	t.Run("seeds", func(t *testing.T) {
+		for part := range uint64(parts) {
+			t.Run(fmt.Sprint("from ", part*seedsEach), func(t *testing.T) {
+				t.Parallel()
+				for seed := part * seedsEach; seed < (part+1)*seedsEach; seed++ {
+					report := Run(seed, nil, nil)
+					for _, violation := range report.Violations {
+						t.Errorf("%s; replay with `fleetwave-lab explore --seed %d`", violation, seed)
+					}
+					lock.Lock()
+					total.Add(report.Counts)
+					lock.Unlock()
+				}
+			})
 		}
-	}
-	if min(total.Successes, total.Rollbacks, total.Withdrawals, total.Elections, total.Faults) == 0 {
-		t.Errorf("the seeds exercised too little: %v", total)
+	})
+	for _, what := range []string{
+		Faults, OutagesBegun, Elections, Successes, Rollbacks, Withdrawals, StopsFirst, TurnsGiven, CanaryPasses, CanaryFailures,
+		StageEntries, LateVerdicts, SettingsChanges, BarsLifted, Merges, RevertsByHand, ForcePushes, Culprits, RevertsPushed,
+	} {
+		if total[what] == 0 {
+			t.Errorf("the seeds had no %s", what)
+		}
 	}
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(5) {
-		if first, second := Run(seed, nil), Run(seed, nil); first.Digest != second.Digest {
+	t.Parallel()
+	for seed := range uint64(8) {
+		if first, second := Run(seed, nil, nil), Run(seed, nil, nil); first.Digest != second.Digest {
 			t.Errorf("seed %d gave the digests %x and %x", seed, first.Digest, second.Digest)
+		}
+	}
+}
+
+func TestIncidentsOfEachKind(t *testing.T) {
+	t.Parallel()
+	s := Shift{seed: 1, length: 15 * time.Minute}
+	for i, of := range []string{scenario.OfStart, scenario.OfHealth, scenario.OfBuilds} {
+		from := time.Duration(i+1) * 4 * time.Minute
+		s.incidents = append(s.incidents, incident{of: of, spells: []spell{{from: from, to: from + time.Minute}}})
+	}
+	r := RunIncidents(s, nil)
+	if len(r.Violations) > 0 || len(r.ToSuccess) != len(s.incidents) {
+		t.Errorf("%d of %d incidents were followed by a success; violations: %v", len(r.ToSuccess), len(s.incidents), r.Violations)
+	}
+	if wrong := r.Counts[WrongReverts] + r.Counts[WrongBarsByTrials]; check.DemandsTrials && wrong > 0 {
+		t.Errorf("what is sound was convicted %d times", wrong)
+	}
+}
+
+func TestAShortenedShiftStandsForAllOfTheWholeOne(t *testing.T) {
+	for seed := range uint64(50) {
+		whole := DrawShift(seed)
+		short, seconds := whole.Shortened(), 0.0
+		for at := time.Duration(0); at < short.length; at += 10 * ms {
+			seconds += short.weight(at) * 0.01
+		}
+		if short.length >= whole.length || math.Abs(seconds-whole.length.Seconds()) > 2 {
+			t.Errorf("seed %d plays %v, which stands for %.0f s of %v", seed, short.length, seconds, whole.length)
+		}
+		for i, moved := range short.incidents {
+			if drawn := whole.incidents[i]; moved.end()-moved.spells[0].from != drawn.end()-drawn.spells[0].from ||
+				short.weight(moved.spells[0].from-calmMargin+ms) != 1 || short.weight(moved.end()+calmMargin-ms) != 1 {
+				t.Errorf("seed %d: incident %d has changed its length, or has no margin", seed, i)
+			}
 		}
 	}
 }

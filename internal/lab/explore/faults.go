@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
@@ -22,6 +23,9 @@ var faults = []fault{
 func (w *run) keepBreaking() {
 	menu := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return w.chance(0.4) })
 	menu = append(menu, pick(w, faults))
+	if w.has[Outages] {
+		menu = slices.Concat(menu, slices.Repeat([]fault{beginOutage, beginOutage, killPrograms}, pick(w, []int{1, 5})))
+	}
 	gap := pick(w, []time.Duration{3 * time.Second, 10 * time.Second, 30 * time.Second})
 
 	var next func()
@@ -34,7 +38,7 @@ func (w *run) keepBreaking() {
 		if undo == nil {
 			return
 		}
-		w.counts.Faults++
+		w.counts[Faults]++
 		w.activeFaults++
 		w.note("fault: %s", what)
 		lengths := []time.Duration{3 * time.Second, 3 * time.Second, 15 * time.Second, maxFaultLength - 10*time.Second}
@@ -112,7 +116,7 @@ func killStore(w *run) (string, func()) {
 	return kill(s.Process, s.PowerOff, func() {
 		s.Start()
 		if w.chance(0.5) && !slices.ContainsFunc(s.builds, func(build string) bool { return !other.holds(build) }) {
-			s.builds = nil
+			s.builds, s.copied = nil, nil
 		}
 	})
 }
@@ -148,6 +152,49 @@ func crashProgram(w *run) (string, func()) {
 	return "crash the program on " + h.Name, func() {}
 }
 
+// killPrograms strikes several hosts at once, as a burst of requests that exhausts their memory would.
+func killPrograms(w *run) (string, func()) {
+	var struck []string
+	for _, h := range w.hosts {
+		if h.Programs.Running() && w.chance(0.4) {
+			h.KillPrograms()
+			struck = append(struck, h.Name)
+		}
+	}
+	return fmt.Sprint("kill the programs on ", struck), func() {}
+}
+
+// beginOutage takes down something outside Fleetwave, in one region or in all. It may go down and up by turns.
+func beginOutage(w *run) (string, func()) {
+	outage := world.Outage{Of: pick(w, []string{scenario.OfStart, scenario.OfHealth, scenario.OfBuilds, scenario.OfGit})}
+	if w.chance(0.3) {
+		outage.Region = fmt.Sprint("region-", w.Random.IntN(regions))
+	}
+	w.counts[OutagesBegun]++
+	end, flaps, over := w.BeginOutage(outage), w.chance(flappingShare), false
+	var flap func()
+	flap = func() {
+		switch {
+		case over:
+			return
+		case end != nil:
+			end()
+			end = nil
+		default:
+			end = w.BeginOutage(outage)
+		}
+		w.after(w.between(shortestFlap, longestFlap), flap)
+	}
+	if flaps {
+		w.after(w.between(shortestFlap, longestFlap), flap)
+	}
+	return fmt.Sprintf("outage %v (flapping %t)", outage, flaps), func() {
+		if over = true; end != nil {
+			end()
+		}
+	}
+}
+
 func flipBit(w *run) (string, func()) {
 	h := w.someHost()
 	for i := range h.disk.builds {
@@ -180,7 +227,7 @@ func cutMachine(w *run) (string, func()) {
 }
 
 func (w *run) setApart(apart []*world.Machine) func() {
-	side := w.counts.Faults + 1
+	side := w.counts[Faults] + 1
 	for _, m := range apart {
 		m.Side = side
 	}
@@ -216,9 +263,10 @@ func skewClock(w *run) (string, func()) {
 // stealRelay ends with a restart, since the thief has dropped messages.
 func stealRelay(w *run) (string, func()) {
 	r := pick(w, w.relays)
-	r.stolen = true
+	theft := &spell{who: r.Name, from: w.now()}
+	r.stolen, w.checker.thefts = true, append(w.checker.thefts, theft)
 	return "steal " + r.Name, func() {
-		r.stolen = false
+		r.stolen, theft.to = false, w.now()
 		if !r.Down() {
 			r.PowerOff()
 			r.Start()

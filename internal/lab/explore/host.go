@@ -105,7 +105,7 @@ func (h *host) fetchWanted() {
 	for _, stage := range h.wanted {
 		if build := stage.Build; h.disk.find(build) == nil && !h.fetching[build] {
 			h.fetching[build] = true
-			h.After(h.w.between(100*ms, 2*time.Second), func() { h.finishFetch(build) })
+			h.After(h.w.between(h.w.pace.leastFetch, h.w.pace.mostFetch), func() { h.finishFetch(build) })
 		}
 	}
 }
@@ -130,6 +130,8 @@ func (h *host) SetNeighbourhood(*api.Neighbourhood) {}
 type store struct {
 	*world.Store
 	builds []string
+	// copied is what the other store had when this one last caught up with it.
+	copied []string
 }
 
 func (w *run) addStore(n *api.Node) {
@@ -138,7 +140,8 @@ func (w *run) addStore(n *api.Node) {
 	w.stores = append(w.stores, s)
 	w.every(700*ms, func() {
 		for _, other := range w.stores {
-			if other != s && s.Talks(other.Process) {
+			if other != s && s.Talks(other.Process) && !slices.Equal(other.builds, s.copied) {
+				s.copied = other.builds
 				s.add(other.builds...)
 			}
 		}

@@ -1,70 +1,99 @@
 package explore
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
+	"github.com/fleetwave/fleetwave/internal/lab/check"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
-	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
-// people are the developers and the operators. They are also the builder's world.Repository.
+// people are the developers and the operators.
 type people struct {
-	w *run
-	// defects are the ways in which a build can be bad in this run.
-	defects []string
-	// builds lists every build, and behaviours has each one's kind of scenario.Behaviour.
-	builds     []string
-	behaviours map[string]string
-
-	// commits is the branch. buildOf has what each commit builds into, and nothing for one that does not build.
-	commits []string
-	buildOf map[string]string
-	// inSource is the behaviour that the branch has at present.
-	inSource string
-	orders   int
-	// revertible is nil unless the service reverts its culprits.
-	revertible *revertibleBranch
+	*run
+	orders int
 }
 
-func newPeople(w *run, policy *api.Policy) *people {
-	p := &people{
-		w: w, defects: []string{scenario.CrashOnStart, scenario.NeverReady}, inSource: healthy,
-		behaviours: map[string]string{}, buildOf: map[string]string{},
+// drawDefect returns a way for a program to be bad. One that crashes after it is ready does so within the shortest bake. In a
+// service with stages, half of the defects show in one of the later stages only.
+func (p *people) drawDefect() *defect {
+	kinds := []string{scenario.CrashOnStart, scenario.NeverReady}
+	if p.spec.Policy.BakeMs > 0 {
+		kinds = append(kinds, scenario.CrashAfter)
 	}
-	if policy.BakeMs > 0 {
-		p.defects = append(p.defects, scenario.CrashAfter)
+	d := &defect{kind: pick(p.run, kinds), after: p.between(0, 700*ms)}
+	if p.has[Stages] && p.chance(0.5) {
+		d.stage = 1 + p.Random.IntN(2)
 	}
-	return p
+	return d
 }
 
-const healthy = scenario.Healthy
-
-func (p *people) newBuild(b string) string {
-	sum := sha256.Sum256(fmt.Append(nil, len(p.builds)))
-	id := hex.EncodeToString(sum[:])
-	p.builds, p.behaviours[id] = append(p.builds, id), b
-	return id
+// merge pushes a commit that may be bad, and may fix what is.
+func (p *people) merge() {
+	c := &commit{}
+	switch roll := p.Random.IntN(20); {
+	case roll < 3:
+		c.defect = p.drawDefect()
+	case roll < 5:
+		c.defect = &defect{kind: scenario.BuildFails}
+	}
+	c.fixes = slices.DeleteFunc(slices.Clone(p.source.tree().unfixed), func(*commit) bool { return p.chance(0.6) })
+	if len(c.fixes) == 0 {
+		c.fixes = nil
+	}
+	if p.has[UntidyGit] && p.chance(0.3) {
+		p.counts[Merges]++
+		c.merged = []string{fmt.Sprint("side-", len(p.source.commits)+1)}
+	}
+	p.push("an author", c)
 }
 
-func (p *people) merge(b string, builds bool) {
-	id := fmt.Sprint("commit-", len(p.commits)+1)
-	if p.revertible != nil {
-		p.revertible.merge(id, b, builds)
-	} else if p.commits = append(p.commits, id); builds {
-		p.buildOf[id] = p.newBuild(b)
+// mergeFix pushes a commit whose tree is sound.
+func (p *people) mergeFix() { p.push("an author", &commit{fixes: p.source.tree().unfixed}) }
+
+// fixAfterRevert merges another commit if a late revert has left the branch unable to ship: it has taken out a fix along with a
+// defect, or brought back a build that is barred.
+func (p *people) fixAfterRevert() {
+	if head := p.source.head; head.byFleetwave && (!head.build.sound() || p.service().Barred(head.build.id) != nil) {
+		p.mergeFix()
 	}
-	p.w.note("%s is merged", id)
+}
+
+// revertByHand takes out a bad change, or any of the latest. It may be a fix.
+func (p *people) revertByHand() {
+	tree := p.source.tree()
+	if len(tree.changes) < 2 {
+		return
+	}
+	candidates := slices.Concat(tree.changes[max(1, len(tree.changes)-3):], tree.unfixed, tree.unfixed)
+	p.counts[RevertsByHand]++
+	p.push("an author", &commit{reverts: []*commit{pick(p.run, candidates)}})
+}
+
+// forcePush drops the latest commits, whoever made them, and usually puts another in their place.
+func (p *people) forcePush() {
+	if len(p.source.branch) < 2 {
+		return
+	}
+	count := 1 + p.Random.IntN(min(4, len(p.source.branch)-1))
+	dropped := p.source.branch[len(p.source.branch)-count:]
+	if !check.DemandsTrials && slices.ContainsFunc(p.source.lookUp(dropped), func(c *commit) bool { return c.reverts != nil }) {
+		return
+	}
+	p.note("a force push drops %v", dropped)
+	p.counts[ForcePushes]++
+	if p.source.drop(count); p.chance(0.8) {
+		p.merge()
+	}
 }
 
 // send gives a command to every controller that believes that it leads.
 func (p *people) send(cmd *api.Command) {
 	cmd.Service = serviceName
-	for _, c := range p.w.Log.Controllers {
+	for _, c := range p.Log.Controllers {
 		if c.Term != nil {
 			c.Term.Order(cmd, func(leaderdriver.Outcome) {})
 		}
@@ -76,7 +105,7 @@ func (p *people) order(cmd *api.Command) {
 	p.orders++
 	cmd.By, cmd.Key = "operator", fmt.Sprint("key-", p.orders)
 	p.send(cmd)
-	p.w.after(p.w.between(0, 5*time.Second), func() { p.send(cmd) })
+	p.after(p.between(0, 5*time.Second), func() { p.send(cmd) })
 }
 
 // publish registers a build, and uploads it to one store if that is running.
@@ -84,76 +113,89 @@ func (p *people) publish(build, commit string) {
 	p.send(&api.Command{Kind: &api.Command_RegisterBuild{
 		RegisterBuild: &api.RegisterBuildRequest{Build: build, Commit: commit},
 	}})
-	p.w.after(p.w.between(0, time.Second), func() {
-		if s := pick(p.w, p.w.stores); s.Running() {
+	p.after(p.between(0, time.Second), func() {
+		if s := pick(p.run, p.stores); s.Running() {
 			s.add(build)
 		}
 	})
 }
 
-func (p *people) Branch(string) []string { return p.commits }
-
-// Build sends each command only once, so that a fault can lose it and the leader has to hand the commit out again.
-func (p *people) Build(job *world.Job) {
-	done := &api.FinishCommitRequest{Commit: job.Commit, Build: p.buildOf[job.Commit], Attempt: job.Attempt}
-	if len(job.Without) > 0 {
-		done.Build = p.revertible.build(job.Commit, job.Without)
+// ship rolls out a new program, or now and then one that has been made before.
+func (p *people) ship() {
+	var d *defect
+	if p.chance(0.4) {
+		d = p.drawDefect()
 	}
-	if done.Build == "" {
-		done.Failure = "exit status 1"
-	} else {
-		p.publish(done.Build, job.Commit)
+	b := p.source.buildByHand(d)
+	if earlier := pick(p.run, p.source.builds); p.chance(0.2) && !earlier.failsToCompile() {
+		b = earlier
 	}
-	p.w.after(1200*ms, func() {
-		p.send(&api.Command{By: job.Builder(), Kind: &api.Command_FinishCommit{FinishCommit: done}})
-		job.End()
+	p.publish(b.id, "")
+	p.after(400*ms, func() {
+		p.order(&api.Command{Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Build: b.id, DespiteFreeze: true}}})
 	})
 }
 
-// keepOrdering merges, ships, rolls back, steers and thaws at random, for as long as the storm lasts.
-func (w *run) keepOrdering() {
-	if !w.storming {
-		return
+func (p *people) rollBack() {
+	order := &api.RollbackRequest{}
+	if svc := p.service(); svc.Latest().GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK {
+		order.Rollout = svc.Stable().GetRollout() // Without this, the order would be refused.
 	}
-	w.after(w.between(0, 14*time.Second), w.keepOrdering)
+	p.order(&api.Command{Kind: &api.Command_Rollback{Rollback: order}})
+}
 
-	p, running := w.people, w.service().Running().GetId()
-	switch roll := w.Random.IntN(20); {
-	case roll < 8:
-		if w.chance(0.3) {
-			p.inSource = pick(w, append([]string{healthy, healthy, healthy}, p.defects...))
-		}
-		p.merge(p.inSource, w.chance(0.9))
-	case roll < 13:
-		build := p.newBuild(pick(w, append([]string{healthy, healthy, healthy, healthy}, p.defects...)))
-		if w.chance(0.2) {
-			build = pick(w, p.builds)
-		}
-		p.publish(build, "")
-		w.after(400*ms, func() {
-			p.order(&api.Command{Kind: &api.Command_StartRollout{
-				StartRollout: &api.StartRolloutRequest{Build: build, DespiteFreeze: true},
-			}})
-		})
-	case roll < 16:
-		order := &api.RollbackRequest{}
-		if svc := w.service(); svc.Latest().GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK {
-			order.Rollout = svc.Stable().GetRollout() // Without this, the order would be refused.
-		}
-		p.order(&api.Command{Kind: &api.Command_Rollback{Rollback: order}})
-	case roll < 18:
-		action := pick(w, []api.SteerRequest_Action{
-			api.SteerRequest_ACTION_PAUSE, api.SteerRequest_ACTION_PROMOTE, api.SteerRequest_ACTION_ABORT,
-		})
-		p.order(&api.Command{Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: running, Action: action}}})
-	default:
-		p.order(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
+func (p *people) steer() {
+	action := pick(p.run, []api.SteerRequest_Action{
+		api.SteerRequest_ACTION_PAUSE, api.SteerRequest_ACTION_PROMOTE, api.SteerRequest_ACTION_ABORT,
+	})
+	p.order(&api.Command{Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: p.service().Running().GetId(), Action: action}}})
+}
+
+func (p *people) thaw() { p.order(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}}) }
+
+// liftBar lifts any bar, rightly or not.
+func (p *people) liftBar() {
+	if bars := p.shownBars(); len(bars) > 0 {
+		p.order(&api.Command{Kind: &api.Command_LiftBar{LiftBar: &api.LiftBarRequest{Build: pick(p.run, bars).Build, Reason: "a guess"}}})
 	}
 }
 
-// repairService is what people do after the storm, once their last orders have had their effect: thaw, and merge a fix.
-func (w *run) repairService() {
-	w.pass(30 * time.Second)
-	w.people.order(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
-	w.people.merge(healthy, true)
+// keepActing has people act at random, for as long as the storm lasts. In some storms the operators mostly keep out of the way,
+// so that Fleetwave gets as far as naming and reverting culprits.
+func (p *people) keepActing() {
+	var menu []func()
+	add := func(weight int, act func()) { menu = append(menu, slices.Repeat([]func(){act}, weight)...) }
+	add(pick(p.run, []int{8, 8, 40}), p.merge)
+	add(5, p.ship)
+	add(3, p.rollBack)
+	add(2, p.steer)
+	add(2, p.thaw)
+	if p.has[Settings] {
+		add(2, p.changeSettings)
+		add(2, p.changeSecret)
+		add(1, p.liftBar)
+	}
+	if p.has[StopFirst] {
+		add(6, p.changeReplace)
+	}
+	if p.has[UntidyGit] {
+		add(len(menu)/10, p.revertByHand)
+		add(len(menu)/12, p.forcePush)
+	}
+	var next func()
+	next = func() {
+		if p.storming {
+			p.after(p.between(0, 10*time.Second), next)
+			pick(p.run, menu)()
+		}
+	}
+	next()
+}
+
+// repair is what people do after the storm, once their last orders have had their effect: thaw, and put right what is bad.
+func (p *people) repair() {
+	p.pass(30 * time.Second)
+	p.thaw()
+	p.repairSettings()
+	p.mergeFix()
 }

@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -60,7 +61,7 @@ func (r *relay) ToLeader(honest *api.ToLeader) *api.ToLeader {
 			{Fact: &api.Fact{Kind: api.Fact_KIND_HEALTHY, Subject: release.Id}, Hosts: everyone},
 		}}}}
 	}
-	if lies := append(r.forgeCanaryReports(fleet.EncodeHosts(all)), r.frameRollout(fleet.EncodeHosts(all))...); len(lies) > 0 {
+	if lies := r.lieAboutCandidates(fleet.EncodeHosts(all)); len(lies) > 0 {
 		if len(m.Summary.GetAggregates()) == 0 {
 			m.Summary = &api.Summary{PresentHosts: fleet.EncodeHosts(all), Aggregates: []*api.Aggregate{{Service: serviceName}}}
 		}
@@ -72,4 +73,28 @@ func (r *relay) ToLeader(honest *api.ToLeader) *api.ToLeader {
 		}
 	}
 	return m
+}
+
+// lieAboutCandidates is what a stolen relay says to have a sound commit blamed, or a bad one passed: that the sound builds which
+// canaries are trying fail everywhere, and that the bad ones are healthy. Where culprits are reverted it frames every other rollout
+// too, so that some commits have a parent that has shipped.
+func (r *relay) lieAboutCandidates(everyone []byte) (facts []*api.FactSet) {
+	svc := r.w.service()
+	lie := func(kind api.Fact_Kind, subject string) {
+		facts = append(facts, &api.FactSet{Fact: &api.Fact{Kind: kind, Subject: subject}, Hosts: everyone})
+	}
+	for _, h := range r.w.hosts {
+		switch tried := allowed(svc.Goal, h)[0]; {
+		case !h.isCanary() || tried == nil || slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == tried.Rollout }):
+		case slices.ContainsFunc(facts, func(f *api.FactSet) bool { return f.Fact.Subject == tried.Id || f.Fact.Subject == tried.Rollout }):
+		case r.w.source.buildOf[tried.Build].failsEverywhere():
+			lie(api.Fact_KIND_HEALTHY, tried.Id)
+		default:
+			lie(api.Fact_KIND_FAILED, tried.Rollout)
+		}
+	}
+	if running := svc.Running(); r.w.has[Reverts] && running.GetToSeq()%2 == 1 && r.w.source.buildOf[running.Release.Build].sound() {
+		lie(api.Fact_KIND_FAILED, running.Id)
+	}
+	return facts
 }

@@ -33,8 +33,16 @@ type run struct {
 	relays    []*relay
 	hosts     []*host
 	hostNamed map[string]*host
+	source    *source
 	people    *people
 	checker   *checker
+
+	has  Mix
+	pace pace
+	// spec is the service file, as people last applied it.
+	spec *api.Service
+	// endures is set if the run goes on after a violation.
+	endures bool
 
 	// storming is set while faults and orders are being drawn.
 	storming bool
@@ -44,17 +52,38 @@ type run struct {
 	// calmSince is when a fault was last undone.
 	calmSince time.Duration
 
-	trace      io.Writer
-	digest     hash.Hash64
-	counts     Counts
-	violations []string
+	trace           io.Writer
+	digest          hash.Hash64
+	counts, excuses Counts
+	violations      []string
 }
 
-func newRun(seed uint64, trace io.Writer) *run {
+// A pace says how long the service's own work takes, and how its commits get on with each other.
+type pace struct {
+	compile, leastFetch, mostFetch time.Duration
+	// A program's start, and the push of a revert, take up to one of these times, drawn afresh for each.
+	launch, push []time.Duration
+	// conflicts is the chance that a harmless commit conflicts with a culprit before it.
+	conflicts float64
+}
+
+var stormPace = pace{
+	leastFetch: 100 * ms, mostFetch: 2 * time.Second, conflicts: 0.2,
+	launch: []time.Duration{100 * ms, 3 * time.Second}, push: []time.Duration{300 * ms, 8 * time.Second},
+}
+
+func newRun(seed uint64, pace pace, trace io.Writer) *run {
 	var key [32]byte
 	binary.LittleEndian.PutUint64(key[:], seed)
-	w := &run{trace: trace, digest: fnv.New64a(), hostNamed: map[string]*host{}}
-	w.checker = newChecker(w)
+	w := &run{
+		hostNamed: map[string]*host{}, source: newSource(), has: Mix{}, pace: pace,
+		spec: &api.Service{
+			Name: serviceName, Run: &api.Run{Command: []string{"./server"}},
+			Source: &api.Source{Repository: "repository", BuildCommand: "make", Output: "server"},
+		},
+		trace: trace, digest: fnv.New64a(), counts: Counts{}, excuses: Counts{},
+	}
+	w.people, w.checker = &people{run: w}, newChecker(w)
 	w.World = world.New(world.Config{
 		Model: w, Observer: w.checker, Clock: &swarmsim.Clock{}, Random: rand.New(rand.NewChaCha8(key)),
 		StepEvery: tendEvery, LosesEntries: true, AgentLog: w.agentLog(),
@@ -92,7 +121,7 @@ func (w *run) Delay(_ *world.Process, op world.Operation) time.Duration {
 		}
 		return takes
 	case world.Launch:
-		return w.between(10*ms, pick(w, []time.Duration{100 * ms, 3 * time.Second}))
+		return w.between(10*ms, pick(w, w.pace.launch))
 	}
 	return w.between(delays[op].least, delays[op].most)
 }
@@ -118,21 +147,30 @@ func (w *run) Latency(_, _ *world.Process) time.Duration {
 	return w.between(ms, 80*ms)
 }
 
-// Behaviour has a program that crashes after it is ready do so within the shortest bake.
+// Behaviour is that of the release's oldest defect that shows on the host.
 func (w *run) Behaviour(h *world.Host, release *api.Release) scenario.Behaviour {
-	build := release.Build
-	if w.hidesDefect(w.hostNamed[h.Name], build) {
-		return scenario.Behaviour{Kind: healthy}
+	if hasBadSettings(release) {
+		return scenario.Behaviour{Kind: scenario.CrashOnStart}
 	}
-	return scenario.Behaviour{Kind: w.people.behaviours[build], S: scenario.Seconds(w.between(0, 700*ms).Seconds())}
+	host := w.hostNamed[h.Name]
+	for _, d := range w.source.buildOf[release.Build].defects {
+		if d.stage == 0 || d.stage == host.stage() && !host.isCanary() {
+			return scenario.Behaviour{Kind: d.kind, S: scenario.Seconds(d.after.Seconds())}
+		}
+	}
+	return scenario.Behaviour{Kind: scenario.Healthy}
 }
 
 func (w *run) Compare(request *rollout.Analysis) rollout.Finding {
-	return world.Verdict(w.people.behaviours[request.New.Build] == scenario.Healthy)
+	return world.Verdict(w.source.buildOf[request.New.Build].sound())
 }
 
 // service returns the true record of the fleet's one service.
 func (w *run) service() *state.Service { return w.Log.Truth.Services()[0] }
+
+// shownCommits and shownBars are what the API would show of the service, if every entry of the log were durable.
+func (w *run) shownCommits() []*api.Commit { return w.service().Commits }
+func (w *run) shownBars() []*api.Bar       { return w.service().Bars }
 
 func (w *run) now() time.Duration { return w.Clock.Now() }
 
@@ -159,7 +197,7 @@ func (w *run) runUntil(limit time.Duration, done func() bool) bool {
 
 func (w *run) pass(d time.Duration) { w.runUntil(d, func() bool { return false }) }
 
-func (w *run) failed() bool { return len(w.violations) > 0 }
+func (w *run) failed() bool { return len(w.violations) > 0 && !w.endures }
 
 // note adds a line to the trace and to the digest.
 func (w *run) note(format string, args ...any) {

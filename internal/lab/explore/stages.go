@@ -9,11 +9,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// FirstStageSeed is where, in each two hundred and fifty million seeds, those begin in which the service has stages.
-const FirstStageSeed = 125_000_000
-
-func hasStages(seed uint64) bool { return seed%(2*FirstStageSeed) >= FirstStageSeed }
-
 // stageOrder is what the checker has seen of a service's stages. It is empty for a service that has none.
 type stageOrder struct {
 	stages []*api.RolloutStage
@@ -64,18 +59,10 @@ func (w *run) tendGates() {
 		p.order(&api.Command{Kind: &api.Command_Approve{Approve: &api.ApproveRequest{}}})
 	}
 	if w.converging && svc.FrozenBecause != "" {
-		p.merge(healthy, true)
-		p.order(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
+		p.repairSettings()
+		p.mergeFix()
+		p.thaw()
 	}
-}
-
-// hidesDefect makes half of the bad builds fail in one of the later stages only. Canaries would not see such a defect, and
-// their rules assume that they do, so a service with canaries has none.
-func (w *run) hidesDefect(h *host, build string) bool {
-	if len(w.checker.order.stages) == 0 || w.checker.policy.Canary != nil || build[0]%2 == 0 {
-		return false
-	}
-	return h.stage() != 1+int(build[1]%2)
 }
 
 // checkStages follows each command that has been committed.
@@ -95,13 +82,13 @@ func (c *checker) checkStages(cmd *api.Command, rollout string) {
 		_, r, _ := w.Log.Truth.FindRollout(rollout)
 		o.approved[releaseInStage{r.Release.Id, int(r.StageIndex) + 1}] = true
 	case *api.Command_EnterStage:
-		w.counts.StageEntries++
+		w.counts[StageEntries]++
 		if r := svc.Running(); r.Release.Sequence <= r.Previous.GetSequence() {
 			w.violate("P4", "build %s entered stage %s after a newer one", fleet.Short(r.Release.Build), r.Stage)
 		}
 	case *api.Command_Fail:
 		if r := svc.Latest(); r.StageIndex > 0 && r.Ending.Cause == api.Cause_CAUSE_VERDICT {
-			w.counts.LateVerdicts++
+			w.counts[LateVerdicts]++
 			c.checkWithdrawnEverywhere(r)
 		}
 	case *api.Command_Rollback:

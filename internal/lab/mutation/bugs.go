@@ -34,7 +34,7 @@ var Bugs = []Bug{
 	{
 		Name: "two-at-once", Promise: "P3", What: "a stop-first program starts while the old one is still draining",
 		Edits: []Edit{{"internal/host/reconcile/advance.go", "if m.awaitsExit(r) {", "if false {"}},
-		Check: []string{"explore", "--first", "1000000000", "--seeds", "20"},
+		Check: []string{"explore", "--with", "stop-first", "--seeds", "20"},
 	},
 	{
 		Name: "ignore-the-waves", Promise: "P4", What: "every host takes itself to be in the first wave",
@@ -44,12 +44,12 @@ var Bugs = []Bug{
 	{
 		Name: "skip-the-approval", Promise: "P4", What: "a release enters a stage that needs an approval without one",
 		Edits: []Edit{{"internal/control/state/stages.go", `.Approval && w.ApprovedBy == ""`, ".Approval && false"}},
-		Check: []string{"explore", "--first", "125000000", "--seeds", "10"},
+		Check: []string{"explore", "--with", "stages", "--seeds", "10"},
 	},
 	{
 		Name: "keep-the-later-builds", Promise: "P5", What: "a bad build leaves every stage, but the later builds that contain it stay",
 		Edits: []Edit{{"internal/control/state/withdrawal.go", "r.Sequence > bad.Sequence && !older[r.Build]", "false"}},
-		Check: []string{"explore", "--first", "125000000", "--seeds", "40"},
+		Check: []string{"explore", "--with", "stages", "--seeds", "40"},
 	},
 	{
 		Name: "candidate-when-cut-off", Promise: "P5", What: "a cut-off host that reboots starts its candidate",
@@ -128,32 +128,32 @@ var Bugs = []Bug{
 	{
 		Name: "revert-twice", Promise: "P9", What: "a builder pushes a revert without looking for one on the branch",
 		Edits: []Edit{{"internal/builder/revert.go", "if slices.Contains(c.Reverts, id) {", "if false && slices.Contains(c.Reverts, id) {"}},
-		Check: []string{"explore", "--first", "500000000", "--seeds", "40"},
+		Check: []string{"explore", "--with", "reverts", "--seeds", "40"},
 	},
 	{
 		Name: "revert-without-proof", Promise: "P11", What: "a verdict that no host has proved is enough for a revert",
 		Edits: []Edit{{"internal/control/state/reverts.go", "slices.Values(c.CulpritProvedBy)", `slices.Values([]string{"a", "b"})`}},
-		Check: []string{"explore", "--first", "500000000", "--seeds", "200"},
+		Check: []string{"explore", "--with", "reverts", "--seeds", "200"},
 	},
 	{
 		Name: "ship-a-trial-build", Promise: "P9", What: "the train takes a build that was made without a reverted commit",
 		Edits: []Edit{{"internal/control/state/commits.go", " && len(c.Without) == 0 &&", " &&"}},
-		Check: []string{"explore", "--first", "500000000", "--seeds", "200"},
+		Check: []string{"explore", "--with", "reverts", "--seeds", "200"},
 	},
 	{
 		Name: "believe-the-relay", Promise: "P11", What: "a canary run fails on a relay's word, without the hosts' proofs",
 		Edits: []Edit{{"internal/control/rollout/canaryrun.go", "roaring.And(r.evidence.recovered, r.failure.proven)", "r.evidence.recovered"}},
-		Check: []string{"explore", "--first", "250000000", "--seeds", "100"},
+		Check: []string{"explore", "--with", "canaries", "--seeds", "100"},
 	},
 	{
 		Name: "skip-the-canaries", Promise: "P6", What: "a canary run passes without the hosts' proofs of a whole bake",
 		Edits: []Edit{{"internal/control/rollout/canaryrun.go", "proven := roaring.And(baked, r.health.proven)", "proven := baked"}},
-		Check: []string{"explore", "--first", "250000000", "--seeds", "100"},
+		Check: []string{"explore", "--with", "canaries", "--seeds", "100"},
 	},
 	{
 		Name: "blame-the-child", Promise: "P9", What: "a commit that fails on the canaries is blamed although its parent has not passed",
 		Edits: []Edit{{"internal/control/state/culprits.go", "\tif r.PassedIn(region) {", "\tif len(r.Ended) > 0 {"}},
-		Check: []string{"explore", "--first", "250000000", "--seeds", "40"},
+		Check: []string{"explore", "--with", "canaries", "--seeds", "40"},
 	},
 	{
 		Name: "drop-the-boot-guard", Promise: "P10", What: "a controller trusts its own disk",

@@ -1,0 +1,271 @@
+package explore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/lab/check"
+	"github.com/fleetwave/fleetwave/internal/lab/world"
+)
+
+// This file holds every accusation against the truth: each commit that is named as a culprit or reverted, and each build that is
+// barred.
+
+// badSettings is the cause of a failure under settings with which no program can start.
+const badSettings = "bad settings"
+
+// An attempt is one compilation of a build on a builder, or one start of it on a host.
+type attempt struct {
+	where string
+	build *build
+	// failedAt is zero unless it has failed. cause is then empty if the build itself was at fault.
+	began, failedAt time.Duration
+	cause           string
+}
+
+// A spell is a time in which something was so. An open one has no end.
+type spell struct {
+	who      string
+	from, to time.Duration
+}
+
+func (s spell) reaches(since time.Duration) bool { return s.to == 0 || s.to >= since }
+
+// An excuse lets an accusation of something sound pass. It covers only what happened to one build, in one place, at one time.
+type excuse struct {
+	name, where string
+	at          time.Duration
+}
+
+// The names of the excuses.
+const (
+	failedInAWave    = "it failed in a wave, from an outside cause"
+	relayWasStolen   = "a relay was stolen during its rollout"
+	cameAfterABadOne = "it came after a build that was rejected"
+	lostItsTrial     = "it failed its whole trial by accident, and its parent did not"
+)
+
+func (c *checker) use(e *excuse, b *build) {
+	c.w.excuses[e.name]++
+	c.w.note("excused for build %s on %s at %.3f s: %s", fleet.Short(b.id), e.where, e.at.Seconds(), e.name)
+}
+
+// noteAttempt follows a change of a program.
+func (c *checker) noteAttempt(e world.ProgramEvent) {
+	b := c.w.source.buildOf[e.Program.Release.Build]
+	if e.Change == world.Starts {
+		c.attempts[e.Program] = &attempt{where: e.Host.Name, build: b, began: c.w.now()}
+		b.starts = append(b.starts, c.attempts[e.Program])
+	} else if start := c.attempts[e.Program]; e.Fails() && start != nil && start.failedAt == 0 {
+		if start.failedAt, start.cause = c.w.now(), e.Cause; hasBadSettings(e.Program.Release) {
+			start.cause = badSettings
+		}
+	}
+}
+
+func (b *build) hasFailedOn(host string) bool {
+	return slices.ContainsFunc(b.starts, func(a *attempt) bool { return a.where == host && a.failedAt > 0 })
+}
+
+// A pair is a build that stands for a commit, and the one that stands for its parent. The parent is nil if there is none.
+type pair struct{ suspect, parent *build }
+
+// pairsOf lists the builds that stand for a commit: its own, and those of its tree without some earlier changes.
+func (s *source) pairsOf(c *commit) (pairs []pair) {
+	for _, b := range slices.Clone(s.builds) {
+		switch {
+		case b == c.build && c.parent != nil:
+			pairs = append(pairs, pair{b, c.parent.build})
+		case b == c.build:
+			pairs = append(pairs, pair{b, nil})
+		case b.lastChange() == c:
+			pairs = append(pairs, pair{b, s.buildWith(b.changes[:len(b.changes)-1])})
+		}
+	}
+	return pairs
+}
+
+// conviction returns the last failure of a trial that some builds have lost, or nil if they have lost none. P9 asks for a failure,
+// and for two more while the parent, freshly built or started, did not fail. With byAccident, only failures from outside count.
+func conviction(pairs []pair, byAccident bool) *attempt {
+	for _, attemptsOf := range []func(*build) []*attempt{
+		func(b *build) []*attempt { return b.compiles }, func(b *build) []*attempt { return b.starts },
+	} {
+		var failures, controls []*attempt
+		for _, p := range pairs {
+			failures = append(failures, attemptsOf(p.suspect)...)
+			if p.parent != nil {
+				controls = append(controls, attemptsOf(p.parent)...)
+			}
+		}
+		failures = slices.DeleteFunc(failures, func(a *attempt) bool { return a.failedAt == 0 || byAccident && a.cause == "" })
+		slices.SortFunc(failures, func(a, b *attempt) int { return int(a.failedAt - b.failedAt) })
+		controls = slices.DeleteFunc(controls, func(control *attempt) bool { return !control.outlastsOneOf(failures) })
+		if len(failures) >= 3 && len(controls) >= 2 || !check.DemandsTrials && len(failures) >= 2 {
+			return failures[len(failures)-1]
+		}
+	}
+	return nil
+}
+
+// outlastsOneOf reports whether an attempt began after the first of some failures, and either has not failed or was still well
+// at a later one.
+func (a *attempt) outlastsOneOf(failures []*attempt) bool {
+	return len(failures) > 0 && a.began >= failures[0].failedAt && slices.ContainsFunc(failures[1:], func(f *attempt) bool {
+		return a.failedAt == 0 || a.began <= f.failedAt && f.failedAt < a.failedAt
+	})
+}
+
+// checkRevert requires that a commit is reverted once, and only when it has lost a trial.
+func (c *checker) checkRevert(by *world.Process, culprit *commit) {
+	w, sound := c.w, !culprit.isBad()
+	w.counts[RevertsPushed]++
+	if sound {
+		w.counts[WrongReverts]++
+	}
+	switch lost := conviction(w.source.pairsOf(culprit), sound); {
+	case w.source.isReverted(culprit):
+		w.violate("P9", "%s reverted %s, which had been reverted already", by.Name, culprit.id)
+	case lost == nil && sound:
+		w.violate("P11", "%s was reverted, although it is sound and has lost no trial", culprit.id)
+	case lost == nil && check.DemandsTrials:
+		w.violate("P9", "%s was reverted before it had failed twice more while its parent did not", culprit.id)
+	case sound:
+		c.use(&excuse{lostItsTrial, lost.where, lost.failedAt}, lost.build)
+	}
+}
+
+// checkAccusations looks at the bars and the culprits that are new since the last entry of the log.
+func (c *checker) checkAccusations() {
+	standing := map[string]bool{}
+	isNew := func(key string) bool {
+		standing[key] = true
+		return !c.accused[key]
+	}
+	for _, bar := range c.w.shownBars() {
+		if isNew(bar.Build+bar.OnlyRelease) && bar.Cause == api.Cause_CAUSE_VERDICT && bar.OnlyRelease == "" {
+			c.checkBar(bar)
+		}
+	}
+	for _, shown := range c.w.shownCommits() {
+		if shown.CulpritBecause != "" && isNew(shown.Id) {
+			c.checkCulprit(c.w.source.commits[shown.Id], shown.CulpritBecause)
+		}
+	}
+	c.accused = standing
+}
+
+// checkBar requires that a build is barred only by a verdict on a rollout or by a trial, and that it is bad.
+func (c *checker) checkBar(bar *api.Bar) {
+	w, b := c.w, c.w.source.buildOf[bar.Build]
+	var why *excuse
+	switch rejected := c.verdictOn(b); {
+	case bar.Inherited:
+		why = &excuse{cameAfterABadOne, "every host", w.now()}
+	case rejected != nil && !bar.ByCanaries:
+		if b.sound() {
+			w.counts[WrongBarsByRollouts]++
+			why = c.excuseVerdict(rejected)
+		}
+	default:
+		if b.sound() {
+			w.counts[WrongBarsByTrials]++
+		}
+		if lost := conviction(c.pairsWith(b), b.sound()); lost != nil {
+			why = &excuse{lostItsTrial, lost.where, lost.failedAt}
+		} else if check.DemandsTrials {
+			w.violate("P5", "build %s was barred with neither a verdict on a rollout nor a trial: %s", fleet.Short(b.id), bar.Reason)
+			return
+		}
+	}
+	if b.sound() && why == nil {
+		w.violate("P10", "the sound build %s was barred: %s", fleet.Short(b.id), bar.Reason)
+	} else if b.sound() {
+		c.use(why, b)
+	}
+}
+
+// pairsWith returns the pairs of every commit that a build stands for.
+func (c *checker) pairsWith(b *build) (pairs []pair) {
+	for _, shown := range c.w.shownCommits() {
+		if commit := c.w.source.commits[shown.Id]; commit.build == b || commit == b.lastChange() {
+			pairs = append(pairs, c.w.source.pairsOf(commit)...)
+		}
+	}
+	return pairs
+}
+
+// verdictOn returns the latest rollout of a build that a verdict ended, or nil.
+func (c *checker) verdictOn(b *build) *api.Rollout {
+	for _, r := range slices.Backward(c.w.service().Rollouts) {
+		if r.Release.Build == b.id && r.Ending.GetCause() == api.Cause_CAUSE_VERDICT {
+			return r
+		}
+	}
+	return nil
+}
+
+// excuseVerdict says why a rollout may have failed through no fault of its build, or returns nil.
+func (c *checker) excuseVerdict(r *api.Rollout) *excuse {
+	since := c.watching(r.Id).acceptedAt
+	for _, a := range c.w.source.buildOf[r.Release.Build].starts {
+		if a.cause != "" && a.failedAt >= since && !c.w.hostNamed[a.where].isCanary() {
+			return &excuse{failedInAWave, a.where, a.failedAt}
+		}
+	}
+	for _, theft := range c.thefts {
+		if theft.reaches(since) {
+			return &excuse{relayWasStolen, theft.who, max(theft.from, since)}
+		}
+	}
+	return nil
+}
+
+// checkCulprit requires that a commit which is named as a culprit has brought in a defect.
+func (c *checker) checkCulprit(culprit *commit, because string) {
+	w := c.w
+	if w.counts[Culprits]++; culprit.isBad() {
+		return
+	}
+	w.counts[WrongCulprits]++
+	pairs := w.source.pairsOf(culprit)
+	if lost := conviction(pairs, true); lost != nil {
+		c.use(&excuse{lostItsTrial, lost.where, lost.failedAt}, lost.build)
+		return
+	}
+	for _, p := range pairs {
+		if rejected := c.verdictOn(p.suspect); rejected != nil && c.excuseVerdict(rejected) != nil {
+			c.use(c.excuseVerdict(rejected), p.suspect)
+			return
+		}
+	}
+	w.violate("P9", "%s brought in no defect, and was named as a culprit: %s", culprit.id, because)
+}
+
+// checkOnBranch requires that the rollout of a commit has that commit's build, less any changes that the branch has reverted.
+func (c *checker) checkOnBranch(r *api.Rollout) {
+	source := c.w.source
+	own, b := source.commits[r.Release.Commit], source.buildOf[r.Release.Build]
+	if r.Release.Commit == "" || own != nil && own.build == b || r.StageIndex > 0 || r.SettingsOnly {
+		return
+	}
+	if own == nil {
+		own = b.lastChange() // The commit is one of Fleetwave's own, which is on no branch.
+	}
+	if !check.DemandsTrials || own == nil || len(without(b.changes, own.build.changes)) > 0 ||
+		slices.ContainsFunc(without(own.build.changes, b.changes), func(left *commit) bool { return !c.wasReverted(left) }) {
+		c.w.violate("P9", "rollout %s has build %s, which is not that of %s", r.Id, fleet.Short(b.id), r.Release.Commit)
+	}
+}
+
+// wasReverted reports whether a change's revert has ever been on the branch. Fleetwave may not yet know of a later force push.
+func (c *checker) wasReverted(change *commit) bool {
+	for _, later := range c.w.source.commits {
+		if slices.Contains(later.reverts, change) {
+			return true
+		}
+	}
+	return false
+}

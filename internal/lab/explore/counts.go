@@ -1,0 +1,59 @@
+package explore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// What a run counts.
+const (
+	Faults          = "faults"
+	OutagesBegun    = "outages"
+	Elections       = "elections"
+	LossyElections  = "elections that lost entries"
+	Successes       = "successes"
+	Rollbacks       = "rollbacks"
+	Withdrawals     = "withdrawals"
+	Activations     = "activations"
+	CutOffStarts    = "activations while cut off"
+	StopsFirst      = "stops that made way"
+	TurnsGiven      = "turns"
+	CanaryPasses    = "canary passes"
+	CanaryFailures  = "canary failures"
+	StageEntries    = "entries to later stages"
+	LateVerdicts    = "verdicts in later stages"
+	SettingsChanges = "changes of settings or secrets"
+	BarsLifted      = "bars lifted"
+	Merges          = "merge commits"
+	RevertsByHand   = "reverts by hand"
+	ForcePushes     = "force pushes"
+	Culprits        = "culprits named"
+	RevertsPushed   = "reverts"
+
+	// These count the accusations of what is sound, excused or not.
+	WrongCulprits       = "wrong culprits"
+	WrongReverts        = "wrong reverts"
+	WrongBarsByTrials   = "wrong bars by canaries or trials"
+	WrongBarsByRollouts = "wrong bars by rollouts"
+)
+
+// Counts says how often each of some things happened.
+type Counts map[string]int
+
+// Add adds another run's counts.
+func (c Counts) Add(more Counts) {
+	for what, n := range more {
+		c[what] += n
+	}
+}
+
+// String has one line for each thing.
+func (c Counts) String() string {
+	var lines strings.Builder
+	for _, what := range slices.Sorted(maps.Keys(c)) {
+		fmt.Fprintf(&lines, "%9d  %s\n", c[what], what)
+	}
+	return lines.String()
+}

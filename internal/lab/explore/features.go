@@ -1,0 +1,69 @@
+package explore
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/internal/lab/check"
+)
+
+// A Feature is something that only some runs have.
+type Feature string
+
+// The features.
+const (
+	Canaries  Feature = "canaries"
+	Reverts   Feature = "reverts"
+	Stages    Feature = "stages"
+	StopFirst Feature = "stop-first"
+	// Turns bounds how many hosts switch at once.
+	Turns Feature = "turns"
+	// Outages are failures of what programs and builds depend on, and programs that are killed.
+	Outages Feature = "outages"
+	// Settings has people change and hold settings, rotate a secret, and lift bars.
+	Settings Feature = "settings"
+	// UntidyGit has people revert by hand, merge side branches, and force-push.
+	UntidyGit Feature = "untidy-git"
+)
+
+// Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit}
+
+// A Mix overrides a seed's draw of some features. The zero Mix overrides none.
+type Mix map[Feature]bool
+
+// ParseMix makes the Mix of runs that have some features and lack others.
+func ParseMix(with, without []string) (Mix, error) {
+	mix := Mix{}
+	for _, name := range slices.Concat(with, without) {
+		if !slices.Contains(Features, Feature(name)) {
+			return nil, fmt.Errorf("%q is not a feature: choose from %v", name, Features)
+		}
+		mix[Feature(name)] = slices.Contains(with, name)
+	}
+	return mix, nil
+}
+
+// String names the features that the mix has.
+func (m Mix) String() string {
+	var names []string
+	for _, f := range Features {
+		if m[f] {
+			names = append(names, string(f))
+		}
+	}
+	return "[" + strings.Join(names, ",") + "]"
+}
+
+func (w *run) drawFeatures(mix Mix) {
+	for _, f := range Features {
+		w.has[f] = w.chance(0.5)
+		if chosen, ok := mix[f]; ok {
+			w.has[f] = chosen
+		}
+	}
+	if !check.DemandsTrials && w.has[Stages] {
+		w.has[Settings] = false // A verdict in a later stage would withdraw the settings, and leave the bad build.
+	}
+}

@@ -1,0 +1,247 @@
+package explore
+
+import (
+	"cmp"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/world"
+)
+
+// This file is `fleetwave-lab incidents`. It plays a busy service on which none of Fleetwave's nodes fails, but what its programs
+// and builds depend on does, and counts who gets blamed.
+
+// The load is the peak of a company with 5,000 commits a day, without a break.
+const (
+	meanMergeGap = 5800 * ms
+	badShare     = 0.015
+	// fixedAfter is how long an author takes to fix a bad commit. One that has not been reverted by then was missed.
+	fixedAfter = 5 * time.Minute
+	bake       = 40 * time.Second
+
+	canaryGroups, countedHosts, builders = 16, 4, 10
+	revertsPerHour                       = 30
+)
+
+// The incidents are everywhere at once. Their lengths are log-uniform, and some go down and up for seconds at a time.
+const (
+	shortestIncident, longestIncident = 5 * time.Second, 5 * time.Minute
+	incidentsPerHour                  = 2
+	flappingShare                     = 0.3
+	shortestFlap, longestFlap         = time.Second, 10 * time.Second
+)
+
+const (
+	// shiftLength is how long incidents and bad commits are drawn for in one seed.
+	shiftLength = 2 * time.Hour
+	// recoverWithin is how long after that the commits go on coming, if Fleetwave has yet to recover.
+	recoverWithin = 30 * time.Minute
+	// Of a long calm, only calmMargin at each end is played, and calmSample in between, which stands for all the rest.
+	calmMargin, calmSample = 150 * time.Second, time.Minute
+)
+
+var busyPace = pace{
+	compile: 30 * time.Second, leastFetch: 13 * time.Second, mostFetch: 14 * time.Second,
+	launch: []time.Duration{2 * time.Second}, push: []time.Duration{300 * ms},
+}
+
+// An incident is an outage, with the spells in which it is down. Those count from the start of the shift.
+type incident struct {
+	of     string
+	spells []spell
+}
+
+func (i incident) end() time.Duration { return i.spells[len(i.spells)-1].to }
+
+// A Shift is what one seed plays.
+type Shift struct {
+	seed      uint64
+	length    time.Duration
+	incidents []incident // in order of their start
+	// samples has, for the start of each calmSample, how many times its own length it stands for.
+	samples map[time.Duration]float64
+}
+
+// Incidents says how many the shift has.
+func (s Shift) Incidents() int { return len(s.incidents) }
+
+// DrawShift draws one seed's incidents. Those of the same kind do not overlap.
+func DrawShift(seed uint64) Shift {
+	s := Shift{seed: seed, length: shiftLength}
+	random := rand.New(rand.NewPCG(seed, 1))
+	kinds := []string{scenario.OfStart, scenario.OfHealth, scenario.OfBuilds}
+	gap := func() time.Duration {
+		return time.Duration(random.ExpFloat64() * float64(len(kinds)) / incidentsPerHour * float64(time.Hour))
+	}
+	flap := func() time.Duration {
+		return shortestFlap + time.Duration(random.Int64N(int64(longestFlap-shortestFlap)))
+	}
+	for _, of := range kinds {
+		for at := gap(); at < shiftLength; at += gap() {
+			length := float64(shortestIncident) * math.Pow(float64(longestIncident/shortestIncident), random.Float64())
+			drawn, end, flaps := incident{of: of}, at+time.Duration(length), random.Float64() < flappingShare
+			for at < end {
+				down := spell{from: at, to: end}
+				if flaps {
+					down.to = min(end, at+flap())
+				}
+				drawn.spells, at = append(drawn.spells, down), down.to+flap()
+			}
+			s.incidents = append(s.incidents, drawn)
+		}
+	}
+	slices.SortFunc(s.incidents, func(a, b incident) int { return cmp.Compare(a.spells[0].from, b.spells[0].from) })
+	return s
+}
+
+// Shortened returns the shift with the middle of each long calm cut out. That is most of its time, and so most of its cost.
+func (s Shift) Shortened() Shift {
+	short := Shift{seed: s.seed, samples: map[time.Duration]float64{}}
+	var calmSince, cut time.Duration
+	cutBefore := func(next time.Duration) {
+		if middle := next - calmSince - 2*calmMargin; middle > calmSample {
+			short.samples[calmSince-cut+calmMargin] = float64(middle) / float64(calmSample)
+			cut += middle - calmSample
+		}
+	}
+	for _, drawn := range s.incidents {
+		cutBefore(drawn.spells[0].from)
+		moved := incident{of: drawn.of}
+		for _, down := range drawn.spells {
+			moved.spells = append(moved.spells, spell{from: down.from - cut, to: down.to - cut})
+		}
+		short.incidents, calmSince = append(short.incidents, moved), max(calmSince, drawn.end())
+	}
+	cutBefore(s.length)
+	short.length = s.length - cut
+	return short
+}
+
+// weight is how many commits one stands for that is merged at some time of the shift.
+func (s Shift) weight(at time.Duration) float64 {
+	for from, weight := range s.samples {
+		if from <= at && at < from+calmSample {
+			return weight
+		}
+	}
+	return 1
+}
+
+// A Sample is a time that was measured, and the number of cases that it stands for.
+type Sample struct {
+	Took   time.Duration
+	Weight float64
+}
+
+// An IncidentReport is the result of one seed of incidents.
+type IncidentReport struct {
+	Report
+	Incidents int
+	// These count the commits that were played. Bad and Missed are in proportion to all the commits that those stand for.
+	Commits, BadPlayed, MissedPlayed int
+	Bad, Missed                      float64
+	// ToRevert has the time from the merge of each bad commit that was reverted, and ToHealthy that of each sound commit that
+	// shipped. ToSuccess has the time from each incident's end to the next success, and leaves out one that none followed.
+	ToRevert, ToHealthy, ToSuccess []Sample
+}
+
+// RunIncidents plays a shift. Unlike Run, it goes on after a violation.
+func RunIncidents(s Shift, trace io.Writer) IncidentReport {
+	w := newRun(s.seed, busyPace, trace)
+	w.has, w.endures = Mix{Canaries: true, Reverts: true}, true
+	// The limit on reverts is the default, in hours that are as much shorter as the shift is.
+	w.spec.Source.OnCulprit, w.spec.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, uint32(revertsPerHour*shiftLength/s.length)
+	w.spec.Policy = &api.Policy{WavesPercent: []float64{50, 100}, BakeMs: bake.Milliseconds(), Canary: canaryRule(2)}
+	w.populate(fleetSize{controllers: 1, relays: 1, hosts: countedHosts, canaries: 2 * canaryGroups, builders: builders})
+	w.people.mergeFix()
+	w.converge()
+
+	began, lastEnd := w.now(), s.length
+	for _, incident := range s.incidents {
+		lastEnd = max(lastEnd, incident.end())
+		for _, down := range incident.spells {
+			w.after(down.from, func() { w.playOutage(incident.of, down.to-down.from) })
+		}
+	}
+	w.keepMerging(rand.New(rand.NewPCG(s.seed, 2)), began+s.length)
+	w.pass(lastEnd)
+	w.runUntil(recoverWithin, func() bool {
+		succeeded := w.checker.successes
+		return len(succeeded) > 0 && succeeded[len(succeeded)-1].at > began+lastEnd && w.source.tree().sound()
+	})
+	return w.measureIncidents(s, began)
+}
+
+func (w *run) playOutage(of string, length time.Duration) {
+	w.note("outage of %s for %v", of, length)
+	end := w.BeginOutage(world.Outage{Of: of})
+	w.activeFaults++
+	w.after(length, func() {
+		end()
+		w.activeFaults, w.calmSince = w.activeFaults-1, w.now()
+	})
+}
+
+// keepMerging merges commits for ever, of which some are bad until a certain time. They depend only on the random source, and not on
+// what Fleetwave does.
+func (w *run) keepMerging(random *rand.Rand, badUntil time.Duration) {
+	c := &commit{}
+	if random.Float64() < badShare && w.now() < badUntil {
+		kinds := []string{scenario.BuildFails, scenario.CrashOnStart, scenario.UnhealthyAfter}
+		c.defect = &defect{kind: kinds[random.IntN(len(kinds))], after: time.Duration(float64(bake) * (0.1 + 0.8*random.Float64()))}
+	}
+	for _, culprit := range w.source.tree().unfixed {
+		if w.now() >= culprit.mergedAt+fixedAfter {
+			c.fixes = append(c.fixes, culprit)
+		}
+	}
+	w.push("an author", c)
+	w.after(time.Duration(random.ExpFloat64()*float64(meanMergeGap)), func() { w.keepMerging(random, badUntil) })
+}
+
+func (w *run) measureIncidents(s Shift, began time.Duration) IncidentReport {
+	out := IncidentReport{Report: w.report(s.seed), Incidents: len(s.incidents)}
+	for _, incident := range s.incidents {
+		end := began + incident.end()
+		if i := slices.IndexFunc(w.checker.successes, func(s success) bool { return s.at > end }); i >= 0 {
+			out.ToSuccess = append(out.ToSuccess, Sample{w.checker.successes[i].at - end, 1})
+		}
+	}
+	revertedAt, shippedAt := map[*commit]time.Duration{}, map[*commit]time.Duration{}
+	for _, s := range slices.Backward(w.checker.successes) {
+		for _, c := range s.build.changes {
+			shippedAt[c] = s.at
+		}
+	}
+	for c := w.source.head; c.mergedAt >= began; c = c.parent {
+		if c.byFleetwave {
+			revertedAt[c.reverts[0]] = c.mergedAt
+			continue
+		}
+		if c.mergedAt >= began+s.length {
+			continue
+		}
+		out.Commits++
+		weight := s.weight(c.mergedAt - began)
+		if at, shipped := shippedAt[c]; shipped && c.defect == nil {
+			out.ToHealthy = append(out.ToHealthy, Sample{at - c.mergedAt, weight})
+		}
+		if c.defect == nil {
+			continue
+		}
+		out.BadPlayed, out.Bad = out.BadPlayed+1, out.Bad+weight
+		at, reverted := revertedAt[c]
+		if reverted {
+			out.ToRevert = append(out.ToRevert, Sample{at - c.mergedAt, weight})
+		}
+		if !reverted || at-c.mergedAt >= fixedAfter {
+			out.MissedPlayed, out.Missed = out.MissedPlayed+1, out.Missed+weight
+		}
+	}
+	return out
+}
