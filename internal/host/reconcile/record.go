@@ -20,7 +20,7 @@ const (
 	quickRetry    = 100 * time.Millisecond
 
 	// After giving up with nothing else to run, a host tries again at these intervals, doubling.
-	firstBackOff, maxBackOff = time.Second, 30 * time.Second
+	firstBackOff, maxBackOff = time.Second, 15 * time.Second
 	// While the fallback serves, the host tries the stable release again at these intervals, doubling. It switches back
 	// only after a probation, which is twice as long as the release last ran and at least minProbation.
 	firstCooldown, maxCooldown = time.Minute, time.Hour

@@ -72,7 +72,24 @@ func (r *record) whyForbidden(h *instance, a activation) (promise, why string) {
 			return "", ""
 		}
 	}
-	return r.canaryForbids(h, a, promise, why)
+	if r.mayFollowTheLastStage(h, a) && r.excuse(a.excuse(notYetPlaced)) {
+		return "", ""
+	}
+	if promise, why = r.canaryForbids(h, a, promise, why); why == "" && r.surelyUnpermitted(h, a) {
+		return "P4", unpermitted
+	}
+	return promise, why
+}
+
+func (a activation) excuse(name string) excuse { return excuse{name, a.Host, a.Build, a.from, a.until} }
+
+const unpermitted = "as a candidate, when no leader had been there to permit it"
+
+// surelyUnpermitted reports whether a program was started when there had been no majority for longer than any permit lasts.
+func (r *record) surelyUnpermitted(h *instance, a activation) bool {
+	from := a.forked - longestPermit - tickLength
+	return a.verb == "started" && !r.stopped(h.Name, from, a.until) &&
+		!r.ever(from, a.until, func(t moment) bool { return !r.tickAt(t).leaderless })
 }
 
 // forbids returns why rollout o does not justify an activation of its build, or "" if it does.
@@ -82,12 +99,15 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 		return "P5", "after rollout " + o.Id + " was rolled back"
 	case r.outsideWaves(h, o, a.until):
 		return "P4", "although it was in no open wave of rollout " + o.Id
+	case (!o.succeeded() || a.until < o.running) && r.surelyUnpermitted(h, a):
+		return "P4", unpermitted
 	case !o.succeeded():
 		return "", ""
 	case r.mayBeIsolated(h, a):
 		if a.from > o.recalled && r.knewOfWithdrawal(h, o, a.from) {
 			return "P5", "cut off, but knowing that rollout " + o.Id + " was withdrawn"
 		}
+		r.excuse(a.excuse(cutOff))
 		return "", ""
 	case a.from > o.recalled:
 		return "P5", "after rollout " + o.Id + " was withdrawn"
@@ -143,7 +163,8 @@ func (r *record) outsideWaves(h *instance, o *rollout, by moment) bool {
 // mayHaveFailed reports whether a host may have been unable to keep a rollout's build alive, by some moment.
 func (r *record) mayHaveFailed(h *instance, o *rollout, by moment) bool {
 	tried := slices.IndexFunc(h.processes, func(p *process) bool { return p.Build == o.build() && p.started < by })
-	return tried >= 0 && (badOn(r.programOf(o.Release), h) || r.affected(h.Name, h.processes[tried].forked, by, harmsPrograms...))
+	return tried >= 0 && (badOn(r.programOf(o.Release), h) || r.affected(h.Name, h.processes[tried].forked, by, harmsPrograms...) ||
+		r.excuse(r.harmsOn([]*instance{h}, o.build(), r.acceptedAfter(o), by)...))
 }
 
 // mayStillFetch reports whether a host may have stopped waiting for a rollout's build to arrive: it had never started that
@@ -166,7 +187,7 @@ func (r *record) mayBeIsolated(h *instance, a activation) bool {
 		return false
 	}
 	serving := h.seenAt(a.forked).by
-	if serving == nil || serving.failed <= a.started || r.stopped(h.Name, serving.started, a.started) ||
+	if serving == nil || serving.failed <= a.started || len(r.harmsTo(h, serving, a.forked-recoveryTime, a.started)) > 0 || r.stopped(h.Name, serving.started, a.started) ||
 		r.madeWayInVain(h, serving, a) {
 		return true
 	}
@@ -242,7 +263,9 @@ func (r *record) rollbacksAreFast() {
 					return p.Build == o.Previous.Build && p.started < from
 				})
 			limit := millis(o.Policy.GetRollbackDeadlineMs())
-			able := func(t moment) bool { return r.connected(h, t) && (!needsDownload || len(r.tickAt(t).faults) == 0) }
+			able := func(t moment) bool {
+				return r.connected(h, t) && !r.mayBeUnableToServe(h, t) && (!needsDownload || len(r.tickAt(t).faults) == 0)
+			}
 			undelayed := func(t moment) bool { return able(t) && r.tickAt(t).roundTrip(h.node) == 0 }
 			if due := min(
 				r.heldFor(from, min(back, until), limit, undelayed),
@@ -270,7 +293,8 @@ func (h *instance) leaves(build string, until moment) (at moment) {
 }
 
 // P8: a host with nothing healthy and a last good build soon serves again, whatever state the network and the control
-// plane are in. Only a fault of the host's own agent or disk is an excuse. A frozen supervisor is none: it can be replaced.
+// plane are in. Only a fault of the host's own agent or disk is an excuse, or an outage. A frozen supervisor is none: it can be
+// replaced.
 func (r *record) hostsRecover() {
 	for _, h := range r.instances {
 		for i, p := range h.probes {
@@ -283,7 +307,7 @@ func (r *record) hostsRecover() {
 			}
 			since := moment(p.Sent)
 			due := r.heldFor(since, back, recoveryTime, func(t moment) bool {
-				return !slices.ContainsFunc(r.tickAt(t).faults, func(f *fault) bool {
+				return !r.mayBeUnableToServe(h, t) && !slices.ContainsFunc(r.tickAt(t).faults, func(f *fault) bool {
 					return f.on(h.Name) && f.is(harmsPrograms) && !(f.ofSupervisors() && f.placed < t)
 				})
 			})

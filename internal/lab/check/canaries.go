@@ -103,7 +103,7 @@ func (r *record) canaryForbids(h *instance, a activation, promise, why string) (
 			return "", ""
 		}
 	}
-	if promise == "P4" && h.CanaryOf != "" && r.mayHaveMissedARun(a) {
+	if promise == "P4" && h.CanaryOf != "" && r.mayHaveMissedARun(a) && r.excuse(a.excuse(runUnseen)) {
 		return "", ""
 	}
 	return promise, why
@@ -117,7 +117,7 @@ func (r *record) unlessUnseenRun(h *instance, a activation, run *canaryRun) (pro
 			return "", ""
 		}
 	}
-	if run.Result != api.CanaryRun_RESULT_FAILED && r.mayHaveMissedARun(a) {
+	if (DemandsTrials || run.Result != api.CanaryRun_RESULT_FAILED) && r.mayHaveMissedARun(a) && r.excuse(a.excuse(runUnseen)) {
 		return "", ""
 	}
 	return "P5", "after canary run " + run.Id + " had ended"
@@ -199,47 +199,96 @@ func (r *record) canariesAreNamedAndTrimNoBake() {
 	}
 }
 
-// P5, P10: only a bad build fails a canary run. It is then barred, and connected canaries leave it within the deadline.
+// P5, P10: a sound build fails a canary run only if it has come to harm. Connected canaries leave a build that has failed within the
+// deadline, and it goes to no other host until it has passed.
 func (r *record) failedCanaryRunsAreFinal() {
 	for _, run := range r.canaryRuns {
 		if run.Result != api.CanaryRun_RESULT_FAILED {
 			continue
 		}
-		canaries, isBad := r.canariesOf(run.service), false
+		canaries, isBad, until := r.canariesOf(run.service), false, r.nextAssigned(run)
 		limit := moment(r.Scenario.Service(run.service).RollbackDeadline.Duration())
 		for _, h := range canaries {
 			isBad = isBad || slices.ContainsFunc(h.processes, func(p *process) bool {
 				return p.Build == run.Build && badOn(r.programs[p.Program], h)
 			})
-			back := h.leaves(run.Build, never)
+			back := h.leaves(run.Build, until)
 			able := func(t moment) bool { return r.connected(h, t) && len(r.tickAt(t).faults) == 0 }
-			if due := r.heldFor(run.ended, back, limit, able); due != never {
+			if due := r.heldFor(run.ended, min(back, until), limit, able); due != never {
 				r.violation("P5", "canary run %s failed by %v, and %s was due to leave its build by %v, but did so at %v",
 					run.Id, run.ended, h.Name, due, back)
 			}
 		}
-		if !isBad && !r.canariesWereFramed(run.service, run.ended) {
+		if !isBad && !r.excuse(r.excuseFailedRun(run)...) {
 			r.violation("P10", "canary run %s failed a sound build at %v: %s", run.Id, run.ended, run.Reason)
 		}
 		for _, o := range r.rolloutsOf(run.service) {
-			if o.build() == run.Build && o.Accepted.GetFleetMs() > run.Ended.FleetMs && len(r.orders("LiftBar")) == 0 {
+			if o.build() != run.Build || o.Accepted.GetFleetMs() <= run.Ended.FleetMs {
+				continue
+			}
+			// The failure of a sound build is forgotten with its cause, so an earlier pass still counts.
+			since := r.openedAfter(run)
+			if !isBad {
+				since = r.began
+			}
+			if !r.mayBeLifted(run.service, run.Build, r.openedAfter(run), o) && !(DemandsTrials && r.hasBaked(run, since, o.seen)) {
 				r.violation("P5", "build %s failed canary run %s, and was then accepted as rollout %s", short(run.Build), run.Id, o.Id)
 			}
 		}
 	}
 }
 
-// canariesWereFramed is framedBySupervisors for canaries, over the deadline before some moment.
-func (r *record) canariesWereFramed(service string, by moment) bool {
-	struck, since := map[string]bool{}, by-moment(r.Scenario.Service(service).Deadline.Duration())
-	for _, f := range r.faults {
-		for _, h := range r.canariesOf(service) {
-			if f.ofSupervisors() && f.on(h.Name) && f.during(since, by) {
-				struck[h.Name] = true
-			}
+// openedAfter returns a moment before which a run had not been opened.
+func (r *record) openedAfter(run *canaryRun) moment {
+	if at, trusted := r.momentOf(run.Opened); trusted {
+		return at - stampError
+	}
+	return run.ended - moment(r.Scenario.Service(run.service).Deadline.Duration())
+}
+
+// nextAssigned returns when canaries may next have been told to run the build of a run that has ended, or never.
+func (r *record) nextAssigned(run *canaryRun) moment {
+	next := never
+	for _, later := range r.canaryRuns {
+		if later.service == run.service && later.Build == run.Build && later.sightings[0].at > run.sightings[0].at {
+			next = min(next, later.sightings[0].at)
 		}
 	}
-	return len(struck) >= 2
+	for _, o := range r.rolloutsOf(run.service) {
+		if o.build() == run.Build && (o.succeeded() || o.ended > run.ended) && o.recalled > run.ended {
+			next = min(next, o.seen)
+		}
+	}
+	return next
+}
+
+// hasBaked reports whether a run's build was started on some canary in a range of time, and stayed healthy there for a whole bake.
+func (r *record) hasBaked(run *canaryRun, from, until moment) bool {
+	bake := moment(r.Scenario.Service(run.service).Bake.Duration())
+	return slices.ContainsFunc(r.canariesOf(run.service), func(h *instance) bool {
+		return slices.ContainsFunc(h.processes, func(p *process) bool {
+			return p.Build == run.Build && p.started >= from && p.ready+bake <= min(until, p.failed+detectionTime, p.signalled)
+		})
+	})
+}
+
+// excuseFailedRun returns the harms that can have made a sound build fail a run: one during the run, and with those of the build's
+// earlier runs, some on two canaries.
+func (r *record) excuseFailedRun(run *canaryRun) []excuse {
+	canaries := r.canariesOf(run.service)
+	during := func(run *canaryRun) []excuse {
+		return r.lostSupervisors(canaries, run.Build, r.openedAfter(run), run.ended)
+	}
+	harms := r.harmsOn(canaries, run.Build, r.began, run.ended)
+	for _, same := range r.canaryRuns {
+		if same.Build == run.Build && same.ended <= run.ended {
+			harms = append(harms, during(same)...)
+		}
+	}
+	if distinctHosts(harms) < 2 || len(during(run))+len(r.harmsOn(canaries, run.Build, r.openedAfter(run), run.ended)) == 0 {
+		return nil
+	}
+	return harms
 }
 
 // showsOnCanaries reports whether a program's fault is sure to show in one bake on any group of a service's canaries.

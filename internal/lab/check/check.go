@@ -44,10 +44,12 @@ var rules = []func(*record){
 	(*record).badBuildsStopAtTheCanaries,    // P9
 	(*record).everyCulpritIsNamed,           // P9
 	(*record).revertsAreExact,               // P9
+	(*record).asidesAwaitTheRevert,          // P9
 	(*record).rolloutsKeepTheirDistance,     // P9
 	(*record).onlyBadCommitsAreNamed,        // P10
 	(*record).confirmedFactsStay,            // P10
 	(*record).writesAreLinearizable,         // P10
+	(*record).onlyBadBuildsAreBarred,        // P10
 	(*record).onlyBadBuildsAreBlamed,        // P10
 }
 
@@ -64,21 +66,21 @@ var lastingRules = []func(*record){
 	(*record).thievesAreShutOut,          // P11
 }
 
-// rulesWithoutCalls apply to a history without API calls, such as the simulator's, which has only what programs logged and
-// probes saw.
+// rulesWithoutCalls apply to a history without API calls, such as the simulator's, which has only what programs logged, what
+// probes saw, and which commits were named and reverted.
 var rulesWithoutCalls = []func(*record){(*record).bytesAreRight, (*record).requestsNeverFail,
-	(*record).nodesDoNotStopByThemselves}
+	(*record).nodesDoNotStopByThemselves, (*record).onlyBadCommitsAreNamed, (*record).revertsAreExact}
 
 // Judge checks a history, as history.Read returns it, and adds the violations, notes and counts to a result.
 func Judge(events []history.Event, into *result.Result) {
 	r := newRecord(events)
 	r.result = into
 	if len(r.calls) == 0 {
-		r.note("the history has no calls of the API, so only P2 and P3 were checked in it")
+		r.note("the history has no calls of the API, so only P2, P3 and the blame on commits were checked in it")
 		r.apply(rulesWithoutCalls)
 	} else {
 		for _, era := range r.eras(events) {
-			era.result = into
+			era.result, era.excuses = into, r.excuses
 			era.apply(rules)
 		}
 		r.apply(lastingRules)
@@ -90,7 +92,10 @@ func Judge(events []history.Event, into *result.Result) {
 	}
 	into.Checked = &result.Checked{
 		Rollouts: len(r.rollouts), Calls: len(r.calls), Readings: len(r.readings),
-		Commits: len(r.merges), Maintenance: map[string]int{},
+		Commits: len(r.merges), Maintenance: map[string]int{}, Excuses: map[string]int{},
+	}
+	for e := range r.excuses {
+		into.Checked.Excuses[e.name]++
 	}
 	for _, f := range r.faults {
 		into.Checked.Faults += count(f.ID != ofTask)

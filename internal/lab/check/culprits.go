@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
@@ -16,104 +17,89 @@ func (r *record) contains(j, i int) bool {
 	return present
 }
 
-// mayBeTakenForBad reports whether a commit that brought in no fault may fairly be blamed. That is so if it sits on a fault
-// that can have passed unseen in its parent, if it uncovers one, or if canaries were made to look as if it had failed.
-func (r *record) mayBeTakenForBad(m merge, at moment) bool {
-	mayPassUnseen := !m.Sound && !r.showsOnCanaries(r.programs[m.Program], r.Scenario.Service(m.Service))
-	return (mayPassUnseen || r.uncoversAFault(m)) && !r.parentMustFail(m) || r.canariesWereFramed(m.Service, at)
-}
-
-// parentMustFail reports whether the canaries cannot have passed a commit's parent.
-func (r *record) parentMustFail(m merge) bool {
-	for _, parent := range slices.Backward(r.merges[:r.position(m.Commit)]) {
-		if before := r.programs[parent.Program]; parent.Service == m.Service {
-			return slices.ContainsFunc(r.canariesOf(m.Service), func(h *instance) bool { return badOn(before, h) }) &&
-				r.showsOnCanaries(before, r.Scenario.Service(m.Service))
-		}
+// asideOf returns the commit of Fleetwave's own that a release was built from, or nil. The release may name that commit, or the one
+// on the branch for which it stands.
+func (r *record) asideOf(release *api.Release) *aside {
+	i := slices.IndexFunc(r.asides, func(a aside) bool {
+		return release.GetCommit() != "" && (a.Commit == release.Commit || a.Of == release.Commit && a.Program == r.ran[release.Build])
+	})
+	if i < 0 {
+		return nil
 	}
-	return false
+	return &r.asides[i]
 }
 
-// uncoversAFault reports whether a commit's program fails on a canary on which its faulty parent's does not. A program of the lab
-// shows only the latest of its faults, so the commit that fixes that one brings out an earlier one, which may reach further.
-func (r *record) uncoversAFault(m merge) bool {
-	for _, parent := range slices.Backward(r.merges[:r.position(m.Commit)]) {
-		if parent.Service == m.Service {
-			before, canaries := r.programs[parent.Program], r.canariesOf(m.Service)
-			return !parent.Sound && slices.ContainsFunc(canaries, func(h *instance) bool {
-				return badOn(r.programs[m.Program], h) && !badOn(before, h)
-			})
-		}
+// carries reports whether a release has the change that the merge at index i made.
+func (r *record) carries(release *api.Release, i int) bool {
+	if a := r.asideOf(release); a != nil {
+		return r.contains(r.position(a.Of), i) && !slices.Contains(a.Without, r.merges[i].Commit)
 	}
-	return false
+	return r.contains(r.position(release.GetCommit()), i)
 }
 
-// P10: in a service with canaries or reverts, a commit is named as a culprit only if it brought in a fault.
-func (r *record) onlyBadCommitsAreNamed() {
-	reported := map[string]bool{}
-	for _, c := range r.commits {
-		i := r.position(c.Id)
-		if c.CulpritBecause == "" || i < 0 || reported[c.Id] {
+// P9: a build that leaves commits out is rolled out only once their reverts are on the branch.
+func (r *record) asidesAwaitTheRevert() {
+	for _, o := range r.rollouts {
+		a := r.asideOf(o.Release)
+		if a == nil {
 			continue
 		}
-		reported[c.Id] = true
-		if m := r.merges[i]; !m.Bad && !r.mayBeTakenForBad(m, c.at) && !r.blamedByFramedRollout(m) {
-			r.violation("P10", "commit %d of step %d brought in no fault, and was named as a culprit at %v: %s",
-				m.Position, m.Step, c.at, c.CulpritBecause)
+		for _, id := range a.Without {
+			if !slices.ContainsFunc(r.merges, func(m merge) bool { return slices.Contains(m.Removes, id) && moment(m.Began) <= o.seen }) {
+				r.violation("P9", "rollout %s leaves out %s, which had not been reverted by %v", o.Id, short(id), o.seen)
+			}
 		}
 	}
 }
 
-func (r *record) blamedByFramedRollout(m merge) bool {
-	return slices.ContainsFunc(r.rolloutsOf(m.Service), func(o *rollout) bool {
-		return o.Release.GetCommit() == m.Commit && o.rejected() != never && r.framedBySupervisors(o)
+// takenBack reports whether an author has reverted a commit, or dropped it by a force push.
+func (r *record) takenBack(m merge) bool {
+	return slices.ContainsFunc(r.merges, func(later merge) bool {
+		return !later.ByFleetwave && (slices.Contains(later.Removes, m.Commit) || slices.Contains(later.Drops, m.Commit))
 	})
 }
 
-// P9: in a run with no faults, canaries name every bad commit whose parent is sound.
+// P9: canaries name every bad commit whose parent is sound, unless something was in the way between its merge and the first
+// success of a later commit.
 func (r *record) everyCulpritIsNamed() {
-	if len(r.faults) > 0 || r.healed == never {
+	if r.healed == never {
 		return
 	}
-	parentIsSound := map[string]bool{}
-	for _, m := range r.merges {
+	for i, m := range r.merges {
 		service := r.Scenario.Service(m.Service)
-		named := slices.ContainsFunc(r.commits, func(c shownCommit) bool { return c.Id == m.Commit && c.CulpritBecause != "" })
-		if m.Bad && !named && parentIsSound[m.Service] && service.Canary.HostsPerGroup >= 2 &&
-			r.showsOnCanaries(r.programs[m.Program], service) {
-			r.violation("P9", "commit %d of step %d is bad, and was never named as a culprit", m.Position, m.Step)
+		if !m.Bad || service.Canary.HostsPerGroup < 2 || !r.showsOnCanaries(r.programs[m.Program], service) || r.takenBack(m) ||
+			slices.ContainsFunc(r.commits, func(c shownCommit) bool { return c.Id == m.Commit && c.CulpritBecause != "" }) {
+			continue
 		}
-		parentIsSound[m.Service] = m.Sound
+		until := r.finished
+		for _, o := range r.rolloutsOf(m.Service) {
+			if o.succeeded() && r.position(o.Release.GetCommit()) > i {
+				until = min(until, o.ended)
+			}
+		}
+		if parent, found := r.parentOf(m); found && parent.Sound && !r.excuse(r.inTheWayOfBlame(m, moment(parent.Began), until)...) {
+			r.violation("P9", "%v is bad, and was never named as a culprit", m)
+		}
 	}
 }
 
-// P9: Fleetwave pushes only where a service asks for reverts. Each push takes one culprit out of the tree, with the commits
-// that conflict with it and no others, and no culprit is reverted twice.
-func (r *record) revertsAreExact() {
-	reverted := map[string]bool{}
-	for _, push := range r.merges {
-		if !push.ByFleetwave {
+// inTheWayOfBlame lists what may have kept a commit or its parent from being built and tried in a range of time.
+func (r *record) inTheWayOfBlame(m merge, from, until moment) (found []excuse) {
+	for _, f := range r.faults {
+		if !f.during(max(from, m.at-moment(r.Scenario.Service(m.Service).Deadline.Duration()))-canaryMemory, until) {
 			continue
 		}
-		if r.Scenario.Service(push.Service).OnCulprit != scenario.OnCulpritRevert || len(push.Removes) == 0 {
-			r.violation("P9", "Fleetwave pushed %s to %s by %v, which was not asked for or reverts nothing",
-				short(push.Commit), push.Service, push.at)
+		if f.Spec.Do == scenario.Partition || f.Spec.Do == scenario.Outage && f.Spec.Of != scenario.OfRequests {
+			found = append(found, excuse{faultInTheWay, "every host", m.Program, f.began, f.gone})
 		}
-		for _, id := range push.Removes {
-			m := r.merges[r.position(id)]
-			// A change goes with another commit if it conflicts with that one, or if that one had landed it again.
-			goesWithAnother := slices.ContainsFunc(push.Removes, func(other string) bool {
-				return slices.Contains(m.ConflictsWith, other) || slices.Contains(r.merges[r.position(other)].Restores, id)
-			})
-			switch {
-			case goesWithAnother:
-			case reverted[id]:
-				r.violation("P9", "commit %d of step %d was reverted a second time by %v", m.Position, m.Step, push.at)
-			case !m.Bad && !r.mayBeTakenForBad(m, push.at):
-				r.violation("P9", "commit %d of step %d was reverted by %v, but is not bad and conflicts with no culprit",
-					m.Position, m.Step, push.at)
+		for _, name := range f.Nodes {
+			if n := r.nodes[name]; f.is(harmsNodes) && (n.Role != scenario.Host || n.CanaryOf == m.Service) {
+				found = append(found, excuse{faultInTheWay, name, m.Program, f.began, f.gone})
 			}
-			reverted[id] = true
 		}
 	}
+	for _, s := range r.startsOf(m.Service, append(r.programsFor(m), r.programsBefore(m)...), until) {
+		found = append(found, r.harmsTo(s.on, s.process, from, until)...)
+	}
+	return found
 }

@@ -37,16 +37,22 @@ func (f *fault) is(kinds []string) bool { return slices.Contains(kinds, f.Spec.D
 func (f *fault) on(name string) bool    { return slices.Contains(f.Nodes, name) }
 func (f *fault) surelyAt(t moment) bool { return f.placed <= t && t <= f.lifting }
 
-// during reports whether the fault may have acted in a range of time. A corruption, or the kill of a supervisor, acts
+// during reports whether the fault may have acted in a range of time. A corruption, or the kill of a supervisor or a program, acts
 // once, as it is put in place.
 func (f *fault) during(from, until moment) bool {
-	once := f.Spec.Do == scenario.Corrupt || f.Spec.Do == scenario.Kill && f.ofSupervisors()
+	once := f.Spec.Do == scenario.Corrupt || f.Spec.Do == scenario.Kill && f.ofSupervisors() || f.ofPrograms()
 	return f.began <= until && from <= f.gone && (!once || from <= f.placed)
 }
 
 // ofSupervisors reports whether the fault hit only the supervisors that were running when it began. Their agents go on
 // reporting, and may start new supervisors.
 func (f *fault) ofSupervisors() bool { return f.Spec.Target.Role == scenario.Supervisor }
+
+// ofPrograms reports whether the fault killed the programs that were running when it began, and nothing else.
+func (f *fault) ofPrograms() bool { return f.Spec.Target.Role == scenario.Program }
+
+// endsPrograms reports whether the programs on the fault's hosts die as it is put in place.
+func (f *fault) endsPrograms() bool { return f.ofPrograms() || f.Spec.StopsHost() && f.is(restarts) }
 
 // freezes reports whether, at some moment, the fault surely held the supervisor of a process frozen.
 func (f *fault) freezes(p *process, t moment) bool {
@@ -83,7 +89,7 @@ func (r *record) stopped(host string, from, until moment) bool {
 // silent reports whether a node was certainly unreachable at a moment.
 func (r *record) silent(name string, t moment) bool {
 	return slices.ContainsFunc(r.faults, func(f *fault) bool {
-		return f.surelyAt(t) && f.is(silences) && f.on(name) && !f.ofSupervisors()
+		return f.surelyAt(t) && f.is(silences) && f.on(name) && !f.ofSupervisors() && !f.ofPrograms()
 	})
 }
 

@@ -88,8 +88,7 @@ func (r *record) stoppedProgramsEnd() {
 	}
 }
 
-// P3: no request fails, unless its host or supervisor was stopped, or a bad build failed after its switch. Such a cause
-// excuses failures until the host next answers successfully.
+// P3: no request fails without an excuse.
 func (r *record) requestsNeverFail() {
 	for _, h := range r.instances {
 		var last *process // the last to answer
@@ -105,14 +104,42 @@ func (r *record) requestsNeverFail() {
 			if first {
 				lastGood = moment(p.PreviousSent)
 			}
-			if r.stopped(h.Name, lastGood, p.at) || r.diedWithSupervisor(last, lastGood) ||
-				r.badBuildFailed(h, last, lastGood, p.at) || r.nothingToRun(h.service, p.at) || r.waitedForSuccessor(h, last, p) {
+			if name := r.excuseFailedRequest(h, last, lastGood, p); name != "" {
+				r.excuse(excuse{name, h.Name, h.seenAt(lastGood).Build, lastGood, lastGood})
 				r.result.ProbeFailuresExcused++
 			} else if r.result.ProbeFailures++; first {
 				r.violation("P3", "a request to %s on %s failed at %v with no excuse: %s", h.service, h.Name, p.at, p.Error)
 			}
 		}
 	}
+}
+
+// excuseFailedRequest names the excuse of a request that failed, or returns "". All but an outage of requests last from the last
+// good answer until the next.
+func (r *record) excuseFailedRequest(h *instance, last *process, lastGood moment, p probe) string {
+	switch {
+	case r.stopped(h.Name, lastGood, p.at):
+		return hostStopped
+	case r.diedWithSupervisor(last, lastGood):
+		return supervisorLost
+	case r.badBuildFailed(h, last, lastGood, p.at):
+		return badBuild
+	case r.nothingToRun(h.service, p.at):
+		return noGoodBuild
+	case r.waitedForSuccessor(h, last, p):
+		return awaitsSuccessor
+	case len(r.outages(h.Region, moment(p.Sent), p.at, scenario.OfRequests)) > 0:
+		return requestsOutage
+	}
+	for _, other := range h.processes {
+		succeeds := r.Scenario.Service(h.service).StopFirst && last != nil && last.signalled <= other.started
+		if other == last || other.ready != never && other.ready >= lastGood-switchTime || succeeds {
+			if harms := r.harmsTo(h, other, lastGood-dyingTime, p.at); len(harms) > 0 && harms[0].name != supervisorLost {
+				return harms[0].name
+			}
+		}
+	}
+	return ""
 }
 
 // diedWithSupervisor reports whether the last good answer came from a process whose supervisor had just been killed. The

@@ -36,7 +36,10 @@ type record struct {
 	nodes      map[string]node
 	programs   map[string]*history.Program // by ID
 	shipped    map[string]string           // a program's ID, by build
+	ran        map[string]string           // the ID that a build's programs logged, by build
+	badMarks   map[string]bool             // of settings and secrets
 	merges     []merge
+	asides     []aside
 	commits    []shownCommit
 	canaryRuns []*canaryRun
 	faults     []*fault
@@ -52,8 +55,9 @@ type record struct {
 	numbers    map[string]uint32 // by host
 	ticks      []tick
 
-	result *result.Result
-	counts map[string]int
+	result  *result.Result
+	counts  map[string]int
+	excuses map[excuse]bool // that have been used
 }
 
 type node struct {
@@ -65,6 +69,8 @@ type merge struct {
 	*history.Merge
 	at moment
 }
+
+type aside struct{ *history.Aside }
 
 type reading struct {
 	*history.Reading
@@ -99,6 +105,9 @@ type process struct {
 	forked, started, ready moment
 	// failed is when it crashed or became unhealthy, and signalled is when it got SIGTERM.
 	failed, signalled moment
+	// crashed is when it exited by itself, and crashedIn the kind of outage that made it, if one did.
+	crashed   moment
+	crashedIn string
 	// orphaned is when it ended and left a child behind, and lastSeen when the lab last saw it or that child alive.
 	orphaned, lastSeen       moment
 	badPayload, changedBuild *history.Event
@@ -140,7 +149,8 @@ func newRecord(events []history.Event) *record {
 	r := &record{
 		Begin: events[0].Begin, began: moment(events[0].At), healed: never,
 		nodes: map[string]node{}, programs: map[string]*history.Program{}, shipped: map[string]string{},
-		goals: map[string][]goal{}, numbers: map[string]uint32{},
+		goals: map[string][]goal{}, numbers: map[string]uint32{}, ran: map[string]string{}, badMarks: map[string]bool{},
+		excuses: map[excuse]bool{},
 	}
 	instances := map[[2]string]*instance{}
 	on := func(host, service string) *instance {
@@ -172,6 +182,10 @@ func newRecord(events []history.Event) *record {
 			r.programs[e.Program.ID], r.shipped[e.Program.Build] = e.Program, e.Program.ID
 		case e.Merge != nil:
 			r.merges = append(r.merges, merge{e.Merge, at})
+		case e.Aside != nil:
+			r.asides = append(r.asides, aside{e.Aside})
+		case e.Settings != nil:
+			r.badMarks[e.Settings.Mark] = e.Settings.Bad
 		case e.Commit != nil:
 			r.addCommit(e.Commit, at)
 		case e.Call != nil:
@@ -190,6 +204,7 @@ func newRecord(events []history.Event) *record {
 			if made := e.Process.Made; made != nil && r.programs[made.ID] == nil {
 				r.programs[made.ID] = made
 			}
+			r.ran[e.Process.Build] = cmp.Or(r.ran[e.Process.Build], e.Process.Program)
 			on(e.Process.Host, e.Process.Service).logged(e)
 		case e.Probe != nil:
 			on(e.Probe.Host, e.Probe.Service).answered(e.Probe, at)
@@ -247,12 +262,14 @@ func (h *instance) logged(e history.Event) {
 	case what == history.Started:
 		h.processes = append(h.processes, &process{
 			Process: e.Process, forked: moment(e.Process.Forked), started: at, ready: never, failed: never, signalled: never,
-			orphaned: never, serving: never,
+			crashed: never, orphaned: never, serving: never,
 		})
 	case p == nil:
 	case what == history.Ready:
 		p.ready = at
-	case what == history.Crashed, what == history.Unhealthy:
+	case what == history.Crashed:
+		p.failed, p.crashed, p.crashedIn = min(p.failed, at), at, e.Process.Outage
+	case what == history.Unhealthy:
 		p.failed = min(p.failed, at)
 	case what == history.Terminated:
 		p.signalled = min(p.signalled, at)
@@ -294,7 +311,9 @@ func (r *record) hostsOf(service string) []*instance {
 
 // programOf is what the lab made for a release, or nil if it made none.
 func (r *record) programOf(release *api.Release) *history.Program {
-	if i := r.position(release.GetCommit()); i >= 0 {
+	if a := r.asideOf(release); a != nil {
+		return r.programs[a.Program]
+	} else if i := r.position(release.GetCommit()); i >= 0 {
 		return r.programs[r.merges[i].Program]
 	} else if release.GetBuild() == "" {
 		return nil

@@ -28,7 +28,7 @@ func TestAProgramOnASharedSocketMayBeginToAnswerDuringARestore(t *testing.T) {
 	judgeAll(t, map[string]telling{
 		"while the old goal may stand":  {serves(shipped("inherit"), 15, 20.5), ""},
 		"started just after a wipe":     {serves(wipedAt(20), 21, 30.4), ""},
-		"started long after it":         {serves(wipedAt(12), 28, 30.5), switched},
+		"started long after it":         {serves(wipedAt(12), 28, 30.5), "P4.*started build new.*no leader.*\n" + switched},
 		"after the restore":             {serves(shipped("inherit"), 15, 22), switched},
 		"behind a proxy":                {serves(shipped("tcp"), 15, 20.5), switched},
 		"started during the restore":    {serves(shipped("inherit"), 20.2, 20.5), "P4.*started build new.*\n" + switched},

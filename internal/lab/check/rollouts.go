@@ -212,7 +212,7 @@ func (r *record) rejectedBuildsStayBarred() {
 		}
 		for _, later := range r.rolloutsOf(o.Service) {
 			if later != o && later.build() == o.build() && later.Accepted.GetFleetMs() >= since.FleetMs &&
-				!r.mayBeLifted(o, later) {
+				!r.mayBeLifted(o.Service, o.build(), max(o.ordered, o.running), later) {
 				r.violation("P5", "build %s was rejected in rollout %s, and accepted again as rollout %s",
 					short(o.build()), o.Id, later.Id)
 			}
@@ -220,20 +220,20 @@ func (r *record) rejectedBuildsStayBarred() {
 	}
 }
 
-// mayBeLifted reports whether some order can have lifted the bar that one rollout set, before a later one was accepted.
-func (r *record) mayBeLifted(o, later *rollout) bool {
+// mayBeLifted reports whether some order can have lifted a build's bar, after some moment and before a later rollout was accepted.
+func (r *record) mayBeLifted(service, build string, since moment, later *rollout) bool {
 	return slices.ContainsFunc(slices.Concat(r.orders("LiftBar"), r.orders("ApplyService")), func(order *order) bool {
-		if order.invoked > later.seen || order.done != nil && order.done.returned < max(o.ordered, o.running) {
+		if order.invoked > later.seen || order.done != nil && order.done.returned < since {
 			return false
 		}
 		switch request := order.attempts[0].request.(type) {
 		case *api.LiftBarRequest:
-			return request.Service == o.Service && strings.HasPrefix(o.build(), request.Build)
+			return request.Service == service && strings.HasPrefix(build, request.Build)
 		case *api.ApplyServiceRequest:
 			// The answer to a repeat no longer names what the first attempt lifted.
 			answer := order.attempts[0]
-			return request.Retry && request.Service.GetName() == o.Service && (answer.Fate != history.OK ||
-				slices.Contains(answer.response.(*api.ApplyServiceResponse).BarredBuilds, o.build()))
+			return request.Retry && request.Service.GetName() == service && (answer.Fate != history.OK ||
+				slices.Contains(answer.response.(*api.ApplyServiceResponse).BarredBuilds, build))
 		}
 		return false
 	})
@@ -279,39 +279,6 @@ func firstCrashes(o *rollout, hosts []*instance) (crashes []moment) {
 	}
 	slices.Sort(crashes)
 	return crashes
-}
-
-// framedBySupervisors reports whether enough supervisors were killed or frozen from outside, while a rollout ran, to make
-// a verdict: on two of the service's hosts, or twice on its only host.
-func (r *record) framedBySupervisors(o *rollout) bool {
-	hosts, struck, losses := r.hostsIn(o), map[string]bool{}, 0
-	for _, f := range r.faults {
-		for _, h := range hosts {
-			if f.ofSupervisors() && f.on(h.Name) && f.during(o.ordered, o.ended) {
-				struck[h.Name] = true
-				losses++
-			}
-		}
-	}
-	return len(struck) >= 2 || len(hosts) == 1 && losses >= 2
-}
-
-// P10: a fault must not get a sound build barred. But a host cannot tell who killed or froze a supervisor, so two such
-// losses look like a build that does it.
-func (r *record) onlyBadBuildsAreBlamed() {
-	for _, o := range r.rollouts {
-		made := r.programOf(o.Release)
-		if o.Ending.GetCause() != api.Cause_CAUSE_VERDICT || made == nil || !made.Behaviour.Sound() || r.framedBySupervisors(o) {
-			continue
-		}
-		if !slices.ContainsFunc(r.hostsOf(o.Service), func(h *instance) bool {
-			return r.heldFor(o.ordered, o.ended, deadSilence-failover, func(t moment) bool {
-				return !r.connected(h, t)
-			}) != never
-		}) {
-			r.violation("P10", "rollout %s blamed a sound build at %v: %s", o.Id, o.ended, o.Ending.Reason)
-		}
-	}
 }
 
 // P10: a rollout, a withdrawal or a build's readiness that anyone was shown is there for every later read.

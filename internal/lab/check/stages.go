@@ -7,6 +7,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
 // In the lab each stage is one region, and has that region's name.
@@ -17,6 +18,23 @@ func (o *rollout) reaches(h *instance) bool { return o.Stage == "" || o.Stage ==
 // rolloutsTo lists the rollouts that were for a host's stage.
 func (r *record) rolloutsTo(h *instance) []*rollout {
 	return slices.DeleteFunc(r.rolloutsOf(h.service), func(o *rollout) bool { return !o.reaches(h) })
+}
+
+// placementTime is how long a leader may take to put a new host in its stage, and that host to act on the goal that it had before.
+const placementTime = 10 * second
+
+// mayFollowTheLastStage reports whether a host that has just joined may have activated a build as a member of the last stage. That
+// stage has all the hosts that the leader has put in no other.
+func (r *record) mayFollowTheLastStage(h *instance, a activation) bool {
+	stages := r.Scenario.Service(h.service).Stages
+	if len(stages) == 0 || !r.affected(h.Name, 0, never, scenario.Join) ||
+		r.heldFor(h.booted, a.forked, placementTime, func(t moment) bool { return r.connected(h, t) }) != never {
+		return false
+	}
+	return slices.ContainsFunc(r.rolloutsOf(h.service), func(o *rollout) bool {
+		return o.build() == a.Build && (o.Stage == "" || int(o.StageIndex) == len(stages)-1) && o.ordered <= a.until &&
+			a.from <= min(o.undone(), o.recalled)
+	})
 }
 
 // P4: a release enters a stage only after its success in the stage before, its soak and its approval, and never after a

@@ -48,8 +48,16 @@ func (r *record) madeWayInVain(h *instance, last *process, a activation) bool {
 		!slices.ContainsFunc(h.processes, func(p *process) bool { return last.started < p.started && p.started < a.started })
 }
 
+// longestCutOff is the longest that a host with nothing healthy asks for a permit, before it does without one.
+const longestCutOff = 20 * second
+
+// mayBeHarmed reports whether anything in a range of time can have made a host lose its memory, or take a process for unhealthy.
+func (r *record) mayBeHarmed(h *instance, p *process, from, until moment) bool {
+	return r.affected(h.Name, max(from, p.started), until, harmsPrograms...) || len(r.harmsTo(h, p, from, until)) > 0
+}
+
 // madeWayBetween reports whether a host surely stopped a healthy stop-first program for a successor in a range of time, and has
-// come to no harm since. The program is given a second to log the signal.
+// come to no harm shortly before or since. The program is given a second to log the signal.
 func (r *record) madeWayBetween(h *instance, from, until moment) bool {
 	var last *process // the last to answer: later probes may have timed out on the held socket
 	for _, p := range h.probes {
@@ -58,5 +66,5 @@ func (r *record) madeWayBetween(h *instance, from, until moment) bool {
 		}
 	}
 	return r.Scenario.Service(h.service).StopFirst && last != nil && last.failed > until &&
-		from+second < last.signalled && last.signalled < until && !r.affected(h.Name, last.started, until, harmsPrograms...)
+		from+second < last.signalled && last.signalled < until && !r.mayBeHarmed(h, last, last.signalled-longestCutOff, until)
 }

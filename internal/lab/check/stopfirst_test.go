@@ -33,6 +33,12 @@ func TestAHostThatIsCutOffAfterMakingWayMayStartItsLastGoodBuild(t *testing.T) {
 	returnsToWithdrawn := func(withdrawn float64) *story {
 		return cutOff(stopped(true)).withdraws(withdrawn, "new").logs(27, history.Started, "new", h1).runs(31, "old", h1, h2)
 	}
+	// The host stops its first build at 60 s, after that has been withdrawn, and then starts it again.
+	returnsAfter := func(s *story) *story {
+		s.events[0].Begin.Scenario.Services[0].StopFirst = true
+		return s.withdraws(57, "old").logs(60, history.Terminated, "old", h1).fault(60, 70, scenario.Isolate, scenario.Host, h1).
+			logs(67, history.Started, "old", h1)
+	}
 	const forbidden = "P4.*started build old.*\nP4.*switched to build old"
 	judgeAll(t, map[string]telling{
 		"after asking in vain":     {cutOff(stopped(true)).runs(27, "old", h1), ""},
@@ -44,6 +50,10 @@ func TestAHostThatIsCutOffAfterMakingWayMayStartItsLastGoodBuild(t *testing.T) {
 		"and a probe timed out": {stopped(true).fault(20, 45, scenario.Isolate, scenario.Host, h1).withdraws(17, "new").runs(19, "old", h2).add(30.1, timedOut).
 			logs(32, history.Started, "new", h1).runs(46, "old", h1), "P5.*knowing"},
 		"withdrawn before it": {returnsToWithdrawn(17), "P5.*knowing"},
+		"and harmed long before": {
+			returnsAfter(newStory().fault(6, 7, scenario.Pause, scenario.Host, h1)), "P5.*knowing",
+		},
+		"or just before": {returnsAfter(newStory().fault(50, 51, scenario.Pause, scenario.Host, h1)), ""},
 		"a candidate": {
 			cutOff(stopped(true)).ship(16, "next").timesOut(19, "next").logs(27, history.Started, "next", h1),
 			"P5.*started build next.*rolled back",

@@ -88,13 +88,14 @@ func (r *record) baked(h *instance, o *rollout) bool {
 		until := min(o.ended, p.failed+detectionTime, p.signalled)
 		for _, f := range r.faults {
 			// A supervisor's successor may start a program before the lab has recorded the kill.
-			running := p.started < f.began || p.started < f.placed && !f.ofSupervisors()
-			if f.on(h.Name) && f.Spec.StopsHost() && f.is(restarts) && running {
+			running := p.started < f.began || p.started < f.placed && !f.ofSupervisors() && !f.ofPrograms()
+			if f.on(h.Name) && f.endsPrograms() && running {
 				until = min(until, f.placed)
 			}
 		}
 		return r.ever(max(p.ready+bake, r.decidedAfter(o)-freshness), until, func(t moment) bool {
-			return !r.silent(h.Name, t) && !slices.ContainsFunc(r.faults, func(f *fault) bool { return f.freezes(p, t) })
+			return !r.silent(h.Name, t) && !r.surelyDown(scenario.OfHealth, h.Region, t-detectionTime, t) &&
+				!slices.ContainsFunc(r.faults, func(f *fault) bool { return f.freezes(p, t) })
 		})
 	})
 }
@@ -321,11 +322,14 @@ func (r *record) commitsArrive() {
 		toCome[m.Service] -= count(known[m.Commit])
 		arrived, rejected := never, false
 		for _, o := range r.rolloutsOf(m.Service) {
-			if r.contains(r.position(o.Release.GetCommit()), i) && o.succeeded() {
+			if r.carries(o.Release, i) && o.succeeded() {
 				arrived = min(arrived, o.ended)
 			} else if r.position(o.Release.GetCommit()) >= i && o.Ending.GetCause() == api.Cause_CAUSE_OPERATOR {
 				rejected = true
 			}
+		}
+		if r.takenBack(m) {
+			continue // Whatever lands its change again is a commit of its own.
 		}
 		if !known[m.Commit] && arrived < listed[m.Service] && toCome[m.Service] < keptCommits {
 			r.violation("P9", "commit %d of step %d is not among the commits of %s", m.Position, m.Step, m.Service)
@@ -335,9 +339,12 @@ func (r *record) commitsArrive() {
 		}
 		service := r.Scenario.Service(m.Service)
 		limit := moment(service.Deadline.Duration())*2/3 + moment(service.Every.Duration())
-		held := r.heldByOperators(m.Service)
+		held, barred := r.heldByOperators(m.Service), r.barredUntilTheNextChange(i)
+		if barred(r.finished) && arrived == never {
+			continue
+		}
 		due := r.heldFor(m.at, arrived, limit, func(t moment) bool {
-			return !held(t) && !slices.ContainsFunc(r.tickAt(t).faults, func(f *fault) bool {
+			return !held(t) && !barred(t) && !slices.ContainsFunc(r.tickAt(t).faults, func(f *fault) bool {
 				return f.Spec.Do != scenario.ClockSkew && f.Spec.Do != scenario.Join
 			})
 		})
@@ -345,6 +352,33 @@ func (r *record) commitsArrive() {
 			r.violation("P9", "commit %d of step %d was merged at %v and was due by %v, but was first in a success at %v",
 				m.Position, m.Step, m.at, min(due, r.finished), arrived)
 		}
+	}
+}
+
+// barredUntilTheNextChange returns a function that reports whether the merge at index i was waiting, at a moment, for another commit
+// to change the build. It must once an excused verdict has barred a sound build that carries it, if that was the newest.
+func (r *record) barredUntilTheNextChange(i int) func(moment) bool {
+	var waits [][2]moment
+	for _, o := range r.rolloutsOf(r.merges[i].Service) {
+		made := r.programOf(o.Release)
+		if o.Ending.GetCause() != api.Cause_CAUSE_VERDICT || !r.carries(o.Release, i) || made == nil || !made.Behaviour.Sound() ||
+			r.excuseVerdict(o) == nil {
+			continue
+		}
+		until := never
+		for _, m := range r.merges[max(i, r.position(o.Release.Commit)):] {
+			if m.Service == o.Service && m.Sound && m.Program != made.ID && m.Commit != r.merges[i].Commit {
+				until = min(until, m.at)
+			}
+		}
+		waits = append(waits, [2]moment{r.acceptedAfter(o), until})
+	}
+	return inAny(waits)
+}
+
+func inAny(ranges [][2]moment) func(moment) bool {
+	return func(t moment) bool {
+		return slices.ContainsFunc(ranges, func(r [2]moment) bool { return r[0] <= t && t <= r[1] })
 	}
 }
 
@@ -372,7 +406,5 @@ func (r *record) heldByOperators(service string) func(moment) bool {
 			holds = append(holds, [2]moment{o.ordered, o.ended})
 		}
 	}
-	return func(t moment) bool {
-		return slices.ContainsFunc(holds, func(h [2]moment) bool { return h[0] <= t && t <= h[1] })
-	}
+	return inAny(holds)
 }

@@ -77,6 +77,8 @@ type Checked struct {
 	Starts   int `json:"starts"`
 	// Maintenance counts the maintenance steps, by kind.
 	Maintenance map[string]int `json:"chores,omitempty"`
+	// Excuses counts how often each excuse let something pass that would otherwise have broken a promise.
+	Excuses map[string]int `json:"excuses,omitempty"`
 }
 
 // Readers sums up the requests of the simulated users who polled the status.

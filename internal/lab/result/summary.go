@@ -52,9 +52,13 @@ func (r *Result) Verdict() string {
 	if c := r.Checked; c != nil {
 		line("checked: rollouts=%d faults=%d commits=%d calls=%d readings=%d starts=%d",
 			c.Rollouts, c.Faults, c.Commits, c.Calls, c.Readings, c.Starts)
-		if len(c.Maintenance) > 0 {
-			line("chores: %s", strings.TrimSuffix(strings.TrimPrefix(fmt.Sprint(c.Maintenance), "map["), "]"))
+		counts := func(of string, byName map[string]int) {
+			if len(byName) > 0 {
+				line("%s: %s", of, strings.TrimSuffix(strings.TrimPrefix(fmt.Sprint(byName), "map["), "]"))
+			}
 		}
+		counts("chores", c.Maintenance)
+		counts("excuses", c.Excuses)
 	}
 	for _, note := range r.Notes {
 		line("note: %s", note)

@@ -25,6 +25,8 @@ type commit struct {
 	reverts []string
 	// flaked says that the first build of a flaky commit has failed.
 	flaked atomic.Bool
+	// named says that it has been shown as a culprit. It belongs to the leader's clock.
+	named bool
 }
 
 // startBranch adds the commit of the first build. That is shipped by hand, so Fleetwave never hears of the commit.
@@ -81,7 +83,11 @@ func (svc *service) buildWithout(c *commit, without []string) *build {
 	if !clean {
 		return nil
 	}
-	return svc.buildOfTree(tree.Recipe(), c.Step)
+	b := svc.buildOfTree(tree.Recipe(), c.Step)
+	svc.w.record(history.Event{Aside: &history.Aside{
+		Service: svc.Name, Program: b.ID, Sound: b.behaviour.Sound(), Of: c.Commit.Commit, Without: without,
+	}})
+	return b
 }
 
 func (svc *service) nextCommitID() string {

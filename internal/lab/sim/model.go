@@ -113,7 +113,7 @@ func (recorder) Rejected(by *world.Process, err error) {
 // Shown ignores a deposed leader, since the services' records belong to the present leader's clock.
 func (r recorder) Shown(t *world.Term, record *state.Service) {
 	if t == r.w.world.Log.Current {
-		r.w.service(record.Name()).show(t.Now(), record)
+		r.w.service(record.Name()).show(r.w.siteOf[t.Clock], t.Now(), record)
 	}
 }
 
@@ -130,7 +130,7 @@ func (r recorder) ProgramChanging(e world.ProgramEvent) {
 			What: what, Host: e.Host.Name, Service: e.Service, Program: build, Build: build, PID: pid, Forked: e.Program.StartedAt,
 			Outage: e.Cause,
 		}
-		if e.Cause != world.Killed { // A program that is killed logs nothing.
+		if e.Cause == "" || e.Cause == scenario.OfStart { // A program logs neither its own kill nor an outage that it outlives.
 			site.events = append(site.events, history.Event{At: now, Process: logged})
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
@@ -291,10 +293,18 @@ func (w *run) shippersRead(b *build, shipper scenario.Shipper) time.Duration {
 }
 
 // show notes what people can now see of the service.
-func (svc *service) show(now time.Duration, record *state.Service) {
+func (svc *service) show(site *site, now time.Duration, record *state.Service) {
 	for _, known := range record.Builds {
 		if b := svc.w.builds[known.Id]; known.Ready != nil && b.readyAt == 0 {
 			b.readyAt = now
+		}
+	}
+	recordsCulprits := svc.Canary.Groups > 0 || svc.OnCulprit == scenario.OnCulpritRevert
+	for _, known := range record.Commits {
+		if recordsCulprits && known.CulpritBecause != "" && !svc.commits[known.Id].named {
+			shown, _ := protojson.Marshal(known)
+			svc.commits[known.Id].named = true
+			site.events = append(site.events, history.Event{At: now, Commit: &history.Commit{Invoked: now, Service: svc.Name, Shown: shown}})
 		}
 	}
 	for _, r := range record.Rollouts {
