@@ -1,7 +1,3 @@
-//go:build trials
-
-// Only a judge that holds trials can pass these tests. The build tag goes away when the product has that judge.
-
 package main
 
 import (

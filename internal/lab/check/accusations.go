@@ -30,7 +30,7 @@ func (r *record) excuseVerdict(o *rollout) []excuse {
 	harms := slices.Concat(r.harmsOn(hosts, o.build(), from, o.ended), r.lostSupervisors(hosts, o.build(), from, o.ended))
 	harms = slices.DeleteFunc(harms, func(e excuse) bool {
 		of := map[string]string{startOutage: scenario.OfStart, healthOutage: scenario.OfHealth}[e.name]
-		return DemandsTrials && r.surelyDown(of, r.nodes[e.host].Region, min(e.from+second, o.ended), o.ended)
+		return r.surelyDown(of, r.nodes[e.host].Region, min(e.from+second, o.ended), o.ended)
 	})
 	for _, h := range hosts {
 		i := slices.IndexFunc(h.processes, func(p *process) bool { return p.Build == o.build() && p.started > from })
@@ -65,7 +65,7 @@ func (r *record) onlyBadBuildsAreBarred() {
 		seen := map[string]bool{}
 		for _, g := range r.goals[service] {
 			for _, bar := range g.Barred {
-				if seen[bar.Build] || bar.OnlyWithItsSettings {
+				if seen[bar.Build] {
 					continue
 				}
 				seen[bar.Build] = true
@@ -149,10 +149,9 @@ func (r *record) startsOf(service string, programs []string, by moment) (starts 
 // and then two more in turn, each to a start beside one of the parent that was well at the time.
 func (r *record) accidentsOnCanaries(m merge, by moment) (harms []excuse) {
 	controls, since := r.startsOf(m.Service, r.programsBefore(m), by), r.began
-	var all []excuse
 	for _, s := range r.startsOf(m.Service, r.programsFor(m), by) {
 		found := r.harmsTo(s.on, s.process, r.began, by)
-		if all = append(all, found...); len(found) == 0 || s.started < since {
+		if len(found) == 0 || s.started < since {
 			continue
 		}
 		harm := found[0]
@@ -166,10 +165,7 @@ func (r *record) accidentsOnCanaries(m merge, by moment) (harms []excuse) {
 			harms, since = append(harms, harm), max(harm.from, controls[i].started)+1
 		}
 	}
-	switch {
-	case !DemandsTrials && distinctHosts(all) >= 2:
-		return all
-	case len(harms) < 3:
+	if len(harms) < 3 {
 		return nil
 	}
 	return harms
@@ -187,7 +183,7 @@ func (r *record) accidentsOnBuilders(m merge, by moment) (harms []excuse) {
 	failed := slices.ContainsFunc(r.commits, func(c shownCommit) bool {
 		return c.Id == m.Commit && (c.BuildFailure != "" || len(c.FailedOn) > 0)
 	})
-	if !failed || DemandsTrials && !flaps && len(harms) < 2 {
+	if !failed || !flaps && len(harms) < 2 {
 		return nil
 	}
 	return harms
@@ -297,7 +293,7 @@ func (r *record) checkRevert(m merge, by moment) {
 		return
 	}
 	// The history has no record of builds, so only a trial on hosts can be seen.
-	if !DemandsTrials || slices.ContainsFunc(r.programsFor(m), func(id string) bool {
+	if slices.ContainsFunc(r.programsFor(m), func(id string) bool {
 		return r.programs[id] == nil || r.programs[id].Behaviour.Kind == scenario.BuildFails
 	}) {
 		return

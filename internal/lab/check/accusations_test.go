@@ -30,15 +30,7 @@ func (s *story) merged(t float64, m history.Merge) *story {
 	return s.add(t, history.Event{Merge: &m})
 }
 
-// demandTrials turns the rules for trials on for one test, which cannot then be parallel.
-func demandTrials(t *testing.T) {
-	before := DemandsTrials
-	DemandsTrials = true
-	t.Cleanup(func() { DemandsTrials = before })
-}
-
 func TestAVerdictOnASoundBuildNeedsHarmToThatBuildOnTwoHosts(t *testing.T) {
-	demandTrials(t)
 	const verdict, blamed = api.Cause_CAUSE_VERDICT, "P10.*blamed a sound build"
 	started := func(hosts ...string) *story {
 		s := newStory().ship(10, "new")
@@ -95,7 +87,6 @@ func trialStory() *story {
 const otherCanary = "east-r0-web-c1"
 
 func TestACommitIsConvictedOnlyByATrial(t *testing.T) {
-	demandTrials(t)
 	sound := func() *story {
 		return trialStory().merged(8, history.Merge{Commit: "child", Program: "child", Sound: true})
 	}

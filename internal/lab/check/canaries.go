@@ -117,7 +117,7 @@ func (r *record) unlessUnseenRun(h *instance, a activation, run *canaryRun) (pro
 			return "", ""
 		}
 	}
-	if (DemandsTrials || run.Result != api.CanaryRun_RESULT_FAILED) && r.mayHaveMissedARun(a) && r.excuse(a.excuse(runUnseen)) {
+	if r.mayHaveMissedARun(a) && r.excuse(a.excuse(runUnseen)) {
 		return "", ""
 	}
 	return "P5", "after canary run " + run.Id + " had ended"
@@ -231,7 +231,7 @@ func (r *record) failedCanaryRunsAreFinal() {
 			if !isBad {
 				since = r.began
 			}
-			if !r.mayBeLifted(run.service, run.Build, r.openedAfter(run), o) && !(DemandsTrials && r.hasBaked(run, since, o.seen)) {
+			if !r.mayBeLifted(run.service, run.Build, r.openedAfter(run), o) && !r.hasBaked(run, since, o.seen) {
 				r.violation("P5", "build %s failed canary run %s, and was then accepted as rollout %s", short(run.Build), run.Id, o.Id)
 			}
 		}

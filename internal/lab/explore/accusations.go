@@ -6,7 +6,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/lab/check"
 	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
@@ -103,7 +102,7 @@ func conviction(pairs []pair, byAccident bool) *attempt {
 		failures = slices.DeleteFunc(failures, func(a *attempt) bool { return a.failedAt == 0 || byAccident && a.cause == "" })
 		slices.SortFunc(failures, func(a, b *attempt) int { return int(a.failedAt - b.failedAt) })
 		controls = slices.DeleteFunc(controls, func(control *attempt) bool { return !control.outlastsOneOf(failures) })
-		if len(failures) >= 3 && len(controls) >= 2 || !check.DemandsTrials && len(failures) >= 2 {
+		if len(failures) >= 3 && len(controls) >= 2 {
 			return failures[len(failures)-1]
 		}
 	}
@@ -130,7 +129,7 @@ func (c *checker) checkRevert(by *world.Process, culprit *commit) {
 		w.violate("P9", "%s reverted %s, which had been reverted already", by.Name, culprit.id)
 	case lost == nil && sound:
 		w.violate("P11", "%s was reverted, although it is sound and has lost no trial", culprit.id)
-	case lost == nil && check.DemandsTrials:
+	case lost == nil:
 		w.violate("P9", "%s was reverted before it had failed twice more while its parent did not", culprit.id)
 	case sound:
 		c.use(&excuse{lostItsTrial, lost.where, lost.failedAt}, lost.build)
@@ -145,7 +144,7 @@ func (c *checker) checkAccusations() {
 		return !c.accused[key]
 	}
 	for _, bar := range c.w.shownBars() {
-		if isNew(bar.Build+bar.OnlyRelease) && bar.Cause == api.Cause_CAUSE_VERDICT && bar.OnlyRelease == "" {
+		if isNew(bar.Build) && bar.Cause == api.Cause_CAUSE_VERDICT {
 			c.checkBar(bar)
 		}
 	}
@@ -164,7 +163,7 @@ func (c *checker) checkBar(bar *api.Bar) {
 	switch rejected := c.verdictOn(b); {
 	case bar.Inherited:
 		why = &excuse{cameAfterABadOne, "every host", w.now()}
-	case rejected != nil && !bar.ByCanaries:
+	case rejected != nil && bar.Convicted == "":
 		if b.sound() {
 			w.counts[WrongBarsByRollouts]++
 			why = c.excuseVerdict(rejected)
@@ -175,7 +174,7 @@ func (c *checker) checkBar(bar *api.Bar) {
 		}
 		if lost := conviction(c.pairsWith(b), b.sound()); lost != nil {
 			why = &excuse{lostItsTrial, lost.where, lost.failedAt}
-		} else if check.DemandsTrials {
+		} else {
 			w.violate("P5", "build %s was barred with neither a verdict on a rollout nor a trial: %s", fleet.Short(b.id), bar.Reason)
 			return
 		}
@@ -251,10 +250,7 @@ func (c *checker) checkOnBranch(r *api.Rollout) {
 	if r.Release.Commit == "" || own != nil && own.build == b || r.StageIndex > 0 || r.SettingsOnly {
 		return
 	}
-	if own == nil {
-		own = b.lastChange() // The commit is one of Fleetwave's own, which is on no branch.
-	}
-	if !check.DemandsTrials || own == nil || len(without(b.changes, own.build.changes)) > 0 ||
+	if own == nil || len(without(b.changes, own.build.changes)) > 0 ||
 		slices.ContainsFunc(without(own.build.changes, b.changes), func(left *commit) bool { return !c.wasReverted(left) }) {
 		c.w.violate("P9", "rollout %s has build %s, which is not that of %s", r.Id, fleet.Short(b.id), r.Release.Commit)
 	}

@@ -17,22 +17,33 @@ func canaryRule(groupSize uint32) *api.Canaries {
 
 func (h *host) isCanary() bool { return h.Labels["canary"] == "yes" }
 
-// checkCanaryEnding holds the ending that has just been committed against what the hosts really did.
-func (c *checker) checkCanaryEnding(end *api.EndCanaryRun) {
-	w, svc := c.w, c.w.service()
-	i := slices.IndexFunc(svc.CanaryRuns, func(run *api.CanaryRun) bool { return run.Id == end.Run })
-	run := svc.CanaryRuns[i]
-	if slices.ContainsFunc(svc.CanaryRuns[i+1:], func(later *api.CanaryRun) bool { return later.Id == run.Id }) {
-		w.violate("P1", "canary run %s has ended twice", run.Id)
+// checkRoundEnding looks at the runs whose endings have just been committed.
+func (c *checker) checkRoundEnding(end *api.EndCanaryRound) {
+	runs := c.w.service().CanaryRuns
+	first := slices.IndexFunc(runs, func(run *api.CanaryRun) bool { return run.Id == end.Run })
+	if slices.ContainsFunc(runs[first+1:], func(later *api.CanaryRun) bool { return later.Id == end.Run }) {
+		c.w.violate("P1", "canary run %s has ended twice", end.Run)
 	}
+	if len(end.Sides) == 2 {
+		c.w.counts[TrialRounds]++
+	}
+	for i, side := range end.Sides {
+		c.checkCanaryEnding(runs[first+i], state.Hosts(side.HealthyHosts))
+	}
+}
+
+// checkCanaryEnding holds a run's ending against what the hosts really did.
+func (c *checker) checkCanaryEnding(run *api.CanaryRun, healthy *roaring.Bitmap) {
+	w := c.w
+	w.note("canary run %s of build %s from %q on %v, round %d: %v, %s", run.Id, fleet.Short(run.Build), run.Commit, run.Hosts, run.Round, run.Result, run.Reason)
 	switch run.Result {
 	case api.CanaryRun_RESULT_PASSED:
 		w.counts[CanaryPasses]++
-		c.checkCanariesBaked(run, state.Hosts(end.HealthyHosts))
+		c.checkCanariesBaked(run, healthy)
 	case api.CanaryRun_RESULT_FAILED:
 		w.counts[CanaryFailures]++
-		if len(run.FailedOn) < 2 {
-			w.violate("P11", "canary run %s failed on the word of %v alone", run.Id, run.FailedOn)
+		if len(run.FailedOn) == 0 {
+			w.violate("P11", "canary run %s failed on no host", run.Id)
 		}
 	}
 	for _, name := range run.FailedOn {
@@ -50,7 +61,7 @@ func (c *checker) checkCanariesBaked(run *api.CanaryRun, hosts *roaring.Bitmap) 
 			}
 			return s.build == run.Build && s.to-s.from >= fleet.Millis(c.w.spec.Policy.BakeMs)*98/100
 		})
-		if hosts.Contains(h.Number) && !(baked && h.isCanary()) {
+		if hosts.Contains(h.Number) && !(baked && (h.isCanary() || c.borrowed[h.Number])) {
 			c.w.violate("P6", "canary run %s counted %s, which is no canary or was not healthy through a bake", run.Id, h.Name)
 		}
 	}
@@ -61,5 +72,17 @@ func (c *checker) checkPassedCanaries(r *api.Rollout) {
 	bad := c.w.source.buildOf[r.Release.Build].failsEverywhere()
 	if c.w.spec.Policy.Canary != nil && bad && !strings.Contains(r.ChosenBecause, "no live canary") {
 		c.w.violate("P6", "the train took the bad build %s, as if the canaries had passed it", fleet.Short(r.Release.Build))
+	}
+}
+
+// noteBorrowing requires that a counted host stands in for canaries only during an incident.
+func (c *checker) noteBorrowing(host uint32) {
+	if host == 0 {
+		return
+	}
+	c.borrowed[host] = true
+	c.w.counts[HostsBorrowed]++
+	if c.w.service().Incident(api.Incident_KIND_PROGRAMS) == nil {
+		c.w.violate("P4", "host %d was made a canary, although there is no incident", host)
 	}
 }

@@ -50,6 +50,8 @@ type checker struct {
 	accused map[string]bool
 	thefts  []*spell
 	changes map[string]change // by mark
+	// borrowed has the counted hosts that have stood in for canaries.
+	borrowed map[uint32]bool
 }
 
 // A success is the commit of a rollout's success.
@@ -91,7 +93,7 @@ func newChecker(w *run) *checker {
 	return &checker{
 		w: w, started: map[string]string{}, goals: map[uint64]*api.Goal{},
 		periods: map[*host][]period{}, offGoal: map[*host]time.Duration{}, orders: map[*api.SupervisorOrder]knowledge{},
-		attempts: map[*world.Program]*attempt{}, changes: map[string]change{},
+		attempts: map[*world.Program]*attempt{}, changes: map[string]change{}, borrowed: map[uint32]bool{},
 	}
 }
 
@@ -144,8 +146,10 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 	c.checkAccusations()
 	c.checkStages(cmd, result.Rollout)
 	switch kind := cmd.Kind.(type) {
-	case *api.Command_EndCanaryRun:
-		c.checkCanaryEnding(kind.EndCanaryRun)
+	case *api.Command_EndCanaryRound:
+		c.checkRoundEnding(kind.EndCanaryRound)
+	case *api.Command_GroupCanaries:
+		c.noteBorrowing(kind.GroupCanaries.BorrowedHost)
 	case *api.Command_LetSwitch:
 		w.counts[TurnsGiven]++
 	case *api.Command_LiftBar:

@@ -22,6 +22,8 @@ const (
 	TurnsGiven      = "turns"
 	CanaryPasses    = "canary passes"
 	CanaryFailures  = "canary failures"
+	TrialRounds     = "rounds of trials on hosts"
+	HostsBorrowed   = "hosts borrowed in an incident"
 	StageEntries    = "entries to later stages"
 	LateVerdicts    = "verdicts in later stages"
 	SettingsChanges = "changes of settings or secrets"

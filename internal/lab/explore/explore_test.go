@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fleetwave/fleetwave/internal/lab/check"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
@@ -61,7 +60,7 @@ func TestIncidentsOfEachKind(t *testing.T) {
 	if len(r.Violations) > 0 || len(r.ToSuccess) != len(s.incidents) {
 		t.Errorf("%d of %d incidents were followed by a success; violations: %v", len(r.ToSuccess), len(s.incidents), r.Violations)
 	}
-	if wrong := r.Counts[WrongReverts] + r.Counts[WrongBarsByTrials]; check.DemandsTrials && wrong > 0 {
+	if wrong := r.Counts[WrongReverts] + r.Counts[WrongBarsByTrials]; wrong > 0 {
 		t.Errorf("what is sound was convicted %d times", wrong)
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/fleetwave/fleetwave/internal/lab/check"
 )
 
 // A Feature is something that only some runs have.
@@ -62,8 +60,5 @@ func (w *run) drawFeatures(mix Mix) {
 		if chosen, ok := mix[f]; ok {
 			w.has[f] = chosen
 		}
-	}
-	if !check.DemandsTrials && w.has[Stages] {
-		w.has[Settings] = false // A verdict in a later stage would withdraw the settings, and leave the bad build.
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
-	"github.com/fleetwave/fleetwave/internal/lab/check"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
@@ -43,6 +42,9 @@ func (p *people) merge() {
 	c.fixes = slices.DeleteFunc(slices.Clone(p.source.tree().unfixed), func(*commit) bool { return p.chance(0.6) })
 	if len(c.fixes) == 0 {
 		c.fixes = nil
+	}
+	if c.defect == nil {
+		c.conflicts = slices.DeleteFunc(slices.Clone(p.source.tree().unfixed), func(*commit) bool { return !p.chance(p.pace.conflicts) })
 	}
 	if p.has[UntidyGit] && p.chance(0.3) {
 		p.counts[Merges]++
@@ -80,9 +82,6 @@ func (p *people) forcePush() {
 	}
 	count := 1 + p.Random.IntN(min(4, len(p.source.branch)-1))
 	dropped := p.source.branch[len(p.source.branch)-count:]
-	if !check.DemandsTrials && slices.ContainsFunc(p.source.lookUp(dropped), func(c *commit) bool { return c.reverts != nil }) {
-		return
-	}
 	p.note("a force push drops %v", dropped)
 	p.counts[ForcePushes]++
 	if p.source.drop(count); p.chance(0.8) {
@@ -109,13 +108,11 @@ func (p *people) order(cmd *api.Command) {
 }
 
 // publish registers a build, and uploads it to one store if that is running.
-func (p *people) publish(build, commit string) {
-	p.send(&api.Command{Kind: &api.Command_RegisterBuild{
-		RegisterBuild: &api.RegisterBuildRequest{Build: build, Commit: commit},
-	}})
+func (p *people) publish(req *api.RegisterBuildRequest) {
+	p.send(&api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: req}})
 	p.after(p.between(0, time.Second), func() {
 		if s := pick(p.run, p.stores); s.Running() {
-			s.add(build)
+			s.add(req.Build)
 		}
 	})
 }
@@ -130,7 +127,7 @@ func (p *people) ship() {
 	if earlier := pick(p.run, p.source.builds); p.chance(0.2) && !earlier.failsToCompile() {
 		b = earlier
 	}
-	p.publish(b.id, "")
+	p.publish(&api.RegisterBuildRequest{Build: b.id})
 	p.after(400*ms, func() {
 		p.order(&api.Command{Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Build: b.id, DespiteFreeze: true}}})
 	})
@@ -138,8 +135,8 @@ func (p *people) ship() {
 
 func (p *people) rollBack() {
 	order := &api.RollbackRequest{}
-	if svc := p.service(); svc.Latest().GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK {
-		order.Rollout = svc.Stable().GetRollout() // Without this, the order would be refused.
+	if svc := p.service(); svc.Running() == nil && p.chance(0.7) {
+		order.Rollout = svc.Stable().GetRollout() // Soon after another rollback, an order that names none is refused.
 	}
 	p.order(&api.Command{Kind: &api.Command_Rollback{Rollback: order}})
 }

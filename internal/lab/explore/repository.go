@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
@@ -24,29 +25,52 @@ func (r repository) Ancestry(_, id string) (ids []string) {
 	return ids
 }
 
+func (r repository) Conflicting(_, culprit string) []string {
+	return idsOf(r.source.tree().conflictingWith(r.source.commits[culprit]))
+}
+
 // Build sends each command only once, so that a fault can lose it and the leader has to hand the commit out again.
 func (r repository) Build(job *world.Job) {
-	b := r.source.commits[job.Commit].build
-	if len(job.Without) > 0 {
-		b = r.source.buildWith(undo(b.changes, r.source.lookUp(job.Without)))
+	done, leftOut := &api.FinishCommitRequest{}, r.source.lookUp(job.Without)
+	finish := func() {
+		r.people.send(job.Finish(done))
+		job.End()
 	}
+	b, clean := r.source.buildWithout(r.source.commits[job.Commit], leftOut)
+	if done.Conflicts = !clean; done.Conflicts {
+		r.after(1200*ms, finish)
+		return
+	}
+	if len(leftOut) > 0 && !job.Lacks(scenario.OfGit) {
+		done.BuiltFrom = "own-" + fleet.Short(b.id)
+	}
+	if job.Control != "" {
+		control, _ := r.source.buildWithout(r.source.commits[job.Control], leftOut)
+		r.compile(job, control, func(failure string) { done.ControlFailure = failure })
+	}
+	r.compile(job, b, func(failure string) {
+		if done.Failure = failure; failure == "" {
+			done.Build = b.id
+			r.people.publish(&api.RegisterBuildRequest{Build: b.id, Commit: job.Commit, Attempt: job.Attempt})
+		}
+		r.after(1200*ms, finish)
+	})
+}
+
+// compile plays one run of the build command.
+func (r repository) compile(job *world.Job, b *build, then func(failure string)) {
 	compile := &attempt{where: job.Builder(), build: b, began: r.now()}
 	b.compiles = append(b.compiles, compile)
-	if job.Fails() && !b.failsToCompile() {
+	if job.Lacks(scenario.OfBuilds) && !b.failsToCompile() {
 		compile.cause = scenario.OfBuilds
 	}
 	r.after(r.pace.compile, func() {
-		done := &api.FinishCommitRequest{Commit: job.Commit, Attempt: job.Attempt}
 		if b.failsToCompile() || compile.cause != "" {
-			done.Failure, compile.failedAt = "exit status 1", r.now()
+			compile.failedAt = r.now()
+			then("exit status 1")
 		} else {
-			done.Build = b.id
-			r.people.publish(b.id, job.Commit)
+			then("")
 		}
-		r.after(1200*ms, func() {
-			r.people.send(&api.Command{By: job.Builder(), Kind: &api.Command_FinishCommit{FinishCommit: done}})
-			job.End()
-		})
 	})
 }
 
@@ -71,23 +95,16 @@ func (r repository) PushRevert(by *world.Process, _, culprit, tip string, then f
 	})
 }
 
-// addRevert takes out a culprit, and some of the harmless changes after it, as if they conflicted.
+// addRevert takes out a culprit, and the changes that conflict with it.
 func (r repository) addRevert(by *world.Process, culprit *commit) {
 	r.checker.checkRevert(by, culprit)
-	revert, changes := &commit{reverts: []*commit{culprit}, byFleetwave: true}, r.source.tree().changes
-	if i := slices.Index(changes, culprit); i >= 0 {
-		for _, later := range changes[i+1:] {
-			if later.defect == nil && later.fixes == nil && r.chance(r.pace.conflicts) {
-				revert.reverts = append(revert.reverts, later)
-			}
-		}
-	}
-	r.push(by.Name, revert)
+	r.push(by.Name, &commit{reverts: append([]*commit{culprit}, r.source.tree().conflictingWith(culprit)...), byFleetwave: true})
 }
 
 // push adds a commit to the branch.
 func (w *run) push(by string, c *commit) {
 	c.mergedAt = w.now()
 	w.source.push(c)
-	w.note("%s pushes %s, of build %.12s: defect %v, fixes %v, reverts %v", by, c.id, c.build.id, c.defect, idsOf(c.fixes), idsOf(c.reverts))
+	w.note("%s pushes %s, of build %.12s: defect %v, fixes %v, reverts %v, conflicts with %v",
+		by, c.id, c.build.id, c.defect, idsOf(c.fixes), idsOf(c.reverts), idsOf(c.conflicts))
 }

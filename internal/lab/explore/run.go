@@ -63,7 +63,7 @@ type pace struct {
 	compile, leastFetch, mostFetch time.Duration
 	// A program's start, and the push of a revert, take up to one of these times, drawn afresh for each.
 	launch, push []time.Duration
-	// conflicts is the chance that a harmless commit conflicts with a culprit before it.
+	// conflicts is the chance that a commit without a defect, which may be a fix, conflicts with a culprit before it.
 	conflicts float64
 }
 

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/lab/check"
 )
 
 // Each service file that people apply, and each version of the secret, has a mark of its own. No program can start with one whose
@@ -117,7 +116,7 @@ func newMarks(r *api.Rollout) (marks []string) {
 // nothing about the changes that came with it, which had passed the first.
 func (c *checker) noteUndone(r *api.Rollout) {
 	verdict, marks := r.Ending.Cause == api.Cause_CAUSE_VERDICT, newMarks(r)
-	if check.DemandsTrials && verdict && r.StageIndex > 0 && !c.w.source.buildOf[r.Release.Build].sound() {
+	if verdict && r.StageIndex > 0 && !c.w.source.buildOf[r.Release.Build].sound() {
 		return
 	}
 	for _, mark := range marks {
@@ -130,7 +129,7 @@ func (c *checker) noteUndone(r *api.Rollout) {
 
 // checkChanges looks at a rollout as it is accepted. A rejected change stays out, and a held one waits for a build.
 func (c *checker) checkChanges(r *api.Rollout) {
-	if !check.DemandsTrials || r.StageIndex > 0 {
+	if r.StageIndex > 0 {
 		return
 	}
 	for _, mark := range newMarks(r) {
@@ -147,7 +146,7 @@ func (c *checker) checkChanges(r *api.Rollout) {
 func (c *checker) missingChange() string {
 	svc := c.w.service()
 	for i, mark := range marksOf(svc.Spec.Run) {
-		if check.DemandsTrials && mark != marksOf(svc.Stable().GetRun())[i] && !c.changes[mark].undone {
+		if mark != marksOf(svc.Stable().GetRun())[i] && !c.changes[mark].undone {
 			return mark
 		}
 	}

@@ -32,6 +32,8 @@ type commit struct {
 	defect  *defect
 	fixes   []*commit
 	reverts []*commit
+	// conflicts has the earlier changes that cannot be taken out of a tree unless this one is.
+	conflicts []*commit
 	// merged has the commits of a merge's side branch.
 	merged      []string
 	byFleetwave bool
@@ -68,6 +70,14 @@ func (b *build) lastChange() *commit {
 		return nil
 	}
 	return b.changes[len(b.changes)-1]
+}
+
+// conflictingWith returns the tree's changes that keep another from being taken out of it.
+func (b *build) conflictingWith(change *commit) []*commit {
+	if !slices.Contains(b.changes, change) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(b.changes), func(c *commit) bool { return !slices.Contains(c.conflicts, change) })
 }
 
 // isBad reports whether the commit's tree has a defect that its parent's lacks. The revert of a fix is bad too.
@@ -167,6 +177,14 @@ func (s *source) buildWith(changes []*commit) *build {
 		b.defects = append(b.defects, c.defect)
 	}
 	return s.keep(b, content)
+}
+
+// buildWithout returns the build of a commit with some others reverted, and whether git could do that without a conflict.
+func (s *source) buildWithout(c *commit, leftOut []*commit) (b *build, clean bool) {
+	leftOut = slices.DeleteFunc(slices.Clone(leftOut), func(other *commit) bool { return other.number > c.number })
+	return s.buildWith(undo(c.build.changes, leftOut)), !slices.ContainsFunc(leftOut, func(other *commit) bool {
+		return len(without(c.build.conflictingWith(other), leftOut)) > 0
+	})
 }
 
 // buildByHand makes a program that comes from no commit. Its defect may be nil.

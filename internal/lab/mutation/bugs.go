@@ -48,7 +48,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "keep-the-later-builds", Promise: "P5", What: "a bad build leaves every stage, but the later builds that contain it stay",
-		Edits: []Edit{{"internal/control/state/withdrawal.go", "r.Sequence > bad.Sequence && !older[r.Build]", "false"}},
+		Edits: []Edit{{"internal/control/state/rollback.go", "r.Sequence > bad.Sequence && !older[r.Build]", "false"}},
 		Check: []string{"explore", "--with", "stages", "--seeds", "40"},
 	},
 	{
@@ -96,8 +96,9 @@ var Bugs = []Bug{
 	{
 		Name: "trim-the-canary-bake", Promise: "P6", What: "a canary run passes after a quarter of its bake",
 		Edits: []Edit{
-			{"internal/control/rollout/canaryrun.go", "if bake := svc.Spec.Policy.BakeMs; r.health", "if bake := svc.Spec.Policy.BakeMs / 4; r.health"},
-			{"internal/control/rollout/canaryrun.go", "r.healthyFor(fleet.Millis(svc.Spec.Policy.BakeMs))", "r.healthyFor(fleet.Millis(svc.Spec.Policy.BakeMs / 4))"},
+			{"internal/control/rollout/canaryrun.go", "r.askHealth(fleet.Millis(r.policy.BakeMs))", "r.askHealth(fleet.Millis(r.policy.BakeMs / 4))"},
+			{"internal/control/rollout/canaryrun.go", "r.healthyFor(fleet.Millis(r.policy.BakeMs))", "r.healthyFor(fleet.Millis(r.policy.BakeMs / 4))"},
+			{"internal/control/state/canaries.go", "+svc.Spec.Policy.BakeMs", "+svc.Spec.Policy.BakeMs/4"},
 		},
 		Check: scenario("long-canary-bake"),
 	},
@@ -131,18 +132,39 @@ var Bugs = []Bug{
 		Check: []string{"explore", "--with", "reverts", "--seeds", "40"},
 	},
 	{
-		Name: "revert-without-proof", Promise: "P11", What: "a verdict that no host has proved is enough for a revert",
-		Edits: []Edit{{"internal/control/state/reverts.go", "slices.Values(c.CulpritProvedBy)", `slices.Values([]string{"a", "b"})`}},
+		Name: "revert-without-a-trial", Promise: "P9", What: "a commit that is only the likely culprit is reverted",
+		Edits: []Edit{
+			{"internal/control/state/reverts.go", "case !e.Convicted:", "case false:"},
+			{"internal/control/state/reverts.go", "e != nil && e.Convicted && !e.Fixed", "e != nil && !e.Fixed"},
+		},
 		Check: []string{"explore", "--with", "reverts", "--seeds", "200"},
 	},
 	{
-		Name: "ship-a-trial-build", Promise: "P9", What: "the train takes a build that was made without a reverted commit",
-		Edits: []Edit{{"internal/control/state/commits.go", " && len(c.Without) == 0 &&", " &&"}},
-		Check: []string{"explore", "--with", "reverts", "--seeds", "200"},
+		Name: "ship-a-trial-build", Promise: "P9", What: "the train takes a build that leaves out a suspect, before that has been reverted",
+		Edits: []Edit{{"internal/control/state/line.go", "ahead.Ahead, ahead.Fault = true, e.Fault", ""}},
+		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "200"},
+	},
+	{
+		Name: "convict-in-one-round", Promise: "P5", What: "the first round of a trial on hosts is enough for a conviction",
+		Edits: []Edit{
+			{"internal/control/state/canaries.go", "case suspect.Round == 1:", "case suspect.Round == 1 && !suspect.Outlasted:"},
+			{"internal/control/state/canaries.go", "case suspect.Outlasted && firstRound.GetOutlasted():", "case suspect.Outlasted:"},
+		},
+		Check: []string{"explore", "--with", "canaries", "--seeds", "40"},
+	},
+	{
+		Name: "convict-on-one-build", Promise: "P9", What: "the first round of a trial on builders is enough for a conviction",
+		Edits: []Edit{{"internal/control/state/results.go", "failuresToConvict = 2", "failuresToConvict = 1"}},
+		Check: []string{"explore", "--with", "reverts", "--seeds", "40"},
+	},
+	{
+		Name: "ignore-the-control", Promise: "P11", What: "a commit that fails to build is convicted although its parent fails too",
+		Edits: []Edit{{"internal/control/state/commits.go", `ControlFailed: done.ControlFailure != ""`, "ControlFailed: false"}},
+		Check: []string{"incidents", "--incidents", "20"},
 	},
 	{
 		Name: "believe-the-relay", Promise: "P11", What: "a canary run fails on a relay's word, without the hosts' proofs",
-		Edits: []Edit{{"internal/control/rollout/canaryrun.go", "roaring.And(r.evidence.recovered, r.failure.proven)", "r.evidence.recovered"}},
+		Edits: []Edit{{"internal/control/rollout/canaryrun.go", "roaring.Or(r.failure.proven, r.worseTraffic.proven)", "r.failed"}},
 		Check: []string{"explore", "--with", "canaries", "--seeds", "100"},
 	},
 	{
@@ -151,9 +173,9 @@ var Bugs = []Bug{
 		Check: []string{"explore", "--with", "canaries", "--seeds", "100"},
 	},
 	{
-		Name: "blame-the-child", Promise: "P9", What: "a commit that fails on the canaries is blamed although its parent has not passed",
-		Edits: []Edit{{"internal/control/state/culprits.go", "\tif r.PassedIn(region) {", "\tif len(r.Ended) > 0 {"}},
-		Check: []string{"explore", "--with", "canaries", "--seeds", "40"},
+		Name: "blame-the-child", Promise: "P9", What: "a commit that fails in a wave is named although its parent has not succeeded",
+		Edits: []Edit{{"internal/control/state/line.go", " && svc.parentOutdid(e.Parent, e.bar):", ":"}},
+		Check: []string{"explore", "--seeds", "40"},
 	},
 	{
 		Name: "drop-the-boot-guard", Promise: "P10", What: "a controller trusts its own disk",

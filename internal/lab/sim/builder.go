@@ -47,6 +47,11 @@ func (b *builder) Reverts(service, commit string) []string {
 	return b.w.service(service).commits[commit].reverts
 }
 
+func (b *builder) Conflicting(service, culprit string) []string {
+	reverted := b.w.service(service).branch.ToRevert(culprit)
+	return reverted[min(1, len(reverted)):]
+}
+
 func (b *builder) PushRevert(by *world.Process, service, culprit, tip string, then func()) {
 	svc := b.w.service(service)
 	push := func() {
@@ -58,30 +63,41 @@ func (b *builder) PushRevert(by *world.Process, service, culprit, tip string, th
 }
 
 func (b *builder) Build(job *world.Job) {
-	svc, began := b.w.service(job.Service), b.Now()
-	c := svc.commits[job.Commit]
-	finish := func(done *api.FinishCommitRequest) {
-		done.Service, done.Commit, done.TookMs = svc.Name, job.Commit, (b.Now() - began).Milliseconds()
-		cmd := &api.Command{Service: svc.Name, Kind: &api.Command_FinishCommit{FinishCommit: done}}
-		b.Order(cmd, func(state.Result) { job.End() })
+	svc, done := b.w.service(job.Service), &api.FinishCommitRequest{}
+	c, parent := svc.commits[job.Commit], svc.commits[job.Control]
+	finish := func() { b.Order(job.Finish(done), func(state.Result) { job.End() }) }
+	output, outage := c.build, job.Lacks(scenario.OfBuilds)
+	var control *build
+	if parent != nil {
+		control = parent.build
 	}
-	output, outage := c.build, job.Fails()
 	run := func() {
+		if job.Control != "" && (outage || control != nil && control.behaviour.Kind == scenario.BuildFails) {
+			done.ControlFailure = "exit status 1"
+		}
 		switch {
 		case job.Over:
-		case output == nil:
-			finish(&api.FinishCommitRequest{Conflicts: true, Attempt: job.Attempt})
+		case output == nil || parent != nil && control == nil:
+			done = &api.FinishCommitRequest{Conflicts: true}
+			finish()
 		case outage, output.behaviour.Kind == scenario.BuildFails, output.behaviour.Kind == scenario.BuildFlaky && !c.flaked.Swap(true):
-			finish(&api.FinishCommitRequest{Failure: "exit status 1", Attempt: job.Attempt})
+			done.Failure = "exit status 1"
+			finish()
 		default:
-			b.publish(job, output, func() { finish(&api.FinishCommitRequest{Build: output.ID, Attempt: job.Attempt}) })
+			done.Build = output.ID
+			b.publish(job, output, finish)
 		}
 	}
 	if len(job.Without) == 0 {
 		b.After(gitTime+svc.Build.Duration(), run)
 		return
 	}
-	b.w.inDirector(b.Process, func() { output = svc.buildWithout(c, job.Without) }, func() { b.After(svc.Build.Duration(), run) })
+	b.w.inDirector(b.Process, func() {
+		if parent != nil {
+			control, _ = svc.buildWithout(parent, job.Without)
+		}
+		output, done.BuiltFrom = svc.buildWithout(c, job.Without)
+	}, func() { b.After(svc.Build.Duration(), run) })
 }
 
 // publish reads a job's output, registers it, and uploads it.
@@ -91,7 +107,7 @@ func (b *builder) publish(job *world.Job, output *build, then func()) {
 	store := func() {
 		bases := b.outputs[output.service]
 		b.outputs[output.service] = append([]*build{output}, bases[:min(len(bases), 1)]...)
-		b.register(output, bases, job.Commit, "", func(r state.Result) {
+		b.register(output, bases, job, "", func(r state.Result) {
 			if r.Err != nil {
 				job.End()
 			} else if !job.Over {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/sha1"
 	"encoding/hex"
 	"fmt"
@@ -77,17 +78,21 @@ func (svc *service) revert(culprit string) {
 	svc.merge(nil, svc.w.Now())
 }
 
-// buildWithout returns the build of a commit with some earlier ones reverted, or nil if those conflict with it.
-func (svc *service) buildWithout(c *commit, without []string) *build {
+// buildWithout returns the build of a commit with some others reverted, and the commit that a builder pushes for that. Both are
+// empty if those conflict with it.
+func (svc *service) buildWithout(c *commit, without []string) (b *build, pushed string) {
 	tree, clean := svc.branch.Without(c.Commit, without)
 	if !clean {
-		return nil
+		return nil, ""
 	}
-	b := svc.buildOfTree(tree.Recipe(), c.Step)
+	b = svc.buildOfTree(tree.Recipe(), c.Step)
+	if pushed = b.ID[:2*sha1.Size]; svc.branch.Commit(pushed) == nil {
+		svc.branch.PushedAside(pushed, tree)
+	}
 	svc.w.record(history.Event{Aside: &history.Aside{
 		Service: svc.Name, Program: b.ID, Sound: b.behaviour.Sound(), Of: c.Commit.Commit, Without: without,
 	}})
-	return b
+	return b, pushed
 }
 
 func (svc *service) nextCommitID() string {
@@ -138,7 +143,7 @@ func (w *run) serveRequests() {
 func (st *step) successes() (all []branch.Success) {
 	for _, r := range st.service.shown {
 		if r.outcome() == scenario.Succeeded {
-			all = append(all, branch.Success{Commit: r.Release.Commit, At: r.endedAt})
+			all = append(all, branch.Success{Commit: cmp.Or(r.Release.BuiltFrom, r.Release.Commit), At: r.endedAt})
 		}
 	}
 	return all

@@ -276,7 +276,7 @@ func (svc *service) ship(b *build, shipper scenario.Shipper, then func(rollout s
 		return
 	}
 	p.After(reading, func() {
-		p.register(b, nil, "", registerKey, func(r state.Result) {
+		p.register(b, nil, nil, registerKey, func(r state.Result) {
 			if r.Err != nil {
 				then("", r.Err)
 				return

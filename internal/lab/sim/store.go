@@ -7,6 +7,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	storerole "github.com/fleetwave/fleetwave/internal/distribution/store"
+	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
 const (
@@ -39,9 +40,12 @@ func (s *store) Fetch(catalogue *api.Catalogue) {
 	}
 }
 
-// register makes a build known to the leader. A builder names the commit, and an operator gives the order a key.
-func (p *machine) register(b *build, bases []*build, commit, key string, then func(state.Result)) {
-	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size, Commit: commit}
+// register makes a build known to the leader. A builder has a job, and an operator gives the order a key.
+func (p *machine) register(b *build, bases []*build, job *world.Job, key string, then func(state.Result)) {
+	req := &api.RegisterBuildRequest{Service: b.service, Build: b.ID, SizeBytes: b.size}
+	if job != nil {
+		req.Commit, req.Attempt = job.Commit, job.Attempt
+	}
 	for _, base := range bases {
 		req.Bases = append(req.Bases, base.ID)
 	}

@@ -38,12 +38,15 @@ type builderNode struct {
 type Job struct {
 	Service, Commit string
 	Attempt         uint32
-	// Without has the reverted commits that the build is to leave out.
+	// Without has the commits that the build is to leave out.
 	Without []string
+	// Control is set for a round of a trial. That commit is built at the same time, without the same others.
+	Control string
 	// Over is set once the job has ended, or the leader has taken the claim away.
 	Over bool
 
 	builder *builderNode
+	began   time.Duration
 }
 
 // AddBuilder makes a process a builder for some services.
@@ -125,8 +128,7 @@ func (b *builderNode) claim() {
 				return false
 			}
 			if svc, commit := t.driver.Leader.Claim(t.stamp(), b.Name); commit != nil {
-				job := &Job{Service: svc.Name(), Commit: commit.Id, Attempt: commit.Rebuilds + 1, Without: commit.Without, builder: b}
-				reply(job.begin)
+				reply(b.newJob(svc.BuildJob(commit)).begin)
 				return false
 			}
 			if t.Now() >= giveUpAt {
@@ -135,6 +137,14 @@ func (b *builderNode) claim() {
 			return t.Now() < giveUpAt
 		})
 	}, nil)
+}
+
+func (b *builderNode) newJob(claim *api.ClaimCommitResponse) *Job {
+	job := &Job{Service: claim.Service.Name, Commit: claim.Commit.Id, Attempt: claim.Commit.Rebuilds + 1, Control: claim.Control, builder: b, began: b.Now()}
+	for _, change := range claim.LeaveOut {
+		job.Without = append(job.Without, change.Commit)
+	}
+	return job
 }
 
 func (j *Job) begin() {
@@ -176,8 +186,15 @@ func (j *Job) AwaitTurn(then func()) {
 	}, nil)
 }
 
-// Fails reports whether an outage makes a build command fail that starts now.
-func (j *Job) Fails() bool { return j.builder.Lacks(scenario.OfBuilds) }
+// Lacks reports whether an outage of one kind reaches the job's builder now.
+func (j *Job) Lacks(of string) bool { return j.builder.Lacks(of) }
+
+// Finish returns the command that reports an outcome of the job.
+func (j *Job) Finish(outcome *api.FinishCommitRequest) *api.Command {
+	outcome.Service, outcome.Commit, outcome.Attempt = j.Service, j.Commit, j.Attempt
+	outcome.Without, outcome.Control, outcome.TookMs = j.Without, j.Control, (j.builder.Now() - j.began).Milliseconds()
+	return &api.Command{By: j.builder.Name, Service: j.Service, Kind: &api.Command_FinishCommit{FinishCommit: outcome}}
+}
 
 // Builder is the name of the builder that has the job.
 func (j *Job) Builder() string { return j.builder.Name }
