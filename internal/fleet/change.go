@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -140,9 +141,20 @@ func SameButForAssignments(a, b *api.Goal) bool {
 	if a == nil || b == nil {
 		return false
 	}
-	a = proto.CloneOf(a)
-	a.Epoch, a.UnchangedSince, a.Assignments = b.Epoch, b.UnchangedSince, b.Assignments
+	a, b = ShallowCopy(a), ShallowCopy(b)
+	a.Epoch, a.UnchangedSince, a.Assignments = 0, nil, nil
+	b.Epoch, b.UnchangedSince, b.Assignments = 0, nil, nil
 	return proto.Equal(a, b)
+}
+
+// ShallowCopy returns a message that shares the values of all its fields with another.
+func ShallowCopy[M proto.Message](m M) M {
+	copied := m.ProtoReflect().New()
+	m.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		copied.Set(field, value)
+		return true
+	})
+	return copied.Interface().(M)
 }
 
 // SameOrders reports whether two assignments ask the same of a host, whichever other hosts they include.

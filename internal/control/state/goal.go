@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -149,19 +148,16 @@ func (s *State) Revokes(cmd *api.Command) []fleet.Scope {
 		services:  map[string]*Service{cmd.Service: scratch},
 	}
 	dryRun.advanceClock(cmd.At)
-	dryRun.changeService(cmd) // If it is rejected, the goal stays as it is.
-	return fleet.Revoked(svc.Goal, scratch.Goal)
+	dryRun.changeService(cmd) // If it is rejected, the copy gets no goal.
+	return fleet.Revoked(svc.Goal, cmp.Or(scratch.Goal, svc.Goal))
 }
 
-// copyFor returns a copy to which the command can be applied without affecting the original. A service's history is
-// long, so the copy shares what the command cannot change: ended rollouts and canary runs, and the commits that shipped long ago.
+// copyFor returns a copy to which the command can be applied without affecting the original, and which has no goal yet.
+// A service's history is long, so the copy shares what the command cannot change: ended rollouts and canary runs, and the commits
+// that shipped long ago.
 func (svc *Service) copyFor(cmd *api.Command) *Service {
-	shallow := &api.ServiceRecord{}
-	svc.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		shallow.ProtoReflect().Set(field, value)
-		return true
-	})
-	shallow.Rollouts, shallow.CanaryRuns = nil, nil
+	shallow := fleet.ShallowCopy(svc.ServiceRecord)
+	shallow.Rollouts, shallow.CanaryRuns, shallow.Goal = nil, nil, nil
 	if mayWithdraw := cmd.GetRollback() != nil || svc.Running().GetStageIndex() > 0; !mayWithdraw && cmd.GetApplyService() == nil {
 		shallow.Commits = svc.window()
 	}

@@ -49,9 +49,13 @@ func (svc *Service) forgetOldRecords() {
 		svc.Bars = svc.Bars[1:]
 	}
 	oldestGood := at(svc.Good(), len(svc.Good())-1)
-	svc.Changes = slices.DeleteFunc(svc.Changes, func(change *api.SettingsChange) bool {
-		return change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence < oldestGood.GetSequence()
-	})
+	for _, change := range slices.Clone(svc.Changes) {
+		if change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence < oldestGood.GetSequence() {
+			// The earlier ones that it has replaced go with it, or they would be waiting again.
+			i := slices.Index(svc.Changes, change) + 1
+			svc.Changes = slices.Concat(slices.DeleteFunc(svc.Changes[:i], func(c *api.SettingsChange) bool { return sameSubject(c, change) }), svc.Changes[i:])
+		}
+	}
 }
 
 // forgetOldBuilds never takes a build that a goal, a rollback, a trial or an upload needs.

@@ -91,12 +91,28 @@ func (svc *Service) alters(changes ...*api.SettingsChange) bool {
 	return len(changes) > 0 && svc.Stable() != nil && !proto.Equal(svc.Stable().Run, svc.settingsWith(changes))
 }
 
-// settingsWith returns the stable release's settings with some changes on top. A first release has the newest of everything.
+// provenSettings returns the settings of the stable release. If every release has been withdrawn, and a rejected change must stay
+// out, they are those of the last one that was. Otherwise there are none.
+func (svc *Service) provenSettings() (run *api.Run) {
+	rejected := func(change *api.SettingsChange) bool { return change.State == api.SettingsChange_STATE_REJECTED }
+	if svc.Stable() != nil || !slices.ContainsFunc(svc.Changes, rejected) {
+		return svc.Stable().GetRun()
+	}
+	withdrawnAt := int64(-1)
+	for _, r := range svc.Rollouts {
+		if r.Withdrawal != nil && r.Withdrawal.Committed.FleetMs > withdrawnAt {
+			run, withdrawnAt = r.Release.Run, r.Withdrawal.Committed.FleetMs
+		}
+	}
+	return run
+}
+
+// settingsWith returns the proven settings with some changes on top. A first release has the newest of everything.
 func (svc *Service) settingsWith(changes []*api.SettingsChange) *api.Run {
-	if svc.Stable() == nil {
+	run := svc.provenSettings()
+	if run == nil {
 		return svc.Spec.Run
 	}
-	run := svc.Stable().Run
 	for _, change := range changes {
 		// A secret keeps its version through a change of the run section. One that is new there gets its newest.
 		versions := slices.Concat(fleet.SecretRefs(svc.Spec.Run), fleet.SecretRefs(run))

@@ -1,0 +1,46 @@
+package state_test
+
+import (
+	"fmt"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+)
+
+func TestAVersionOfASecretThatHasBeenReplacedNeverRollsOut(t *testing.T) {
+	l := withPasswords(t)
+	l.Must(setSecret("main", "main-2"))
+	carrier := opened(l, "bad")
+	l.Must(setSecret("main", "main-3"))
+	l.Must(fail(carrier, api.Cause_CAUSE_VERDICT))
+	for i := range 10 {
+		shipped(l, fmt.Sprint("good-", i))
+		if got := l.Svc().Stable().Run.Secrets["PASSWORD"].Id; got != "main-3" || l.Svc().DueChanges() != nil {
+			t.Fatalf("after %d successes hosts have %s, and %v is due", i+1, got, l.Svc().DueChanges())
+		}
+	}
+}
+
+func TestRejectedSettingsStayOutWhenEveryReleaseHasBeenWithdrawn(t *testing.T) {
+	l := New(t, 3, nil)
+	spec := proto.CloneOf(l.Svc().Spec)
+	first := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"h1"}}}}
+	spec.Stages = []*api.RolloutStage{{Name: "first", Hosts: first}, {Name: "rest"}}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	shipped(l, "v1")
+	spec.Run.Env = map[string]string{"MODE": "bad"}
+	l.Must(&api.Command{RollOut: true, Kind: &api.Command_ApplyService{ApplyService: spec}})
+	l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
+
+	later := l.Must(&api.Command{Kind: &api.Command_EnterStage{EnterStage: &api.EnterStage{Stage: 1, Sequence: 1}}}).Rollout
+	l.Must(open(later, 0))
+	l.Must(fail(later, api.Cause_CAUSE_VERDICT))
+	l.Must(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
+	opened(l, "v2")
+	if run := l.Svc().Running().Release.Run; l.Svc().Stable() != nil || run.Env["MODE"] == "bad" {
+		t.Errorf("the stable release is %v, and the next has the settings %v", l.Svc().Stable(), run)
+	}
+}
