@@ -225,6 +225,7 @@ func (c *checker) excuseVerdict(r *api.Rollout) *excuse {
 // checkCulprit requires that a commit which is named as a culprit has brought in a defect.
 func (c *checker) checkCulprit(culprit *commit, because string) {
 	w := c.w
+	w.note("%s is named as a culprit: %s", culprit.id, because)
 	if w.counts[Culprits]++; culprit.isBad() {
 		return
 	}

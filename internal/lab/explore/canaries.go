@@ -86,3 +86,17 @@ func (c *checker) noteBorrowing(host uint32) {
 		c.w.violate("P4", "host %d was made a canary, although there is no incident", host)
 	}
 }
+
+// noteIncidents counts the incidents that Fleetwave declares, and adds them to the trace.
+func (c *checker) noteIncidents() {
+	for _, kind := range []api.Incident_Kind{api.Incident_KIND_PROGRAMS, api.Incident_KIND_BUILDS} {
+		incident := c.w.service().Incident(kind)
+		if incident != nil && !c.incidents[kind] {
+			c.w.counts[IncidentsDeclared]++
+			c.w.note("an incident of %v begins: %s", kind, incident.Reason)
+		} else if incident == nil && c.incidents[kind] {
+			c.w.note("the incident of %v ends", kind)
+		}
+		c.incidents[kind] = incident != nil
+	}
+}

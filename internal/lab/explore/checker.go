@@ -52,6 +52,8 @@ type checker struct {
 	changes map[string]change // by mark
 	// borrowed has the counted hosts that have stood in for canaries.
 	borrowed map[uint32]bool
+	// incidents has the kinds of incident that were going on at the last entry of the log.
+	incidents map[api.Incident_Kind]bool
 }
 
 // A success is the commit of a rollout's success.
@@ -75,6 +77,8 @@ type watched struct {
 	seenRunning bool
 	ending      *api.Ending
 	notDurable  bool
+	// undone is set once it has been shown as rolled back or withdrawn.
+	undone bool
 }
 
 // A period is a time in which a host served one release, healthy and without a break. An open one has no end.
@@ -94,6 +98,7 @@ func newChecker(w *run) *checker {
 		w: w, started: map[string]string{}, goals: map[uint64]*api.Goal{},
 		periods: map[*host][]period{}, offGoal: map[*host]time.Duration{}, orders: map[*api.SupervisorOrder]knowledge{},
 		attempts: map[*world.Program]*attempt{}, changes: map[string]change{}, borrowed: map[uint32]bool{},
+		incidents: map[api.Incident_Kind]bool{},
 	}
 }
 
@@ -143,6 +148,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 		c.checkOnBranch(r)
 		c.checkChanges(r)
 	}
+	c.noteIncidents()
 	c.checkAccusations()
 	c.checkStages(cmd, result.Rollout)
 	switch kind := cmd.Kind.(type) {
@@ -243,8 +249,9 @@ func (c *checker) Shown(t *world.Term, svc *state.Service) {
 			seen.seenRunning = true
 		default:
 			c.noteEnding(seen, ending, svc.EndedIndex > w.Log.Durable)
-			if r := svc.Rollouts[i]; ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK || r.Withdrawal != nil {
-				c.noteUndone(r)
+			if r := svc.Rollouts[i]; !seen.undone && (ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK || r.Withdrawal != nil) {
+				seen.undone = true
+				c.noteUndone(r, svc.Spec.Run)
 			}
 		}
 	}

@@ -91,7 +91,7 @@ func (w *run) demandWithdrawal(state string) {
 
 	// Nothing excuses a start of the build once it is withdrawn: every host can hear the leader.
 	w.checker.knownToAll = bad.Build
-	order := &api.Command{By: "operator", Key: "withdrawal", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}}
+	order := &api.Command{By: "operator", Key: "withdrawal", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: bad.Rollout}}}
 	withdrawn := func() bool {
 		w.people.send(order)
 		return w.service().Barred(bad.Build) != nil

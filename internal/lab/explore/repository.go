@@ -34,6 +34,8 @@ func (r repository) Build(job *world.Job) {
 	done, leftOut := &api.FinishCommitRequest{}, r.source.lookUp(job.Without)
 	finish := func() {
 		r.people.send(job.Finish(done))
+		r.note("%s has built %s without %v in %d ms: build %.12s, failure %q, control %q with failure %q",
+			job.Builder(), job.Commit, job.Without, done.TookMs, done.Build, done.Failure, job.Control, done.ControlFailure)
 		job.End()
 	}
 	b, clean := r.source.buildWithout(r.source.commits[job.Commit], leftOut)

@@ -118,14 +118,15 @@ func (c *checker) checkWithdrawnEverywhere(bad *api.Rollout) {
 
 // checkStageOrder requires that a host activates only what has passed every stage and gate before its own.
 func (c *checker) checkStageOrder(h *host, release *api.Release) {
+	id := fleet.ReleaseID(release.Build, release.Run) // A borrowed host runs its stage's release under the id of a canary run.
 	for stage := 1; stage <= h.stage() && !h.isCanary(); stage++ {
 		spec, build := c.order.stages[stage], fleet.Short(release.Build)
-		switch since, succeeded := c.order.succeededAt[releaseInStage{release.Id, stage - 1}]; {
+		switch since, succeeded := c.order.succeededAt[releaseInStage{id, stage - 1}]; {
 		case !succeeded:
 			c.w.violate("P4", "%s activated build %s, which has not succeeded in the stage before %s", h.Name, build, spec.Name)
 		case c.w.now()-since < fleet.Millis(spec.SoakMs)*9/10:
 			c.w.violate("P4", "%s activated build %s after a soak of %v", h.Name, build, c.w.now()-since)
-		case spec.Approval && !c.order.approved[releaseInStage{release.Id, stage}]:
+		case spec.Approval && !c.order.approved[releaseInStage{id, stage}]:
 			c.w.violate("P4", "%s activated build %s, which nobody has approved for stage %s", h.Name, build, spec.Name)
 		}
 	}
