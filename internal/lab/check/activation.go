@@ -171,7 +171,7 @@ func (r *record) mayHaveFailed(h *instance, o *rollout, by moment) bool {
 // build, and had been up and served nobody for fetchPatience.
 func (r *record) mayStillFetch(h *instance, o *rollout, a activation) bool {
 	started := slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == o.build() && p.started < a.forked })
-	booted := slices.ContainsFunc(r.faults, func(f *fault) bool {
+	booted := h.booted > a.forked-fetchPatience || slices.ContainsFunc(r.faults, func(f *fault) bool {
 		return f.on(h.Name) && f.is(restarts) && f.Spec.StopsHost() && !f.ofSupervisors() &&
 			a.forked-fetchPatience < f.lifting && f.lifting < a.forked
 	})

@@ -228,8 +228,10 @@ func (r *record) failedCanaryRunsAreFinal() {
 			}
 			// The failure of a sound build is forgotten with its cause, so an earlier pass still counts.
 			since := r.openedAfter(run)
-			if !isBad {
+			if ended, trusted := r.momentOf(run.Ended); !isBad {
 				since = r.began
+			} else if trusted {
+				since = ended - stampError
 			}
 			if !r.mayBeLifted(run.service, run.Build, r.openedAfter(run), o) && !r.hasBaked(run, since, o.seen) {
 				r.violation("P5", "build %s failed canary run %s, and was then accepted as rollout %s", short(run.Build), run.Id, o.Id)

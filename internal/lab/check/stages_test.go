@@ -19,7 +19,7 @@ func TestAHostThatJoinsFollowsTheLastStageUntilItIsPlaced(t *testing.T) {
 			add(30, history.Event{Node: &scenario.Node{Name: joiner, Role: scenario.Host, Region: "east"}}).
 			fault(30, 30, scenario.Join, "", joiner).runs(startsAt, "old", joiner).runs(startsAt+1, "new", joiner)
 	}
-	judgeAll(t, map[string]telling{"at once": {joins(31), ""}, "long after": {joins(45), "P4.*started build old.*\nP4"}})
+	judgeAll(t, map[string]telling{"at once": {joins(31), ""}, "long after": {joins(42), "P4.*started build old.*\nP4"}})
 }
 
 func TestAHostOfAStageGoesBackOnlyOnceItsReleaseMayHaveBeenWithdrawn(t *testing.T) {

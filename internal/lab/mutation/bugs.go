@@ -160,7 +160,7 @@ var Bugs = []Bug{
 	{
 		Name: "ignore-the-control", Promise: "P11", What: "a commit that fails to build is convicted although its parent fails too",
 		Edits: []Edit{{"internal/control/state/commits.go", `ControlFailed: done.ControlFailure != ""`, "ControlFailed: false"}},
-		Check: []string{"incidents", "--incidents", "20"},
+		Check: []string{"incidents", "--count", "20"},
 	},
 	{
 		Name: "believe-the-relay", Promise: "P11", What: "a canary run fails on a relay's word, without the hosts' proofs",
