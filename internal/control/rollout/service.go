@@ -189,6 +189,10 @@ func (s *service) decide(svc *state.Service) (d decision) {
 	if restartSoak != nil && d.command.GetFail() == nil {
 		d.command = restartSoak
 	}
+	// Nothing that is about to start may miss a host that belongs in its stage. A running rollout's own steps go first.
+	if (d.command == nil || svc.Running() == nil) && !state.TakingTurnsBack(svc.Turns) && s.state.NeedsRegrouping(svc) {
+		d.command = &api.Command{Kind: &api.Command_RegroupStages{RegroupStages: &api.Done{}}}
+	}
 	// A host that is back must count again before a success, but nothing may hold up a rollback.
 	if ignore := s.silence.decide(svc); ignore != nil && (d.command == nil || d.command.GetSucceed() != nil) {
 		d.command = ignore

@@ -77,9 +77,6 @@ func (s *service) soakEnds(svc *state.Service, stage int, w *api.WaitingRelease)
 // startNext decides what a service does when no rollout is running. Releases that are further along go first, unless the last
 // attempt at one has just failed: a stage that cannot succeed must not keep the first one from ever having a turn.
 func (s *service) startNext(svc *state.Service) decision {
-	if s.state.NeedsRegrouping(svc) {
-		return decision{command: &api.Command{Kind: &api.Command_RegroupStages{RegroupStages: &api.Done{}}}}
-	}
 	later, last := s.passGate(svc), svc.Latest()
 	justFailed := last.GetStageIndex() > 0 && last.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK
 	if later.command != nil && !justFailed {

@@ -92,7 +92,7 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 		return nil, reject(Conflict, "rollout %s of %s is still running", running.Id, svc.Name())
 	}
 	// An order can come before the leader has put a new host in its stage. The rollout must count that host all the same.
-	undo := s.regroup(svc)
+	undo := s.regroup(svc, nil)
 	r, err := s.rolloutOfBuild(svc, cmd.By, build, commit)
 	if undo(); err != nil {
 		return nil, err
@@ -101,7 +101,7 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN,
 			fmt.Sprintf("overtaken by rollout %s, ordered by %s", r.Id, cmd.By))
 	}
-	s.regroup(svc)
+	s.regroup(svc, nil)
 	svc.accept(r, svc.waitingChanges())
 	s.record(cmd.By, "started rollout %s of build %s to %s", r.Id, fleet.Short(build.Id), svc.Name())
 	return r, nil

@@ -143,7 +143,7 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	s.applySettings(svc, cmd, spec.Run)
 	svc.Spec, svc.Deleted = spec, false
 	svc.forgetMembers()
-	_ = s.regroupStages(svc) // If a rollout is running, the leader regroups afterwards.
+	s.regroup(svc, svc.Running())
 	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })
 	s.record(cmd.By, "applied service %s", spec.Name)
 	for _, build := range cmd.LiftBars {

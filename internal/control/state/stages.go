@@ -69,31 +69,31 @@ func (s *State) countableIn(svc *Service, stage int) *roaring.Bitmap {
 	return roaring.And(s.Countable(svc), s.HostsIn(svc, stage))
 }
 
-// NeedsRegrouping reports whether some host follows another stage than the one that its labels call for.
-func (s *State) NeedsRegrouping(svc *Service) bool {
+// placedIn returns the hosts that belong in a stage before the last. Those that a rollout counts stay where they are until it has ended.
+func (s *State) placedIn(svc *Service, stage int, counting *api.Rollout) *roaring.Bitmap {
 	s.Members(svc)
+	moving := roaring.Xor(Hosts(svc.Stages[stage].Hosts), svc.selected[stage])
+	if !moving.IsEmpty() {
+		moving.And(Hosts(counting.GetCountedHosts()))
+	}
+	return roaring.Xor(svc.selected[stage], moving)
+}
+
+// NeedsRegrouping reports whether some host follows another stage than the one that its labels call for, and may move now.
+func (s *State) NeedsRegrouping(svc *Service) bool {
 	for i, stage := range svc.Stages[:svc.lastStage()] {
-		if !Hosts(stage.Hosts).Equals(svc.selected[i]) {
+		if !Hosts(stage.Hosts).Equals(s.placedIn(svc, i, svc.Running())) {
 			return true
 		}
 	}
 	return false
 }
 
-func (s *State) regroupStages(svc *Service) error {
-	if r := svc.Running(); r != nil {
-		return reject(Conflict, "hosts cannot change their stage while rollout %s is counting them", r.Id)
-	}
-	s.regroup(svc)
-	return nil
-}
-
-// regroup puts each host in the stage that its labels call for, and returns a function that puts them back.
-func (s *State) regroup(svc *Service) (undo func()) {
-	s.Members(svc)
+// regroup puts hosts in the stages that their labels call for, and returns a function that puts them back.
+func (s *State) regroup(svc *Service, counting *api.Rollout) (undo func()) {
 	var before [][]byte
 	for i, stage := range svc.Stages[:svc.lastStage()] {
-		before, stage.Hosts = append(before, stage.Hosts), fleet.EncodeHosts(svc.selected[i])
+		before, stage.Hosts = append(before, stage.Hosts), fleet.EncodeHosts(s.placedIn(svc, i, counting))
 	}
 	return func() {
 		for i, hosts := range before {

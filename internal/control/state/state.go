@@ -261,7 +261,8 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_EnterStage:
 		return s.enterStage(svc, kind.EnterStage)
 	case *api.Command_RegroupStages:
-		return nil, s.regroupStages(svc)
+		s.regroup(svc, svc.Running())
+		return nil, nil
 	case *api.Command_LiftBar:
 		return nil, s.liftBarOnOrder(svc, cmd.By, kind.LiftBar)
 	case *api.Command_Steer:
