@@ -44,3 +44,35 @@ func TestRejectedSettingsStayOutWhenEveryReleaseHasBeenWithdrawn(t *testing.T) {
 		t.Errorf("the stable release is %v, and the next has the settings %v", l.Svc().Stable(), run)
 	}
 }
+
+func applyEnv(l *Log, name, value string) {
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Run.Env = map[string]string{name: value}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+}
+
+func TestARejectedSecretDoesNotTakeALaterFileWithIt(t *testing.T) {
+	l := withPasswords(t)
+	applyEnv(l, "MODE", "first")
+	l.Must(setSecret("main", "main-2"))
+	opened(l, "v2")
+	applyEnv(l, "MODE", "second")
+	l.Must(rollback())
+	opened(l, "v3")
+	if run := l.Svc().Running().Release.Run; run.Env["MODE"] != "second" || run.Secrets["PASSWORD"].Id != "main-1" {
+		t.Errorf("the next rollout has %v", run)
+	}
+}
+
+func TestEverySuccessOfAWithdrawnReleaseSaysSo(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	shipped(l, "v2")
+	shipped(l, "v2")
+	l.Must(rollback())
+	for i, r := range l.Svc().Rollouts {
+		if withdrawn := r.Withdrawal != nil; withdrawn != (i > 0) {
+			t.Errorf("rollout %d is withdrawn: %t", i+1, withdrawn)
+		}
+	}
+}

@@ -361,7 +361,7 @@ func (svc *Service) accusation(e *Entry) (because string, provedBy []string) {
 	case e.Ahead || e.Parent == nil || svc.Incident(api.Incident_KIND_PROGRAMS) != nil && e.CulpritBecause == "":
 	case e.Status == Barred && svc.parentOutdid(e.Parent, e.bar):
 		return fmt.Sprintf("it is the likely culprit: its parent %s succeeded, and %s", parent, e.bar.Reason), nil
-	case e.Suspect && len(alone) >= likelyAfter:
+	case e.Suspect && e.Parent.Status == Passed && len(alone) >= likelyAfter:
 		return fmt.Sprintf("it is the likely culprit, though too few canaries are left for a trial: its parent %s passed, and %s",
 			parent, alone[len(alone)-1].Reason), nil
 	}

@@ -176,7 +176,7 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 	}
 	s.removeFromStages(svc, covers, w.decided)
 	if anySuccess {
-		s.markSuccessesWithdrawn(svc, w, origin, covers)
+		s.markSuccessesWithdrawn(svc, w, before, covers)
 		svc.markWithdrawn(func(r *api.Release) bool { return covers(r) || r.Sequence > svc.Stable().GetSequence() })
 	}
 	svc.rejectChanges(rejected, w.bad, byOperator)
@@ -225,10 +225,10 @@ func (s *State) removeFromStages(svc *Service, covers func(*api.Release) bool, d
 }
 
 // markSuccessesWithdrawn replaces the rollouts instead of changing them, since a dry run shares them with the real state.
-func (s *State) markSuccessesWithdrawn(svc *Service, w withdrawal, origin *api.Release, covers func(*api.Release) bool) {
+func (s *State) markSuccessesWithdrawn(svc *Service, w withdrawal, before *api.Release, covers func(*api.Release) bool) {
 	for i, r := range svc.Rollouts {
 		succeeded := r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED
-		if succeeded && r.Withdrawal == nil && r.Release.Sequence >= origin.Sequence && covers(r.Release) {
+		if succeeded && r.Withdrawal == nil && r.Release.Sequence > before.GetSequence() && covers(r.Release) {
 			r = proto.CloneOf(r)
 			r.Withdrawal = &api.Withdrawal{Ordered: cmp.Or(w.decided, s.data.Now), Committed: s.data.Now, OrderedBy: w.by, Reason: w.comment}
 			svc.Rollouts[i] = r

@@ -205,10 +205,20 @@ func (svc *Service) rejectChanges(changes []*api.SettingsChange, r *api.Rollout,
 	}
 }
 
-// keepsChanges reports whether the latest settings still have any of the differences between two earlier versions.
+// keepsChanges reports whether the latest settings still have any of the differences between two earlier versions. A
+// secret's version is no part of the file.
 func keepsChanges(before, changed, latest *api.Run) bool {
+	before, changed, latest = unpinned(before), unpinned(changed), unpinned(latest)
 	changedSince := fleet.ChangedSettings(changed, latest)
 	return slices.ContainsFunc(fleet.ChangedSettings(before, changed), func(key string) bool { return !slices.Contains(changedSince, key) })
+}
+
+func unpinned(run *api.Run) *api.Run {
+	run = proto.CloneOf(run)
+	for _, ref := range fleet.SecretRefs(run) {
+		ref.Version, ref.Id = 0, ""
+	}
+	return run
 }
 
 // SettingsChangedAt returns the fleet time of the latest change.

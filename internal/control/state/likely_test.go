@@ -1,0 +1,23 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func TestNoCommitIsTheLikelyCulpritBeforeItsParentHasPassed(t *testing.T) {
+	l := reverting(t, 10)
+	withCanaries(l)
+	l.Merge("parent", "child")
+	l.Built("parent", "child")
+	for range 3 {
+		try(l, "child", &api.EndCanaryRound_Side{Result: api.CanaryRun_RESULT_FAILED, FailedHosts: hostsUpTo(1), FailedAtStart: true})
+	}
+	if named := l.Culprits(); named != nil {
+		t.Errorf("%v are named, although the parent is untried", named)
+	}
+	if try(l, "parent", passes); len(l.Culprits()) != 1 {
+		t.Errorf("%v are named once the parent has passed", l.Culprits())
+	}
+}
