@@ -2593,8 +2593,10 @@ type CanaryRun struct {
 	// The hosts on which the build failed.
 	FailedOn []string `protobuf:"bytes,12,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"`
 	// For a failed run: the program never became healthy on those hosts.
-	FailedAtStart bool     `protobuf:"varint,13,opt,name=failed_at_start,json=failedAtStart,proto3" json:"failed_at_start,omitempty"`
-	Hosts         []string `protobuf:"bytes,15,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	FailedAtStart bool `protobuf:"varint,13,opt,name=failed_at_start,json=failedAtStart,proto3" json:"failed_at_start,omitempty"`
+	// Always empty. It is kept so that the JSON has the key.
+	StartedIn []string `protobuf:"bytes,14,rep,name=started_in,json=startedIn,proto3" json:"started_in,omitempty"`
+	Hosts     []string `protobuf:"bytes,15,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	// For both runs of a trial's round: 1 or 2.
 	Round uint32 `protobuf:"varint,16,opt,name=round,proto3" json:"round,omitempty"`
 	// In a trial, this is the run of the suspect's parent.
@@ -2726,6 +2728,13 @@ func (x *CanaryRun) GetFailedAtStart() bool {
 		return x.FailedAtStart
 	}
 	return false
+}
+
+func (x *CanaryRun) GetStartedIn() []string {
+	if x != nil {
+		return x.StartedIn
+	}
+	return nil
 }
 
 func (x *CanaryRun) GetHosts() []string {
@@ -4661,7 +4670,7 @@ type Commit struct {
 	Subject string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
 	Author  string `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
 	Seen    *Stamp `protobuf:"bytes,5,opt,name=seen,proto3" json:"seen,omitempty"`
-	// Once it has been built, one of build and build_failure is set.
+	// Once it has been built, build is set. One failure may be an accident, so only the second sets build_failure.
 	Build        string `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
 	BuildFailure string `protobuf:"bytes,7,opt,name=build_failure,json=buildFailure,proto3" json:"build_failure,omitempty"`
 	Builder      string `protobuf:"bytes,8,opt,name=builder,proto3" json:"builder,omitempty"`
@@ -4687,6 +4696,8 @@ type Commit struct {
 	// Set if it is built without some earlier commits, oldest first: those that a later commit reverts, and suspects. Such a
 	// build ships only once all of them have been reverted.
 	Without []string `protobuf:"bytes,65,rep,name=without,proto3" json:"without,omitempty"`
+	// Always zero. It is kept so that the JSON has the key.
+	FirstValidAttempt uint32 `protobuf:"varint,66,opt,name=first_valid_attempt,json=firstValidAttempt,proto3" json:"first_valid_attempt,omitempty"`
 	// The latest attempts to build it, oldest first.
 	Results []*BuildResult `protobuf:"bytes,67,rep,name=results,proto3" json:"results,omitempty"`
 	// The commits that a merge commit brought in.
@@ -4878,6 +4889,13 @@ func (x *Commit) GetWithout() []string {
 		return x.Without
 	}
 	return nil
+}
+
+func (x *Commit) GetFirstValidAttempt() uint32 {
+	if x != nil {
+		return x.FirstValidAttempt
+	}
+	return 0
 }
 
 func (x *Commit) GetResults() []*BuildResult {
@@ -5174,7 +5192,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bCanaries\x12,\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"group_size\x18\x02 \x01(\rR\tgroupSize\"\x98\x05\n" +
+	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xb1\x05\n" +
 	"\tCanaryRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -5189,7 +5207,9 @@ const file_fleet_proto_rawDesc = "" +
 	" \x01(\tR\x06reason\x12\x18\n" +
 	"\aregions\x18\v \x03(\tR\aregions\x12\x1b\n" +
 	"\tfailed_on\x18\f \x03(\tR\bfailedOn\x12&\n" +
-	"\x0ffailed_at_start\x18\r \x01(\bR\rfailedAtStart\x12\x14\n" +
+	"\x0ffailed_at_start\x18\r \x01(\bR\rfailedAtStart\x12\x1d\n" +
+	"\n" +
+	"started_in\x18\x0e \x03(\tR\tstartedIn\x12\x14\n" +
 	"\x05hosts\x18\x0f \x03(\tR\x05hosts\x12\x14\n" +
 	"\x05round\x18\x10 \x01(\rR\x05round\x12\x18\n" +
 	"\acontrol\x18\x11 \x01(\bR\acontrol\x12\x1c\n" +
@@ -5200,7 +5220,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRESULT_PASSED\x10\x01\x12\x11\n" +
 	"\rRESULT_FAILED\x10\x02\x12\x14\n" +
-	"\x10RESULT_CANCELLED\x10\x03J\x04\b\x0e\x10\x0f\"P\n" +
+	"\x10RESULT_CANCELLED\x10\x03\"P\n" +
 	"\rTrafficPolicy\x12!\n" +
 	"\fobserve_only\x18\x01 \x01(\bR\vobserveOnly\x12\x1c\n" +
 	"\n" +
@@ -5397,7 +5417,7 @@ const file_fleet_proto_rawDesc = "" +
 	"built_from\x18\b \x01(\tR\tbuiltFrom\x12\x18\n" +
 	"\acontrol\x18\t \x01(\tR\acontrol\x12%\n" +
 	"\x0econtrol_failed\x18\n" +
-	" \x01(\bR\rcontrolFailed\"\x99\b\n" +
+	" \x01(\bR\rcontrolFailed\"\xc3\b\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -5421,7 +5441,8 @@ const file_fleet_proto_rawDesc = "" +
 	"revertedBy\x12#\n" +
 	"\rreverted_with\x18? \x01(\tR\frevertedWith\x12,\n" +
 	"\x06revert\x18@ \x01(\v2\x14.fleetwave.v1.RevertR\x06revert\x12\x18\n" +
-	"\awithout\x18A \x03(\tR\awithout\x123\n" +
+	"\awithout\x18A \x03(\tR\awithout\x12.\n" +
+	"\x13first_valid_attempt\x18B \x01(\rR\x11firstValidAttempt\x123\n" +
 	"\aresults\x18C \x03(\v2\x19.fleetwave.v1.BuildResultR\aresults\x12\x16\n" +
 	"\x06merged\x18\x0f \x03(\tR\x06merged\x12;\n" +
 	"\x0emerged_commits\x18\x15 \x03(\v2\x14.fleetwave.v1.CommitR\rmergedCommits\x12\x18\n" +
@@ -5431,7 +5452,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\ffirst_failed\x18\x14 \x01(\v2\x13.fleetwave.v1.StampR\vfirstFailed\x12\x1a\n" +
 	"\brebuilds\x18\x13 \x01(\rR\brebuilds\x12/\n" +
 	"\x06canary\x18d \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\x12*\n" +
-	"\x11culprit_proved_by\x18e \x03(\tR\x0fculpritProvedByJ\x04\bB\x10C*\xa2\x01\n" +
+	"\x11culprit_proved_by\x18e \x03(\tR\x0fculpritProvedBy*\xa2\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROLE_CONTROLLER\x10\x01\x12\x0e\n" +

@@ -38,6 +38,14 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the hosts of {{ $labels.service }} are silent or unhealthy."
           runbook: docs/RUNBOOK.md#hosts-are-silent-or-unhealthy
 
+      - alert: FleetwaveIncident
+        expr: fleetwave_service_incident == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The {{ $labels.kind }} of {{ $labels.service }} fail although they had passed. Something that they need is probably down."
+          runbook: docs/RUNBOOK.md#there-is-an-incident
+
       - alert: FleetwaveRollbackOverdue
         expr: fleetwave_rollback_overdue_hosts{state="present"} > 0
         for: 1m
@@ -69,7 +77,7 @@ groups:
           runbook: docs/RUNBOOK.md#a-rollout-waits
 
       - alert: FleetwaveRolledBack
-        expr: sum by (service, ending) (increase(fleetwave_rollouts_total{ending=~"verdict|deadline"}[15m])) > 0
+        expr: sum by (service, ending) (increase(fleetwave_rollouts_total{ending=~"verdict|deadline|stalled"}[15m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "A rollout of {{ $labels.service }} was rolled back ({{ $labels.ending }})."

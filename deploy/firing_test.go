@@ -38,21 +38,22 @@ scrape_configs: [{job_name: fleetwave, static_configs: [{targets: [%s]}]}]
 	return address
 }
 
+func awaitSeries(t *testing.T, prometheus, query string) {
+	t.Helper()
+	supervisortest.Eventually(t, query, func() bool {
+		return strings.Contains(supervisortest.Get(prometheus, "/api/v1/query?query="+query), `"value"`)
+	})
+}
+
 func TestAlertsFireInARealPrometheus(t *testing.T) {
 	t.Parallel()
 	devtest.Need(t, "prometheus")
 	fleet, dir := devtest.Start(t), t.TempDir()
 	prometheus := startPrometheus(t, fleet)
-	await := func(query string) {
-		t.Helper()
-		supervisortest.Eventually(t, query, func() bool {
-			return strings.Contains(supervisortest.Get(prometheus, "/api/v1/query?query="+query), `"value"`)
-		})
-	}
 	awaitAlerts := func(names ...string) {
 		t.Helper()
 		for _, name := range names {
-			await(`ALERTS{alertstate="firing",alertname="Fleetwave` + name + `"}`)
+			awaitSeries(t, prometheus, `ALERTS{alertstate="firing",alertname="Fleetwave` + name + `"}`)
 		}
 	}
 	ship := func(script string) error {
@@ -65,8 +66,8 @@ func TestAlertsFireInARealPrometheus(t *testing.T) {
 	if err := ship("exec sleep 600"); err != nil {
 		t.Fatal(err)
 	}
-	await(`fleetwave_rollouts_total{ending="succeeded"}==1`)
-	await(`absent(ALERTS)`)
+	awaitSeries(t, prometheus, `fleetwave_rollouts_total{ending="succeeded"}==1`)
+	awaitSeries(t, prometheus, `absent(ALERTS)`)
 
 	if ship("exit 1") == nil {
 		t.Fatal("a program that exits at once was shipped")
@@ -83,6 +84,28 @@ func TestAlertsFireInARealPrometheus(t *testing.T) {
 	fleet.Halt(fleet.Of(api.Role_ROLE_CONTROLLER)[0])
 	fleet.Halt(fleet.Of(api.Role_ROLE_CONTROLLER)[1])
 	awaitAlerts("NoLeader")
+}
+
+func TestAnIncidentRaisesAnAlertUntilItIsOver(t *testing.T) {
+	t.Parallel()
+	devtest.Need(t, "prometheus", "git")
+	fleet, repository, outage := devtest.Start(t), t.TempDir(), filepath.Join(t.TempDir(), "outage")
+	prometheus := startPrometheus(t, fleet)
+	commit := func() {
+		devtest.Run(t, "sh", "-ec", `cd "$0"; git init -qb main; git -c user.name=a -c user.email=a@b commit -qm more --allow-empty`, repository)
+	}
+	const alert = `ALERTS{alertstate="firing",alertname="FleetwaveIncident",service="nap",kind="builds"}`
+
+	commit()
+	write(t, filepath.Join(repository, "service.yaml"),
+		"name: nap\nsource: {repository: ., build: 'test ! -e "+outage+" && date >out', output: out}\nrun: {command: sleep 600}\n")
+	fleet.Do(t, "apply", filepath.Join(repository, "service.yaml"))
+	awaitSeries(t, prometheus, `fleetwave_rollouts_total{ending="succeeded"}==1`)
+	write(t, outage, "")
+	commit()
+	awaitSeries(t, prometheus, alert)
+	devtest.Run(t, "rm", outage)
+	awaitSeries(t, prometheus, "absent("+alert+")")
 }
 
 // The alerts that need half an hour, or a failing disk, are given made-up series.

@@ -153,6 +153,10 @@ func (t *term) measureService(p *metrics.Scrape, svc *state.Service, s *api.Serv
 	p.Gauge("queue_age_seconds", "How long the oldest queued commit has waited, or 0.", float64(waiting)/1000, of()...)
 	p.Gauge("queue_commits", "Commits that are not yet live.", float64(s.QueuedCommits), of()...)
 	p.Gauge("service_frozen", "Whether the service is frozen.", metrics.Bool(s.FrozenBecause != ""), of()...)
+	for kind, label := range map[api.Incident_Kind]string{api.Incident_KIND_PROGRAMS: "programs", api.Incident_KIND_BUILDS: "builds"} {
+		p.Gauge("service_incident", "Whether programs or builds that had passed before are failing now.",
+			metrics.Bool(svc.Incident(kind) != nil), of("kind", label)...)
+	}
 
 	hosts := func(state string, count uint64) {
 		p.Gauge("service_hosts", "A service's hosts: all, those that are reporting, and those not healthy on their goal.",

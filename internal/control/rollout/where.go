@@ -182,33 +182,33 @@ func explainRevert(svc *state.Service, c *api.Commit) string {
 			fleet.Short(c.RevertedWith), by)
 	}
 	return fmt.Sprintf("it is the culprit, and commit %s reverts it; correct it and land it again: %s", by, c.CulpritBecause) +
-		onNewLine(c.BuildFailure)
+		buildOutput(c)
 }
 
 // explainFailure names the stage of a waiting commit that has failed, and explains it. It is "failed" only if the commit will not
 // ship until a person does something.
 func explainFailure(svc *state.Service, e *state.Entry) (stage, explanation string) {
-	detail, kind := onNewLine(e.BuildFailure), api.Incident_KIND_BUILDS
+	detail, kind := buildOutput(e.Commit), api.Incident_KIND_BUILDS
 	if stage = "building"; e.Status != state.BuildFailed {
 		stage, detail, kind = "canary", ": "+cmp.Or(svc.Barred(e.Build).GetReason(), e.Canary.GetReason()), api.Incident_KIND_PROGRAMS
 	}
 	switch incident, fault := svc.Incident(kind), e.Fault; {
 	case svc.RevertPending(e.Commit):
-		return "failed", "it is the culprit, and is being reverted: " + e.CulpritBecause + onNewLine(e.BuildFailure)
+		return "failed", "it is the culprit, and is being reverted: " + e.CulpritBecause + buildOutput(e.Commit)
 	case e.Revert.GetRefusal() != "":
-		return "failed", "it is the culprit, and ships with its fix: " + e.CulpritBecause + onNewLine(e.BuildFailure) +
+		return "failed", "it is the culprit, and ships with its fix: " + e.CulpritBecause + buildOutput(e.Commit) +
 			"\nIt was not reverted: " + e.Revert.Refusal
 	case e.CulpritBecause != "":
-		return "failed", "it is the culprit, and ships with its fix: " + e.CulpritBecause + onNewLine(e.BuildFailure)
+		return "failed", "it is the culprit, and ships with its fix: " + e.CulpritBecause + buildOutput(e.Commit)
 	case incident != nil && e.Status != state.Barred:
 		return "held", "it has failed, but so has what passed before, and it is tried again when this incident is over: " + incident.Reason
 	case e.Suspect:
 		return stage, fmt.Sprintf("it failed where its parent %s did not, and is on trial beside it", fleet.Short(e.Parent.Id)) + detail
 	case fault != nil && fault.CulpritBecause != "":
 		return "held", fmt.Sprintf("it is on top of the culprit %s (%s), and ships with the fix", fleet.Short(fault.Id), fault.Subject) +
-			onNewLine(e.BuildFailure)
+			buildOutput(e.Commit)
 	case fault != nil:
-		return "held", fmt.Sprintf("it is on top of %s (%s), which has failed too", fleet.Short(fault.Id), fault.Subject) + onNewLine(e.BuildFailure)
+		return "held", fmt.Sprintf("it is on top of %s (%s), which has failed too", fleet.Short(fault.Id), fault.Subject) + buildOutput(e.Commit)
 	case e.Fixed || e.Parent != nil && e.Parent.Urgency == state.Blocking && !e.Parent.Failing(),
 		e.Status == state.Barred && e.Parent != nil && e.Parent.Seq > svc.ShippedSeq:
 		return "held", "it has failed, but an earlier commit may be at fault, or a later one may have fixed it" + detail
@@ -220,11 +220,12 @@ func explainFailure(svc *state.Service, e *state.Entry) (stage, explanation stri
 	return "failed", "it has failed, and no earlier commit is known to do better with the same service file" + detail
 }
 
-func onNewLine(detail string) string {
-	if detail == "" {
+// buildOutput returns the error from a commit's failed build, on a new line. It is empty if the build has not failed.
+func buildOutput(c *api.Commit) string {
+	if len(c.FailedOn) == 0 {
 		return ""
 	}
-	return "\n" + detail
+	return "\n" + cmp.Or(c.BuildFailure, c.FirstFailure)
 }
 
 // fillInTimes splits the time since a commit was seen into building, transferring, starting and baking. The rest is queueing.

@@ -324,7 +324,9 @@ func (svc *Service) showLine() {
 		}
 		failures := e.attempts.failures
 		latest := cmp.Or(e.attempts.settled, at(failures, len(failures)-1))
-		c.Build, c.BuildFailure = latest.GetBuild(), latest.GetFailure()
+		if c.Build, c.BuildFailure = latest.GetBuild(), ""; len(failures) > 1 {
+			c.BuildFailure = latest.GetFailure()
+		}
 		c.Builder, c.BuildTookMs, c.Built = latest.GetBuilder(), latest.GetTookMs(), latest.GetEnded()
 		c.FailedOn, c.FirstFailure, c.FirstFailed = nil, at(failures, 0).GetFailure(), at(failures, 0).GetEnded()
 		for _, failure := range failures {

@@ -126,7 +126,7 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 	case c.RevertedWith != "" || len(c.Without) > 0 && !svc.MayPrefetch(c):
 		return nil, nil, reject(Conflict, "commit %s contains a suspect or a culprit: ship its revert, or a later commit",
 			fleet.Short(c.Id))
-	case c.BuildFailure != "":
+	case len(c.FailedOn) > 0:
 		return nil, nil, reject(Conflict, "commit %[1]s did not build: see `fleetwave where %[1]s`, "+
 			"or try again with `fleetwave rebuild %[1]s`", fleet.Short(c.Id))
 	case c.Build == "":

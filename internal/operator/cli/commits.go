@@ -115,9 +115,9 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	t.addf("Time", "%s queued, %s building, %s transferring, %s starting, %s baking",
 		millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
 	a.printf("%s", t)
-	if commit.GetBuildFailure() != "" && found.Stage == "reverted" {
+	if len(commit.GetFailedOn()) > 0 && found.Stage == "reverted" {
 		a.printf("\nSee `fleetwave logs build %s --service %s`.", short(commit.Id), found.Service)
-	} else if commit.GetBuildFailure() != "" && found.Stage != "live" {
+	} else if len(commit.GetFailedOn()) > 0 && found.Stage != "live" {
 		which := short(commit.Id)
 		if oneOfSeveral {
 			which += " --service " + found.Service
@@ -199,6 +199,8 @@ func commitState(c *api.Commit, barredBecause string) string {
 		return "culprit: " + c.CulpritBecause
 	case c.ShippedIn != "":
 		return fmt.Sprintf("shipped in %s, after %s", c.ShippedIn, between(c.Seen, c.Shipped))
+	case len(c.Without) > 0 && len(c.FailedOn) > 0:
+		return "did not build, even without " + short(c.Without[0])
 	case len(c.Without) > 0:
 		return "waiting to ship with the revert of " + short(c.Without[0])
 	case c.BuildFailure != "":
@@ -206,11 +208,11 @@ func commitState(c *api.Commit, barredBecause string) string {
 	case barredBecause != "" && (c.Canary == nil || c.Canary.Result == api.CanaryRun_RESULT_PASSED):
 		return "barred: " + barredBecause
 	case c.Canary != nil:
-		return "canary run " + canaryResult(c.Canary)
+		return "canary run " + canaryResult(c.Canary) + inTrial(c.Canary)
 	case c.Build != "":
 		return "built"
 	case len(c.FailedOn) > 0:
-		return "failed once on " + c.FailedOn[0] + ", and is being built again"
+		return "did not build at the first try, on " + c.FailedOn[0]
 	default:
 		return "not built yet"
 	}
@@ -226,8 +228,19 @@ func canaryResult(run *api.CanaryRun) string {
 	return "fetching the build"
 }
 
+// inTrial says which part a run has in a trial, if it has any.
+func inTrial(run *api.CanaryRun) string {
+	switch {
+	case run.Control:
+		return fmt.Sprintf(", as the control in round %d of a trial", run.Round)
+	case run.Round > 0:
+		return fmt.Sprintf(", in round %d of its trial", run.Round)
+	}
+	return ""
+}
+
 func describeCanaryRun(run *api.CanaryRun) string {
-	text := fmt.Sprintf("run %s on group %d: %s", run.Id, run.Group, canaryResult(run))
+	text := fmt.Sprintf("run %s on group %d%s: %s", run.Id, run.Group, inTrial(run), canaryResult(run))
 	if run.Reason != "" {
 		text += ": " + run.Reason
 	}

@@ -235,7 +235,10 @@ func (c *checkup) services(services []*api.ServiceStatus) {
 			c.find(warning, s.Service, "%s", s.SourceTrouble)
 		}
 		if s.LacksHosts != "" {
-			c.find(problem, s.Service, "%s: start them, or see `fleetwave hosts exclude`", s.LacksHosts)
+			c.find(problem, s.Service, "%s: mend them, or see `fleetwave hosts exclude`", s.LacksHosts)
+		}
+		if s.Incident != nil {
+			c.find(problem, s.Service, "there is an incident: %s", s.Incident.Reason)
 		}
 	}
 }

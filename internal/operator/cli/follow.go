@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
@@ -164,28 +166,66 @@ func (a *app) printEnding(r *api.Rollout, view *progress) error {
 }
 
 func describeEnding(r *api.Rollout) string {
-	took := between(r.Accepted, r.Ending.Ended)
+	took, withheld := between(r.Accepted, r.Ending.Ended), ""
+	if r.SettingsWithheld {
+		withheld = "\nIt left out settings that had been rejected. They stay out until they are applied again."
+	}
 	if r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
-		text := fmt.Sprintf("Rolled back after %s, to %s: %s", took, describeRelease(r.Previous), r.Ending.Reason)
-		if r.Ending.Cause == api.Cause_CAUSE_DEADLINE {
-			text += "\nThe build may be shipped again. First see what `fleetwave doctor` finds."
-		} else if r.Ending.Cause == api.Cause_CAUSE_STALLED {
-			text += "\nThe build may be shipped again. First repair or exclude the hosts that could not run it."
-		}
-		return text
+		return fmt.Sprintf("Rolled back after %s, to %s: %s", took, describeReturn(r.Previous, r.Release), r.Ending.Reason) +
+			withheld + adviceAfterRollback(r)
 	}
 	text := fmt.Sprintf("Succeeded in %s: %d of %s healthy on %s.",
-		took, r.Ending.HealthyCount, count(r.HostCount, "host")+inStage(r), describeRelease(r.Release))
+		took, r.Ending.HealthyCount, count(r.HostCount, "host")+inStage(r), describeChange(r.Release, r.Previous))
 	if len(r.Ending.Ignored) > 0 {
 		text += "\n" + r.Ending.Reason + "."
 	}
-	if r.SettingsWithheld {
-		text += fmt.Sprintf("\nIt kept the earlier settings, because revision %d had been withdrawn.", r.SettingsRevision)
-	}
+	text += withheld
 	if w := r.Withdrawal; w != nil {
 		text += fmt.Sprintf("\nWithdrawn since, by %s: %s", w.OrderedBy, w.Reason)
 	}
 	return text
+}
+
+func adviceAfterRollback(r *api.Rollout) string {
+	switch cause := r.Ending.Cause; {
+	case cause == api.Cause_CAUSE_DEADLINE:
+		return "\nThe build may be shipped again. First see what `fleetwave doctor` finds."
+	case cause == api.Cause_CAUSE_STALLED:
+		return "\nThe build may be shipped again. First repair or exclude the hosts that could not run it."
+	case cause == api.Cause_CAUSE_INCIDENT:
+		return "\nThe build may be shipped again. This is an incident: first mend whatever the stable build needs too."
+	case cause == api.Cause_CAUSE_VERDICT && r.SettingsOnly:
+		return "\nThe settings are held responsible, and not the build. If they need a new build, apply them again with --hold."
+	}
+	return ""
+}
+
+// describeChange says what a release brings to hosts that run another, which may be nil.
+func describeChange(r, before *api.Release) string {
+	if before == nil {
+		return describeRelease(r)
+	}
+	return withSettings(describeRelease(r), "new", r.GetBuild() == before.Build, fleet.ChangedSettings(before.Run, r.GetRun()))
+}
+
+// describeReturn says what hosts get back when they leave a release for an earlier one, which may be nil.
+func describeReturn(back, from *api.Release) string {
+	if back == nil {
+		return describeRelease(nil)
+	}
+	return withSettings(describeRelease(back), "the earlier", back.Build == from.GetBuild(), fleet.ChangedSettings(from.GetRun(), back.Run))
+}
+
+// withSettings adds the keys of the settings that differ to the description of a build. They come first if nothing else differs.
+func withSettings(build, which string, sameBuild bool, changed []string) string {
+	settings := fmt.Sprintf("%s settings (%s)", which, strings.Join(changed, ", "))
+	switch {
+	case len(changed) == 0:
+		return build
+	case sameBuild:
+		return settings + " with the same " + build
+	}
+	return build + " with " + settings
 }
 
 func describeRelease(r *api.Release) string {

@@ -233,6 +233,9 @@ func (a *app) printPlan(p *plan) {
 	}
 	if p.RevertsPerHour > 0 {
 		t.addf("Culprits", "builders push a revert of each to the branch, up to %d an hour", p.RevertsPerHour)
+		if p.Canaries == 0 {
+			t.add("", "without canaries, "+namedNotReverted)
+		}
 	}
 	t.add("Deadline", millis(p.DeadlineMs))
 	a.printf("%s", t)

@@ -84,6 +84,9 @@ func (a *app) printRollout(r *api.Rollout) {
 	}
 	for i, w := range r.Waves {
 		at(w.Opened, "wave %d opened, for %s", i+1, count(w.Size, "host"))
+		if w.ExtraHosts > 0 {
+			t.addf("", "  it was given %d more, in place of slow hosts or to try the build on a second one", w.ExtraHosts)
+		}
 		if w.PromotedBy != "" {
 			at(w.Reached, "wave %d healthy; %s cut its bake short", i+1, w.PromotedBy)
 		} else {
@@ -138,25 +141,31 @@ func (a *app) fetchService(ctx context.Context, service string) (found *api.GetS
 }
 
 func (a *app) printUndone(r *api.Rollout, now *api.GetServiceResponse) {
-	// A release that succeeded twice in a row is its own predecessor, so only the goal says where hosts are going.
-	back := cmp.Or(now.GetGoal().GetStable(), r.Previous)
-	switch {
-	case len(now.GetStages()) > 0:
-		a.printf("Took %s, and the later releases that contain it, out of every stage.", describeRelease(r.Release))
-		t := newTable()
-		addStages(t, now.Stages)
-		a.printf("%s", t)
-	case back.GetBuild() == r.Release.Build && back.GetId() != r.Release.Id:
-		a.printf("Undid rollout %s, which changed only the settings. Hosts stay on %s, and are returning to its earlier settings.",
-			r.Id, describeRelease(back))
+	// A release that succeeded twice in a row is its own predecessor, so only the goal says where the first stage is going.
+	back := r.Previous
+	if r.StageIndex == 0 {
+		back = cmp.Or(now.GetGoal().GetStable(), back)
+	}
+	onlySettings := back.GetBuild() == r.Release.Build && back.GetId() != r.Release.Id
+	switch returning := describeReturn(back, r.Release); {
+	case onlySettings:
+		a.printf("Undid rollout %s%s, which changed only the settings. Hosts are returning to %s.", r.Id, inStage(r), returning)
 		a.printf("If the build is bad too, run `fleetwave rollback %s --rollout %s`.", r.Service, back.Rollout)
 	case r.Withdrawal != nil:
-		a.printf("Withdrew %s, from rollout %s. Hosts are returning to %s.", describeRelease(r.Release), r.Id, describeRelease(back))
+		a.printf("Withdrew %s, from rollout %s%s. Hosts are returning to %s.", describeRelease(r.Release), r.Id, inStage(r), returning)
 	default:
-		a.printf("Rolled back rollout %s. Hosts are returning to %s.", r.Id, describeRelease(back))
+		a.printf("Rolled back rollout %s%s. Hosts are returning to %s.", r.Id, inStage(r), returning)
 	}
 	if back != nil && !proto.Equal(back.Run, r.Release.Run) {
-		a.printf("The settings go back from %s to %s.", describeRevision(r.Release), describeRevision(back))
+		a.printf("The settings go back from %s to %s:", describeRevision(r.Release), describeRevision(back))
+		for _, change := range diffSettings(r.Release.Run, back.Run) {
+			a.printf("  %s", change)
+		}
+	}
+	if len(now.GetStages()) > 0 {
+		t := newTable()
+		addStages(t, now.Stages)
+		a.printf("That release, and the later ones that contain it, are out of every stage.\n%s", t)
 	}
 	if pending := now.GetPendingSettings(); pending != nil {
 		a.printf("%s has %s.", r.Service, describePending(pending))

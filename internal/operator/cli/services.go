@@ -56,6 +56,9 @@ func (a *app) applyCommand() *cobra.Command {
 			if applied.HostCount == 0 {
 				a.printf("No host matches yet: compare its hosts section with `fleetwave hosts`.")
 			}
+			if namesOnly(service) {
+				a.printf("It has no canaries, so %s.", namedNotReverted)
+			}
 			if applied.NeedsRollout {
 				a.printf("The run section has changed.")
 				a.printOutlook(service.Name, applied.PendingSettings)
@@ -66,7 +69,7 @@ func (a *app) applyCommand() *cobra.Command {
 			}
 			switch builds := applied.BarredBuilds; {
 			case len(builds) > 0 && retry:
-				a.printf("Lifted the bars that were set under the earlier settings, on %s:", count(len(builds), "build"))
+				a.printf("Lifted the bars that were set under other settings, on %s:", count(len(builds), "build"))
 				a.printBuilds(builds)
 				a.printHowToRetry(a.fetchService(ctx, service.Name))
 			case len(builds) > 0:
@@ -75,13 +78,20 @@ func (a *app) applyCommand() *cobra.Command {
 				a.printf("If the settings were at fault, run `fleetwave apply %s --retry` to lift all of these bars, "+
 					"or `fleetwave unbar` to lift one.", args[0])
 			case retry:
-				a.printf("No build is barred under the earlier settings, so no bar was lifted.")
+				a.printf("No build is barred under other settings than these, so no bar was lifted.")
 			}
 		})
 	})
 	holdFlag(c, &hold)
-	c.Flags().BoolVar(&retry, "retry", false, "lift the bars that were set under the settings that the file replaces")
+	c.Flags().BoolVar(&retry, "retry", false, "lift every bar that was set under other settings than the file's")
 	return c
+}
+
+const namedNotReverted = "a commit that fails on hosts is named as the likely culprit, but is not reverted. Only one that breaks the build is"
+
+// namesOnly reports whether a service asks for reverts, but lacks the canaries on which a program's trial is held.
+func namesOnly(service *api.Service) bool {
+	return service.Source.GetOnCulprit() == api.Source_ON_CULPRIT_REVERT && service.Policy.GetCanary() == nil
 }
 
 // maxBuildsShown bounds the list that apply prints. With --json the list is complete.

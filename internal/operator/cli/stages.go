@@ -15,18 +15,35 @@ func (a *app) approveCommand() *cobra.Command {
 	c := a.order("approve SERVICE", "Approve the oldest release that is waiting at a stage's gate",
 		func(ctx context.Context, key string, args []string) error {
 			request.Key, request.Service = key, args[0]
+			before := a.fetchService(ctx, request.Service) // Afterwards the release may have left the gate.
 			r, err := a.client.Approve(ctx, &request)
 			if err != nil {
 				return orderError(err, key)
 			}
 			return a.showf(r, "Approved %s to go on from stage %s. Follow it with `fleetwave status %s`.",
-				describeRelease(r.Release), r.Stage, r.Service)
+				describeApproved(r, before.GetStages()), r.Stage, r.Service)
 		})
 	reasonFlag(c, &request.Reason)
 	c.Flags().StringVar(&request.Stage, "stage", "", "the `stage` to be entered, if more than one is waiting")
 	c.Flags().StringVar(&request.Build, "build", "", "approve only this `build`")
 	c.Flags().StringVar(&request.Commit, "commit", "", "approve the oldest waiting release that has this `commit`")
 	return a.onService(c)
+}
+
+// describeApproved says what a rollout's release brings to the stage at whose gate it was waiting.
+func describeApproved(r *api.Rollout, stages []*api.StageStatus) string {
+	for _, stage := range stages {
+		for _, gate := range stage.Waiting {
+			if gate.Rollout == r.Id {
+				return describeAtGate(stage, gate)
+			}
+		}
+	}
+	return describeChange(r.Release, r.Previous)
+}
+
+func describeAtGate(stage *api.StageStatus, gate *api.GateStatus) string {
+	return withSettings(describeBuild(gate.Build, gate.Commit), "new", gate.Build == stage.StableBuild, gate.ChangedSettings)
 }
 
 // addStages adds a row for each stage, and one for each release at its gate.
@@ -38,7 +55,7 @@ func addStages(t *table, stages []*api.StageStatus) {
 		}
 		t.add("Stage "+stage.Name, text)
 		for _, gate := range stage.Waiting {
-			text = fmt.Sprintf("at its gate since %s: %s, waiting for %s", when(gate.Since), describeBuild(gate.Build, gate.Commit), gate.WaitingFor)
+			text = fmt.Sprintf("at its gate since %s: %s, waiting for %s", when(gate.Since), describeAtGate(stage, gate), gate.WaitingFor)
 			if gate.ApprovedBy != "" {
 				text += "; approved by " + gate.ApprovedBy
 			}

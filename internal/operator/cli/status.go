@@ -59,8 +59,11 @@ func serviceTable(services []*api.ServiceStatus) *table {
 
 func serviceState(s *api.ServiceStatus) string {
 	var parts []string
+	if s.Incident != nil && !strings.Contains(s.WaitingFor, "incident") {
+		parts = append(parts, "there is an incident")
+	}
 	if r := s.Rollout; r != nil && r.Ending == nil {
-		parts = append(parts, fmt.Sprintf("rolling out %s, %s", short(r.Release.GetBuild()), phase(r)))
+		parts = append(parts, fmt.Sprintf("rolling out %s, %s", describeChange(r.Release, r.Previous), phase(r)))
 	}
 	if s.FrozenBecause != "" {
 		parts = append(parts, "frozen: "+s.FrozenBecause)
@@ -137,6 +140,9 @@ func describePending(p *api.PendingSettings) string {
 	if p.WithdrawnWith != "" {
 		outlook = "were withdrawn with rollout " + p.WithdrawnWith + " and stay out until they are applied again"
 	}
+	if len(p.Rejected) > 0 && p.WithdrawnWith == "" {
+		outlook += fmt.Sprintf(", and rejected ones (%s), which stay out until they are applied again", strings.Join(p.Rejected, ", "))
+	}
 	return fmt.Sprintf("pending settings (revision %d: %s), which %s", p.Revision, strings.Join(p.Changes, ", "), outlook)
 }
 
@@ -155,6 +161,9 @@ func (a *app) printService(s *api.ServiceStatus) {
 	t := newTable()
 	t.add("Service", s.Service)
 	t.add("State", serviceState(s))
+	if s.Incident != nil {
+		t.addf("Incident", "since %s, and nobody is blamed for it: %s", when(s.Incident.Began), s.Incident.Reason)
+	}
 	addStages(t, s.Stages)
 	if s.StableBuild != "" && len(s.Stages) == 0 {
 		t.add("Stable", describeRelease(&api.Release{Build: s.StableBuild, Commit: s.StableCommit}))
@@ -174,8 +183,15 @@ func (a *app) printService(s *api.ServiceStatus) {
 		t.addf("Canaries", "%s, out of the count; %d of %s alive", count(canaries.Hosts, "host"),
 			canaries.LiveGroups, count(canaries.Groups, "group"))
 		for _, run := range canaries.Running {
-			t.addf("", "commit %s, %s", short(run.Commit), describeCanaryRun(run))
+			subject := "commit " + short(run.Commit)
+			if run.Commit == "" {
+				subject = "the stable build"
+			}
+			t.addf("", "%s, %s", subject, describeCanaryRun(run))
 		}
+	}
+	for _, c := range s.Suspects {
+		t.addf("Suspect", "%s (%s): it failed where its parent did not, and is on trial beside it", short(c.Id), c.Subject)
 	}
 	for _, c := range s.Culprits {
 		t.addf("Culprit", "%s (%s): %s", short(c.Id), c.Subject, c.CulpritBecause)
@@ -253,6 +269,9 @@ func waveLine(r *api.Rollout) string {
 			state = " baking"
 		case i == open-1:
 			state = " switching"
+		}
+		if i < open && r.Waves[i].ExtraHosts > 0 {
+			state = fmt.Sprintf(" (and %d extra)%s", r.Waves[i].ExtraHosts, state)
 		}
 		waves = append(waves, count(hosts, "host")+state)
 	}

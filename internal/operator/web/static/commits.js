@@ -9,6 +9,8 @@ export const canaryResults = {
   RESULT_CANCELLED: ['idle', 'Cancelled'],
 };
 
+export const partInTrial = run => run.round > 0 && `${run.control ? 'The control' : 'The suspect'}, in round ${run.round} of a trial`;
+
 // A commit counts as shipped once the first stage has it. furthestStage names the last stage that does, unless all do.
 function furthestStage(c, stages, commits) {
   const hasIt = stage => +commits.find(other => other.id === stage.stableCommit)?.seq >= +c.seq;
@@ -16,14 +18,15 @@ function furthestStage(c, stages, commits) {
   return furthest !== stages.at(-1) && furthest?.name;
 }
 
-function commitState(c, rollout, barred, stage) {
+function commitState(c, rollout, barred, stage, suspect) {
   if (c.revertedBy) return ['bad', c.culpritBecause ? 'Culprit, reverted' : 'Reverted'];
-  if (c.culpritBecause) return ['bad', 'Culprit'];
+  if (c.culpritBecause) return ['bad', c.culpritProvedBy.length ? 'Culprit' : 'Likely culprit'];
+  if (suspect) return ['warn', 'Suspect, on trial'];
   if (c.dropped) return ['idle', 'Dropped'];
   if (c.ignored) return ['idle', 'Not this service\'s'];
   if (c.shipped) return stage ? ['busy', `As far as ${stage}`] : ['good', 'Shipped'];
   if (barred && !c.canary) return ['bad', 'Barred'];
-  if (c.buildFailure) return ['bad', 'Build failed'];
+  if (c.failedOn.length) return ['bad', 'Build failed'];
   if (rollout && +c.seq <= +rollout.toSeq) return rollout.ending ? ['warn', 'Held'] : ['busy', 'Rolling out'];
   if (c.canary?.result === 'RESULT_FAILED') return ['warn', 'Failed on canaries'];
   if (c.canary && !c.canary.ended) return ['busy', 'On canaries'];
@@ -32,7 +35,7 @@ function commitState(c, rollout, barred, stage) {
 
 function remark(c) {
   if (c.revertedBy) return ['Reverted by ', commitLink(c.revertedBy), c.culpritBecause && `: ${c.culpritBecause}`];
-  return sentence(c.revert?.refusal || c.culpritBecause || c.buildFailure);
+  return sentence(c.revert?.refusal || c.culpritBecause || c.buildFailure || c.firstFailure);
 }
 
 // steps returns the time that a commit spent on each step. A step that is under way counts up, and one that the commit
@@ -62,7 +65,8 @@ export function commitsCard(status, rollout, {commits, history, barred}, now) {
       table(['Commit', 'Subject', 'Merged', 'Build', 'Canary', 'Queue', 'Rollout', 'In all', 'State'], commits.toReversed().map(c => [
         commitLink(c.id), [c.subject, h('span.quiet', ` · ${c.author}`), h('span.why.clipped', remark(c))], c.seen && clock(c.seen),
         ...steps(c, rollout, history, now),
-        badge(commitState(c, rollout, barred.some(bar => bar.build === c.build), furthestStage(c, status.stages, commits)))]))));
+        badge(commitState(c, rollout, barred.some(bar => bar.build === c.build), furthestStage(c, status.stages, commits),
+          status.suspects.some(suspect => suspect.id === c.id)))]))));
 }
 
 const hourMs = 3600_000, dayMs = 24 * hourMs;

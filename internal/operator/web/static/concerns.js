@@ -17,6 +17,7 @@ export function concerns(s) {
   const {service, rollout: r, overdue, pendingSettings: settings, canaries} = s, running = r && !r.ending;
   const firstAwaiting = stage => stage.waiting.find(gate => gate.needsApproval && !gate.approvedBy);
   return [
+    s.incident && concern('bad', 'Incident: what passed before is failing now', s.incident.reason),
     overdue?.present > 0 && concern('bad', `${count(overdue.present, 'host')} late for a rollback`,
       listed(overdue.presentNames, overdue.present)),
     r?.ending && !succeeded(r) && ['CAUSE_VERDICT', 'CAUSE_DEADLINE', 'CAUSE_STALLED'].includes(r.ending.cause) && {
@@ -25,7 +26,8 @@ export function concerns(s) {
     s.culprits.filter(c => !c.revertedBy && (!c.revert || c.revert.refusal)).map(c => concern('bad',
       ['Commit ', commitLink(c.id, service), ` by ${c.author} needs a fix or a revert`], c.revert?.refusal || c.culpritBecause)),
     s.stages.filter(firstAwaiting).map(stage => [stage.name, firstAwaiting(stage)]).map(([stage, gate]) =>
-      concern('warn', `Build ${short(gate.build)} needs an approval to enter ${stage}`, '', orderButton('approve', {service, stage, gate}))),
+      concern('warn', `Build ${short(gate.build)} needs an approval to enter ${stage}`,
+        gate.changedSettings.length > 0 && `It changes the settings ${gate.changedSettings.join(', ')}.`, orderButton('approve', {service, stage, gate}))),
     running && r.pausedBy && concern('warn', 'Paused until someone resumes it', `By ${r.pausedBy}`, orderButton('resume', r)),
     s.frozenBecause && concern('warn', 'Frozen until someone thaws it', s.frozenBecause, orderButton('thaw', {service})),
     s.sourceTrouble && concern('warn', 'New commits may go unseen', s.sourceTrouble),

@@ -1,6 +1,6 @@
 // A service's page, as functions from the fleet's messages to elements.
 
-import {canaryResults, commitsCard, plotCard} from './commits.js';
+import {canaryResults, commitsCard, partInTrial, plotCard} from './commits.js';
 import {concernNote, concerns} from './concerns.js';
 import {h, badge, bar, card, table} from './dom.js';
 import {bytes, clock, count, duration, number, percent, sentence, short} from './format.js';
@@ -56,7 +56,8 @@ function liveNotes(status, now) {
     traffic && concernNote({tone: trafficTones[traffic], title: `The verdict from the traffic is ${traffic}`, why: evidence}),
     settings && !settings.withdrawnWith && concernNote({
       tone: 'busy', title: `Revision ${settings.revision} of the settings is pending`,
-      why: `It changes ${settings.changes.join(', ')}, and goes out ${settings.rollOut ? 'by itself' : 'with the next rollout'}.`}),
+      why: `It changes ${settings.changes.join(', ')}, and goes out ${settings.rollOut ? 'by itself' : 'with the next build'}.` +
+        (settings.rejected.length ? ` Changes to ${settings.rejected.join(', ')} were rejected, and stay out.` : '')}),
   ];
 }
 
@@ -97,7 +98,8 @@ function timelineCard(r, build, now) {
   }
   step('staged', 'Fetch the build', r.accepted, first ?? decided);
   r.policy.wavesPercent.forEach((share, i) => {
-    const wave = r.waves[i], name = `Wave ${i + 1} · ${wave ? count(wave.size, 'host') : `${share}%`}`;
+    const wave = r.waves[i], name = `Wave ${i + 1} · ${wave ? count(wave.size, 'host') : `${share}%`}` +
+      (wave?.extraHosts ? ` and ${wave.extraHosts} extra` : '');
     if (!wave) return steps.push({name});
     step('starting', name, wave.opened, wave.reached ?? r.waves[i + 1]?.opened ?? decided);
     if (wave.reached && +r.policy.bakeMs) {
@@ -152,12 +154,13 @@ function stagesCard({service, stages, rollout}, history, now) {
 const canariesCard = (canaries, now) => canaries && card('Canaries',
   `${count(canaries.hosts, 'host')}; ${number(canaries.liveGroups)} of ${count(canaries.groups, 'group')} reporting`,
   canaries.running.length ? table(['Group', 'Commit', 'For', 'State'], canaries.running.map(run => [
-    run.group, commitLink(run.commit), duration(now - run.started.fleetMs),
-    badge(run.opened ? canaryResults[run.result] : ['idle', 'Fetching'])])) : h('p.quiet', 'No build is on trial.'));
+    run.group, [run.commit ? commitLink(run.commit) : 'The stable build', h('span.why.quiet', partInTrial(run))],
+    duration(now - run.started.fleetMs),
+    badge(run.opened ? canaryResults[run.result] : ['idle', 'Fetching'])])) : h('p.quiet', 'No build is being tried.'));
 
 const barsCard = (service, barred) => barred.length > 0 && h('div', {id: 'bars'}, card('Barred builds', null,
-  table(['Build', 'Why', ''], barred.toReversed().map(({build, reason, onlyWithItsSettings}) => [
-    h('code', short(build)), h('span.clipped', onlyWithItsSettings && 'Only with the settings that it had. ', sentence(reason)),
+  table(['Build', 'Why', ''], barred.toReversed().map(({build, reason}) => [
+    h('code', short(build)), h('span.clipped', sentence(reason)),
     orderButton('unbar', {service, build})]))));
 
 function historyCard(history, shown) {
