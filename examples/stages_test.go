@@ -91,11 +91,14 @@ func TestACommitGoesThroughThreeStagesAndABadOneLeavesThemAll(t *testing.T) {
 		`rolled back in stage everywhere.*\n(.*succeeded in stage \w+, then withdrawn by the verdict in stage everywhere\n){4}`)
 	mustMatch(t, fleet.Do(t, "where", bad), `it is the culprit`)
 
-	// So does an operator's rollback.
+	// So does an operator's rollback. So soon after the verdict, it has to name its rollout.
 	fix := merge("v4", "none")
 	fleet.Do(t, "thaw", "stages")
 	await(atLastGate, output("where", fix))
 	mustMatch(t, versions(), `^v4 v4 v1 $`)
-	mustMatch(t, fleet.Do(t, "rollback", "stages", "--stage", "europe"), `out of every stage`)
+	refusal := output("rollback", "stages", "--stage", "europe")()
+	mustMatch(t, refusal, `refused: .* --rollout \w+`)
+	rollout := regexp.MustCompile(`--rollout (\w+)`).FindStringSubmatch(refusal)[1]
+	mustMatch(t, fleet.Do(t, "rollback", "stages", "--stage", "europe", "--rollout", rollout), `in stage europe(?s:.*)out of every stage`)
 	await(`^v1 v1 v1 $`, versions)
 }

@@ -39,7 +39,7 @@ func TestWhatANewerControllerWroteIsNotHalfApplied(t *testing.T) {
 		})
 	}
 
-	data, _ := proto.Marshal(&api.Snapshot{Format: 1, Nodes: []*api.Node{fromTheFuture(&api.Node{})}})
+	data, _ := proto.Marshal(&api.Snapshot{Format: 2, Nodes: []*api.Node{fromTheFuture(&api.Node{})}})
 	restoring := io.NopCloser(bytes.NewReader(data))
 	if err := newMachine().Restore(restoring); !strings.Contains(fmt.Sprint(err), "upgrade this one") {
 		t.Errorf("restoring a snapshot: %v", err)

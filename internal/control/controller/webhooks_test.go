@@ -155,8 +155,9 @@ func TestAWebhookNamesTheCommitsThatMustLandAgain(t *testing.T) {
 	devtest.Run(t, "git", "init", "-b", "main", work)
 	commit("Ann", "exec sleep 600")
 	devtest.Run(t, "git", "-C", work, "push", origin, "main")
+	canaries := &api.Canaries{Hosts: &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: []string{"us-east", "eu-west"}}}}}
 	spec := &api.Service{
-		Name: "s", Run: &api.Run{Command: []string{"sh", "out"}}, Policy: &api.Policy{BakeMs: 2000}, Notify: []string{receiver.URL},
+		Name: "s", Run: &api.Run{Command: []string{"sh", "out"}}, Policy: &api.Policy{BakeMs: 2000, Canary: canaries}, Notify: []string{receiver.URL},
 		Source: &api.Source{Repository: origin, BuildCommand: "cp run out", Output: "out", OnCulprit: api.Source_ON_CULPRIT_REVERT},
 	}
 	if _, err := client.New(load(t, fleet.Admin())).ApplyService(t.Context(), &api.ApplyServiceRequest{Service: spec}); err != nil {
