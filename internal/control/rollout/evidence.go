@@ -50,10 +50,11 @@ func (p *progress) gatherEvidence() {
 	p.gather(e.recovered, api.Fact_KIND_FALLBACK_STARTS)
 	p.gather(e.fallbackFails, api.Fact_KIND_FALLBACK_FAILS)
 
-	// If most hosts have failed lately and are well again, that was an outage and says nothing about any one of them.
+	// If most hosts have failed lately and are well again, that was an outage and says nothing about any one of them. They may
+	// still be on the release before the stable one, to which the outage drove them.
 	flaky := roaring.And(p.counted, p.reported(api.Fact_KIND_KEEPS_FAILING, p.Previous.Rollout))
 	if 2*count(flaky) > count(p.counted) {
-		flaky.AndNot(roaring.Or(p.assigned, p.reported(api.Fact_KIND_HEALTHY, p.Previous.Id)))
+		flaky.AndNot(roaring.Or(p.assigned, p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY)))
 	}
 	e.flaky.Or(flaky)
 
