@@ -244,20 +244,21 @@ func (c *checker) checkCulprit(culprit *commit, because string) {
 	w.violate("P9", "%s brought in no defect, and was named as a culprit: %s", culprit.id, because)
 }
 
-// checkOnBranch requires that the rollout of a commit has that commit's build, less any changes that the branch has reverted.
+// checkOnBranch requires that the rollout of a commit has that commit's build, less any commits that it names and that the branch has
+// reverted.
 func (c *checker) checkOnBranch(r *api.Rollout) {
-	source := c.w.source
-	own, b := source.commits[r.Release.Commit], source.buildOf[r.Release.Build]
-	if r.Release.Commit == "" || own != nil && own.build == b || r.StageIndex > 0 || r.SettingsOnly {
+	if r.Release.Commit == "" || r.StageIndex > 0 || r.SettingsOnly {
 		return
 	}
-	if own == nil || len(without(b.changes, own.build.changes)) > 0 ||
-		slices.ContainsFunc(without(own.build.changes, b.changes), func(left *commit) bool { return !c.wasReverted(left) }) {
-		c.w.violate("P9", "rollout %s has build %s, which is not that of %s", r.Id, fleet.Short(b.id), r.Release.Commit)
+	source := c.w.source
+	leftOut := source.lookUp(r.Release.Without)
+	if b, _ := source.buildWithout(source.commits[r.Release.Commit], leftOut); b.id != r.Release.Build ||
+		slices.ContainsFunc(leftOut, func(left *commit) bool { return !c.wasReverted(left) }) {
+		c.w.violate("P9", "rollout %s has build %s, which is not that of %s without reverted commits", r.Id, fleet.Short(r.Release.Build), r.Release.Commit)
 	}
 }
 
-// wasReverted reports whether a change's revert has ever been on the branch. Fleetwave may not yet know of a later force push.
+// wasReverted reports whether a commit's revert has ever been on the branch. Fleetwave may not yet know of a later force push.
 func (c *checker) wasReverted(change *commit) bool {
 	for _, later := range c.w.source.commits {
 		if slices.Contains(later.reverts, change) {
