@@ -125,7 +125,7 @@ func (q *Queue) ExtendClaim(at *api.Stamp, builder, service, commit string) bool
 	if claim.Builder != builder {
 		return false
 	}
-	if claim.preemptible && q.headIsWaiting(now, builder) {
+	if claim.preemptible && svc.Line().Entry(c).Urgency > state.Newest && q.headIsWaiting(now, builder) {
 		q.lastPreempted = now
 		delete(q.claims, key)
 		return false
@@ -203,7 +203,7 @@ func (q *Queue) needsBuilding(now time.Duration, svc *state.Service, e *state.En
 	case e.Status != state.BuildFailed:
 		return now > max(built, q.termBegan)+LostAfter && q.missing(e.Build)
 	case !e.Suspect:
-		return len(e.FailedOn) == 1 && e.Fault == nil || now >= built+fleet.RetryPause(failingFor)
+		return len(e.FailedOn) == 1 || now >= built+fleet.RetryPause(failingFor)
 	case e.Results[len(e.Results)-1].ControlFailed:
 		return now >= built+fleet.ProbePause(failingFor)
 	}

@@ -126,7 +126,7 @@ func TestAFailureThatTheStableBuildSharesIsNotTheBuildsFault(t *testing.T) {
 			h.broken = true
 		}
 		r.crashes = func(h *host, _ string) bool { return h.broken }
-		r.wantEnd(v2, api.Cause_CAUSE_STALLED, 3*time.Minute)
+		r.wantEnd(v2, api.Cause_CAUSE_INCIDENT, 3*time.Minute)
 	}
 }
 
@@ -135,7 +135,7 @@ func TestHostsThatCanRunNothingAreNoWitnesses(t *testing.T) {
 	r.crashes = is("v2")
 	r.lie = func(aggregate *api.Aggregate) {
 		for _, set := range aggregate.Facts {
-			if set.Fact.Kind == api.Fact_KIND_HEALTHY {
+			if set.Fact.Kind == api.Fact_KIND_HEALTHY || set.Fact.Kind == api.Fact_KIND_FALLBACK_STARTS {
 				set.Fact.Subject = "nothing"
 			}
 		}

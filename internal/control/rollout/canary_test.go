@@ -250,13 +250,13 @@ func TestEveryKeepsRolloutsApart(t *testing.T) {
 	}
 }
 
-func TestAProgramThatCannotStartIsBlamedBeforeItsParentsBakeIsOver(t *testing.T) {
+func TestAProgramThatCannotStartIsTriedBeforeItsParentsBakeIsOver(t *testing.T) {
 	r := newCanaryRig(t, 6, 3)
 	r.crashes = is("bad")
 	r.land("parent", "bad")
-	r.runUntil("a culprit", func() bool { return r.Culprits() != nil })
+	r.runUntil("a trial", func() bool { return r.Svc().CommitByID("bad").Canary.GetRound() > 0 })
 	if runs := r.runsOf("parent"); runs != nil {
-		t.Errorf("the blame waited for %v", runs)
+		t.Errorf("the trial waited for %v", runs)
 	}
 	r.settle("bad")
 }

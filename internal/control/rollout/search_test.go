@@ -185,15 +185,15 @@ func TestABuildThatOnlyRunsOutOfTimeDoesNotHoldUpTheOneBefore(t *testing.T) {
 	r.runUntil("c2 live", func() bool { return r.stageOf("c2") == "live" })
 }
 
-// The stable build fails wherever c1 does, so c1 gets no verdict however often it is tried.
+// No host shows that it can still start the stable build, so c1 gets no verdict however often it is tried.
 func TestABuildThatKeepsRunningOutOfTimeDoesNotHoldUpItsFix(t *testing.T) {
 	for _, bad := range [][]string{{"c1"}, {"c1", "c2"}} {
 		r := newRig(t, 3, &api.Policy{DeadlineMs: 60_000})
 		r.mergeAndBuild("c0")
 		r.runUntil("c0 live", func() bool { return r.Svc().Stable() != nil })
 		r.crashes = is(bad...)
-		for _, h := range r.hosts {
-			h.broken = true
+		r.lie = func(a *api.Aggregate) {
+			a.Facts = slices.DeleteFunc(a.Facts, func(set *api.FactSet) bool { return set.Fact.Kind == api.Fact_KIND_FALLBACK_STARTS })
 		}
 		r.mergeAndBuild(bad...)
 		r.runUntil("a third try", func() bool { return len(r.Svc().Rollouts) == 4 })

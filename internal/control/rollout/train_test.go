@@ -67,10 +67,12 @@ func TestADroppedCommitIsKnownToHaveShippedAlthoughItWasQueuedAgain(t *testing.T
 func TestTheCulpritIsFoundWhereverItIs(t *testing.T) {
 	for culprit := 1; culprit <= 12; culprit++ {
 		r := newRig(t, 20, threeWaves())
+		r.land("c0")
+		r.untilShipped("c0")
 		r.crashes = is(commits(culprit, 12)...)
 		r.mergeAndBuild(commits(1, 12)...)
 		r.runFor(2 * time.Minute)
-		if named := r.Culprits(); !slices.Equal(named, commits(culprit, culprit)) || r.Svc().ShippedSeq != uint64(culprit-1) {
+		if named := r.Culprits(); !slices.Equal(named, commits(culprit, culprit)) || r.Svc().ShippedSeq != uint64(culprit) {
 			t.Fatalf("with c%d bad, %v were named and %d shipped", culprit, named, r.Svc().ShippedSeq)
 		}
 		if culprit < 12 && r.stageOf("c12") != "held" {
@@ -201,7 +203,7 @@ func storing(t *testing.T) (r *rig, keepClaim func(time.Duration)) {
 	r.Merge("c3")
 	r.leader.Claim(r.Stamp(), "b")
 	r.Must(&api.Command{Kind: &api.Command_RegisterBuild{
-		RegisterBuild: &api.RegisterBuildRequest{Build: statetest.BuildID("c3"), Commit: "c3"},
+		RegisterBuild: &api.RegisterBuildRequest{Build: statetest.BuildID("c3"), Commit: "c3", Attempt: 1},
 	}})
 	keepClaim = func(d time.Duration) {
 		for end := r.Time + d; r.Time < end; r.step() {

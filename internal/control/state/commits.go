@@ -232,7 +232,8 @@ func (svc *Service) MayBuild(c *api.Commit) bool {
 	case e == nil || e.Urgency == Needless || e.Convicted:
 		return false
 	case e.Status == BuildFailed:
-		return e.Suspect || svc.WorthRetrying(e)
+		// One failure may be an accident, which would hide the fix if the commit is one.
+		return e.Suspect || len(e.attempts.failures) == 1 && e.Urgency < Spare && !e.Fixed || svc.WorthRetrying(e)
 	case e.Status == Untried || e.Status == Passed:
 		return svc.Build(c.Build).GetReady() == nil && svc.awaited(e)
 	default:

@@ -166,7 +166,7 @@ func (s *State) noteReverts(svc *Service, revert *api.Commit) {
 	for _, c := range reverted[i:] {
 		c.RevertedWith = culprit.Id
 	}
-	if culprit.Revert != nil {
+	if r := culprit.Revert; r != nil && (r.Refusal == "" || len(r.RefusedOn) > 0) { // Otherwise it was left to a person.
 		culprit.Revert.Commit, culprit.Revert.Refusal = revert.Id, ""
 		svc.notifyOfRevert(culprit, "commit.reverted")
 		s.record("train", "commit %s of %s reverts the culprit %s and %d commits that conflict with it",

@@ -266,7 +266,10 @@ func TestTheFirstCommitThatDoesNotBuildIsTheCulprit(t *testing.T) {
 	if named := l.Culprits(); named != nil {
 		t.Fatalf("named %v before c1 was built", named)
 	}
-	l.Built("c1")
+	if l.Built("c1"); l.Culprits() != nil {
+		t.Fatalf("named %v before a trial", l.Culprits())
+	}
+	l.Broke("c2")
 	if named := l.Culprits(); !slices.Equal(named, []string{"c2"}) {
 		t.Fatalf("named %v", named)
 	}

@@ -140,6 +140,7 @@ func (l *Log) BuiltAs(id, word string) {
 // Finish reports the result of the job that a builder would be given for a commit now.
 func (l *Log) Finish(builder string, done *api.FinishCommitRequest) {
 	l.T.Helper()
+	l.Time += time.Millisecond // Results are ordered by their times.
 	job := l.Svc().BuildJob(l.Svc().CommitByID(done.Commit))
 	done.Attempt, done.Without, done.Control = job.Commit.Rebuilds+1, job.Commit.Without, job.Control
 	if done.Without == nil {

@@ -1,0 +1,93 @@
+package rollout_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+)
+
+func nothingStarts(*host, string) bool { return true }
+
+func (r *rig) inIncident() bool { return r.Svc().Incident(api.Incident_KIND_PROGRAMS) != nil }
+
+// wantNobodyBlamed also checks that every host that counts has gone on serving.
+func (r *rig) wantNobodyBlamed() {
+	r.T.Helper()
+	if r.Culprits() != nil || r.Svc().Bars != nil {
+		r.T.Fatalf("%v are named, and the bars are %v", r.Culprits(), r.Svc().Bars)
+	}
+	for _, h := range r.hosts[len(r.hosts)-3:] {
+		if h.serving == nil {
+			r.T.Fatalf("%s serves nothing", h.Name)
+		}
+	}
+}
+
+// The outage ends at every moment of a first run, of both rounds of a trial, and of the probes that follow.
+func TestAnOutageOfAnyLengthBlamesNobody(t *testing.T) {
+	for lasts := time.Second; lasts < 25*time.Second; lasts += 700 * time.Millisecond {
+		t.Run(fmt.Sprint(lasts), func(t *testing.T) {
+			r := newCanaryRig(t, 4, 2)
+			r.afterStep = r.wantNobodyBlamed
+			r.crashes = nothingStarts
+			r.land("a", "b")
+			r.runFor(lasts)
+			r.crashes = is()
+			r.untilShipped("b")
+			if r.settle(); r.inIncident() {
+				t.Errorf("the incidents are %v", r.Svc().Incidents)
+			}
+		})
+	}
+}
+
+func TestACulpritThatIsMergedDuringAnIncidentIsFoundAfterIt(t *testing.T) {
+	r := newCanaryRig(t, 4, 2)
+	r.crashes = nothingStarts
+	r.land("sound")
+	r.runUntil("an incident", r.inIncident)
+	r.land("bad")
+	r.runFor(time.Minute)
+	r.wantNobodyBlamed()
+	r.elect()
+	r.crashes = is("bad")
+	r.untilShipped("sound")
+	r.settle("bad")
+}
+
+func TestACommitCanEndAnIncident(t *testing.T) {
+	r := newCanaryRig(t, 4, 2)
+	r.crashes = func(h *host, build string) bool { return !is("cure")(h, build) }
+	r.land("sound")
+	r.runUntil("an incident", r.inIncident)
+	r.land("cure")
+	r.untilShipped("cure")
+	r.wantNobodyBlamed()
+}
+
+func TestWithoutCanariesOneHostFindsTheEndOfAnIncident(t *testing.T) {
+	r := newRig(t, 12, threeWaves())
+	r.land("base")
+	r.untilShipped("base")
+	r.crashes = nothingStarts
+	r.land("sound")
+	r.runUntil("an incident", r.inIncident)
+	rollouts := len(r.Svc().Rollouts)
+	r.runFor(5 * time.Minute)
+	var probed []string
+	for _, run := range r.Svc().CanaryRuns {
+		probed = append(probed, run.Hosts...)
+	}
+	if len(slices.Compact(probed)) != 1 || len(r.Svc().Rollouts) != rollouts {
+		t.Errorf("the incident was probed on %v, and with %d rollouts", probed, len(r.Svc().Rollouts)-rollouts)
+	}
+	r.crashes = is()
+	r.untilShipped("sound")
+	if r.wantNobodyBlamed(); r.Svc().Latest().HostCount != 12 || r.Svc().Stable().Build != statetest.BuildID("sound") {
+		t.Errorf("the last rollout is %v", r.Svc().Latest())
+	}
+}
