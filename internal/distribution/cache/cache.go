@@ -75,6 +75,8 @@ type Options struct {
 	// WriteProtect has Verify take the write permission off a build's files. It is for a host that cannot give programs
 	// a read-only mount.
 	WriteProtect bool
+	// Private closes the cache to other users. It is for a host that can show each program its own build in a mount namespace.
+	Private bool
 	// BeforeStep, if set, is called before each step on the disk, and fails that step by returning an error.
 	BeforeStep func(step Step, path string) error
 }
@@ -110,8 +112,11 @@ func Open(dir string, o Options) (*Cache, error) {
 		d.workers = min(d.workers, maxHostWorkers)
 	}
 	d.encoding, d.decoding, d.checking = newBuffers(d.workers), newBuffers(d.workers+queuedChunks), newBuffers(d.workers)
-	// Whatever the umask, a program's own user must be able to reach its files.
-	if err := errors.Join(atomicfile.MkdirAll(dir, 0o755), os.Chmod(dir, 0o755)); err != nil {
+	mode := os.FileMode(0o755) // Whatever the umask, a program's own user must be able to reach its files.
+	if o.Private {
+		mode = 0o700
+	}
+	if err := errors.Join(atomicfile.MkdirAll(dir, mode), os.Chmod(dir, mode)); err != nil {
 		return nil, fmt.Errorf("opening the folder of builds: %w", err)
 	}
 	entries, err := os.ReadDir(dir)

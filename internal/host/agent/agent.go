@@ -91,7 +91,8 @@ func Run(ctx context.Context, config Config) error {
 	for _, lack := range lacks {
 		log.Warn(lack)
 	}
-	options := cache.Options{WriteProtect: !contain.CanViewReadOnly()}
+	hasViews := contain.CanViewReadOnly()
+	options := cache.Options{WriteProtect: !hasViews, Private: hasViews}
 	if config.beforeStep != nil {
 		options.BeforeStep = func(step cache.Step, _ string) error { return config.beforeStep(string(step) + " build") }
 	}

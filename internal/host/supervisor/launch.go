@@ -201,10 +201,10 @@ func (s *spec) makeView() error {
 		s.Env = append(s.Env, "PYTHONDONTWRITEBYTECODE=1")
 		return nil
 	}
-	if err != nil || s.Passwd == "" {
+	if err != nil || s.User == nil {
 		return err
 	}
-	if err := contain.OpenWayTo(append([]string{s.Dir}, s.Shared...)); err != nil {
+	if err := contain.OpenWayTo(append([]string{s.Dir}, s.Shared...), s.User); err != nil || s.Passwd == "" {
 		return err
 	}
 	return contain.AppendInView("/etc/passwd", s.Passwd)

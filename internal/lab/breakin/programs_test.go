@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -163,4 +164,38 @@ tell("free")`, ip, port))
 	h.Do(t, "delete", "victim", "--reason", "test")
 	h.write(h.mail, "victim is deleted", "yes")
 	h.await("free")
+}
+
+func TestAProgramCannotReadAnotherServicesBuild(t *testing.T) {
+	h := newSharedHost(t)
+	// Python opens its script by its absolute path, so each of these can reach its own build.
+	h.shipPython("victim", "", `tell("build", __file__)`)
+	for name, user := range map[string]string{"thief": "", "named-thief": "user: nobody"} {
+		h.shipPython(name, user, fmt.Sprintf(`tell(%q, str(os.access(hear("build"), os.R_OK)))`, name))
+		if got := h.await(name); got != "False" {
+			t.Errorf("%s can read %s", name, h.await("build"))
+		}
+	}
+}
+
+// A stop-first service starts again only when the agent has found all of a dead supervisor's processes gone.
+func TestAProgramCannotPassForAnotherServicesProcess(t *testing.T) {
+	h := newSharedHost(t)
+	h.shipPython("victim", "replace: stop-first", `
+import resource
+tell("again" if os.path.exists("mark") else "mark", "%d %d" % (resource.getrlimit(10)[0], os.getppid()))`)
+	var mark, supervisorID int
+	must(fmt.Sscan(h.await("mark"), &mark, &supervisorID))(t)
+	h.shipPython("thief", "", fmt.Sprintf(`
+import resource
+resource.setrlimit(10, (%d, -1)) # RLIMIT_LOCKS
+tell("marked")
+hear("again")
+tell("not swept")`, mark))
+	h.await("marked")
+	must(0, syscall.Kill(supervisorID, syscall.SIGKILL))(t)
+	h.await("not swept")
+	if log := must(os.ReadFile(filepath.Join(h.Dir, "data", h.node.Name, "services/thief/program.log")))(t); strings.Contains(string(log), "killed") {
+		t.Errorf("the sweep took the thief for the victim's:\n%s", log)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -52,10 +53,10 @@ func mountReadOnly(dir string) error {
 	return nil
 }
 
-// OpenWayTo lets any user reach some paths, even through folders that only their owner may enter. It covers such a folder
-// with an empty one, and mounts the paths in that. So it reveals nothing else, and hides nothing that a user without
-// groups could reach. It must follow a successful ViewReadOnly.
-func OpenWayTo(paths []string) error {
+// OpenWayTo lets a user reach some paths, even through folders that are closed to that user. It covers such a folder
+// with an empty one, and mounts the paths in that. So it reveals nothing else, and hides nothing that the user
+// could reach. It must follow a successful ViewReadOnly.
+func OpenWayTo(paths []string, user *syscall.Credential) error {
 	var originals []*os.File
 	for _, path := range paths {
 		original, err := os.OpenFile(path, unix.O_PATH, 0)
@@ -67,7 +68,7 @@ func OpenWayTo(paths []string) error {
 	}
 	defer unix.Umask(unix.Umask(0o022))
 	for _, original := range originals {
-		if closed := firstClosedParent(original.Name()); closed != "" {
+		if closed := firstClosedParent(original.Name(), user); closed != "" {
 			if err := unix.Mount("tmpfs", closed, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=755"); err != nil {
 				return fmt.Errorf("covering %s: %w", closed, err)
 			}
@@ -87,14 +88,24 @@ func OpenWayTo(paths []string) error {
 
 func pathOf(file *os.File) string { return fmt.Sprint("/proc/self/fd/", file.Fd()) }
 
-// firstClosedParent returns the outermost folder above a path that other users cannot pass through, or "".
-func firstClosedParent(path string) (closed string) {
+// firstClosedParent returns the outermost folder above a path that the user cannot pass through, or "".
+func firstClosedParent(path string, user *syscall.Credential) (closed string) {
 	for dir := filepath.Dir(path); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-		if info, err := os.Stat(dir); err == nil && info.Mode()&0o001 == 0 {
+		if !mayPass(user, dir) {
 			closed = dir
 		}
 	}
 	return closed
+}
+
+// mayPass returns true when in doubt, as about a folder with an access control list.
+func mayPass(user *syscall.Credential, dir string) bool {
+	var stat unix.Stat_t
+	if unix.Stat(dir, &stat) != nil || stat.Uid == user.Uid || stat.Mode&unix.S_IXOTH != 0 {
+		return true
+	}
+	_, noList := unix.Getxattr(dir, "system.posix_acl_access", nil)
+	return stat.Mode&unix.S_IXGRP != 0 && (noList == nil || stat.Gid == user.Gid || slices.Contains(user.Groups, stat.Gid))
 }
 
 // AppendInView makes a file seem to have more text at its end, if it exists. It must follow a successful ViewReadOnly.
