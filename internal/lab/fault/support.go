@@ -47,6 +47,8 @@ func SupportFor(s *scenario.Scenario) func(scenario.Node) testbed.FaultSupport {
 		}
 	}
 	return func(n scenario.Node) (g testbed.FaultSupport) {
+		// Only a disk of its own shows what the memory saves a host.
+		g.Disk = n.Role == scenario.Host && s.Fleet.HostMemoryMB > 0
 		for i, f := range s.Faults {
 			if mayHit[i](n) {
 				g = addSupport(g, f)

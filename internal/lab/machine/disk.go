@@ -138,6 +138,24 @@ func whileBusy(call func() error) error {
 	}
 }
 
+// WrittenBytes syncs the file system, and returns the kernel's count of all that the device has been given to write.
+func (d *Disk) WrittenBytes() (int64, error) {
+	const sectorsWritten, sectorBytes = 6, 512
+	root, err := os.Open(d.Dir)
+	if err != nil {
+		return 0, err
+	}
+	defer root.Close()
+	_ = unix.Syncfs(int(root.Fd())) // A disk that has lost its power writes no more.
+	text, err := os.ReadFile(filepath.Join("/sys/block", filepath.Base(d.loop.Name()), "stat"))
+	fields := strings.Fields(string(text))
+	if len(fields) <= sectorsWritten {
+		return 0, errors.Join(err, fmt.Errorf("the kernel has no counters for %s", d.loop.Name()))
+	}
+	sectors, err := strconv.ParseInt(fields[sectorsWritten], 10, 64)
+	return sectors * sectorBytes, err
+}
+
 // SetFull takes all the free room, or gives it back.
 func (d *Disk) SetFull(full bool) error {
 	path := filepath.Join(d.Dir, "ballast")

@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/testbed"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
@@ -33,6 +34,8 @@ type buildMeter struct {
 	// builds is by the build's hash.
 	builds map[string]readyBuild
 	newest uint64
+	// written has what each node's disk wrote during the step, for the nodes that have one of their own.
+	written map[string]int64
 }
 
 type counters struct {
@@ -41,9 +44,10 @@ type counters struct {
 }
 
 type readyBuild struct {
-	builder      string
-	sizeBytes    int64
-	built, ready time.Duration
+	builder   string
+	sizeBytes int64
+	// built is zero for a build that leaves commits out.
+	built, registered, ready time.Duration
 }
 
 // readCounters reads the kernel's counters until the context ends.
@@ -70,7 +74,7 @@ func (m *buildMeter) readBuilds(ctx context.Context) {
 		page, _ := c.ListCommits(ctx, &api.ListCommitsRequest{Service: m.service.Name, AfterSeq: after, Limit: 2 * recentCommits})
 		for _, commit := range page.GetCommits() {
 			m.newest = max(m.newest, commit.Seq)
-			if _, known := m.builds[commit.Build]; known || commit.Build == "" || len(commit.Without) > 0 {
+			if _, known := m.builds[commit.Build]; known || commit.Build == "" {
 				continue
 			}
 			build, err := c.GetBuild(ctx, &api.GetBuildRequest{Build: commit.Build})
@@ -83,31 +87,83 @@ func (m *buildMeter) readBuilds(ctx context.Context) {
 
 func (m *buildMeter) add(commit *api.Commit, build *api.Build) {
 	b := readyBuild{builder: commit.Builder, sizeBytes: build.GetSizeBytes()}
+	onBootClock := func(at *api.Stamp) time.Duration { return clock.Boot() - time.Since(time.UnixMilli(at.WallUnixMs)) }
 	m.service.ReadBranch(func(on *branch.Branch) {
 		if c := on.Commit(commit.Id); build != nil && c != nil && c.Step == m.number {
-			b.built = program.BuiltAt(m.Scratch("cache"), c.Program)
-			b.ready = clock.Boot() - time.Since(time.UnixMilli(build.Ready.WallUnixMs))
+			b.registered, b.ready = onBootClock(build.Registered), onBootClock(build.Ready)
+			if len(commit.Without) == 0 {
+				b.built = program.BuiltAt(m.Scratch("cache"), c.Program)
+			}
 		}
 	})
 	m.builds[commit.Build] = b
 }
 
-// figures returns the medians. The bytes are all that the builder sent between the readings around those two times.
-func (m *buildMeter) figures() (builtToReady, copies result.Number) {
+// countWrites measures what the disks write until the context ends.
+func (m *buildMeter) countWrites(ctx context.Context) {
+	read := func() map[string]int64 {
+		counts := map[string]int64{}
+		for _, n := range slices.Concat(m.Nodes(scenario.Store), m.service.CountedHosts()) {
+			if n.Disk == nil {
+				continue
+			}
+			if bytes, err := n.Disk.WrittenBytes(); err == nil {
+				counts[n.Name] = bytes
+			}
+		}
+		return counts
+	}
+	before := read()
+	<-ctx.Done()
+	m.written = read()
+	for name := range m.written {
+		m.written[name] -= before[name]
+	}
+}
+
+// sent returns all that a build's builder sent between the readings around a time and the build's being ready, over its size.
+func (m *buildMeter) sent(b readyBuild, since time.Duration) (share float64, known bool) {
+	after := func(t time.Duration) int {
+		i, _ := slices.BinarySearchFunc(m.counters, t, func(c counters, t time.Duration) int { return cmp.Compare(c.at, t) })
+		return i
+	}
+	from, until := after(since)-1, after(b.ready)
+	if from < 0 || until >= len(m.counters) {
+		return 0, false
+	}
+	return float64(m.counters[until].sent[b.builder]-m.counters[from].sent[b.builder]) / float64(b.sizeBytes), true
+}
+
+// measure fills in the figures for builds and their costs.
+func (m *buildMeter) measure(out *result.Commits) {
 	var seconds, shares []float64
+	costs := result.Costs{SizeBytes: m.service.SizeBytes()}
 	for _, b := range m.builds {
+		if b.ready == 0 {
+			continue
+		}
+		costs.Builds++
+		if share, known := m.sent(b, b.registered); known {
+			costs.Sent = append(costs.Sent, share)
+		}
 		if b.built == 0 || b.ready < b.built {
 			continue
 		}
 		seconds = append(seconds, (b.ready - b.built).Seconds())
-		after := func(t time.Duration) int {
-			i, _ := slices.BinarySearchFunc(m.counters, t, func(c counters, t time.Duration) int { return cmp.Compare(c.at, t) })
-			return i
-		}
-		if from, until := after(b.built)-1, after(b.ready); from >= 0 && until < len(m.counters) {
-			sent := m.counters[until].sent[b.builder] - m.counters[from].sent[b.builder]
-			shares = append(shares, float64(sent)/float64(b.sizeBytes))
+		if share, known := m.sent(b, b.built); known {
+			shares = append(shares, share)
 		}
 	}
-	return result.Median(seconds), result.Median(shares)
+	out.BuiltToReady, out.BuilderCopies = result.Median(seconds), result.Median(shares)
+	costs.StoreBytes, costs.HostBytes = m.writtenBy(m.Nodes(scenario.Store)), m.writtenBy(m.service.CountedHosts())
+	out.SetCosts(costs)
+}
+
+func (m *buildMeter) writtenBy(nodes []*testbed.Node) (all []int64) {
+	for _, n := range nodes {
+		if bytes, known := m.written[n.Name]; known {
+			all = append(all, bytes)
+		}
+	}
+	return all
 }

@@ -65,3 +65,15 @@ func TestThe99thPercentileOfFewIsTheWorst(t *testing.T) {
 		t.Errorf("got p50 %v and p99 %v, want 2 and 9", *got.P50, *got.P99)
 	}
 }
+
+func TestCosts(t *testing.T) {
+	c := &Commits{SwitchesPerHost: Of(4)}
+	c.SetCosts(Costs{SizeBytes: 100, Builds: 5, Sent: []float64{0.1, 0.5, 0.51, 1}, HostBytes: []int64{100, 300}, StoreBytes: []int64{50, 150}})
+	if *c.WholeUploads != 2 || *c.HostWrittenCopies != 0.5 || *c.StoreWrittenCopies != 0.2 {
+		t.Errorf("got %v whole uploads, and %v and %v copies", *c.WholeUploads, *c.HostWrittenCopies, *c.StoreWrittenCopies)
+	}
+	c = &Commits{SwitchesPerHost: Of(4)}
+	if c.SetCosts(Costs{SizeBytes: 100, Builds: 5}); c.WholeUploads != nil || c.HostWrittenCopies != nil || c.StoreWrittenCopies != nil {
+		t.Errorf("what was not measured has a figure: %+v", c)
+	}
+}

@@ -146,11 +146,44 @@ type Commits struct {
 	HostsOnBadBuilds int    `json:"hosts_on_bad_builds"`
 	BuiltToReady     Number `json:"built_to_ready_s"`
 	BuilderCopies    Number `json:"builder_copies"`
+	// WholeUploads counts the builds of which a builder sent more than half.
+	WholeUploads Number `json:"whole_uploads"`
+	// HostWrittenCopies is what the mean counted host wrote to its disk, over the build's size for each of its switches.
+	// StoreWrittenCopies is the same for the mean store, and for each build.
+	HostWrittenCopies  Number `json:"host_written_copies"`
+	StoreWrittenCopies Number `json:"store_written_copies"`
 	// MostExposed is the most hosts that any one rolled-back build started on.
 	MostExposed    int    `json:"hosts_exposed_max"`
 	MergeToHealthy Spread `json:"merge_to_healthy_s"`
 	// Each holds, for every commit in order, the time until a success contained it, whether or not the commit was sound.
 	Each []Number `json:"each_commit_s"`
+}
+
+// Costs is what was counted during a stream of commits.
+type Costs struct {
+	SizeBytes int64
+	// Builds is how many the builders uploaded. Sent has, for those that could be measured, what was sent over the size.
+	Builds int
+	Sent   []float64
+	// HostBytes and StoreBytes have what each counted host and each store wrote, if that could be measured.
+	HostBytes, StoreBytes []int64
+}
+
+// SetCosts works out the figures for costs. It needs SwitchesPerHost.
+func (c *Commits) SetCosts(costs Costs) {
+	if len(costs.Sent) > 0 {
+		c.WholeUploads = Of(float64(len(slices.DeleteFunc(slices.Clone(costs.Sent), func(share float64) bool { return share <= 0.5 }))))
+	}
+	meanCopies := func(written []int64) (copies float64) {
+		for _, bytes := range written {
+			copies += float64(bytes) / float64(costs.SizeBytes)
+		}
+		return copies / float64(len(written))
+	}
+	c.StoreWrittenCopies = Of(meanCopies(costs.StoreBytes) / float64(costs.Builds))
+	if c.SwitchesPerHost != nil {
+		c.HostWrittenCopies = Of(meanCopies(costs.HostBytes) / *c.SwitchesPerHost)
+	}
 }
 
 // A Spread has percentiles by nearest rank, so the 99th of fewer than 100 is the worst.

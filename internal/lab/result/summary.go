@@ -29,6 +29,8 @@ func (r *Result) Summary() string {
 				show(m.P50), show(m.P99), show(m.Max), c.Rollouts, c.Culprits)
 			line("    reverted=%v barred=%v switches_per_host=%s hosts_on_bad_builds=%d built_to_ready_s=%s builder_copies=%s",
 				c.Reverted, c.Barred, show(c.SwitchesPerHost), c.HostsOnBadBuilds, show(c.BuiltToReady), show(c.BuilderCopies))
+			line("    whole_uploads=%s host_written_copies=%s store_written_copies=%s",
+				show(c.WholeUploads), show(c.HostWrittenCopies), show(c.StoreWrittenCopies))
 			if len(c.NeverSound) > 0 {
 				line("    not counted, since the fault under them was never fixed: %v", c.NeverSound)
 			}

@@ -122,6 +122,9 @@ func (c *completion) fleet() {
 	c.within("wan_cap_mbit", f.WANCapMbit, maxNumber)
 	c.within("host_memory_mb", f.HostMemoryMB, maxNumber)
 	c.need(min(f.Cores.Store, f.Cores.Builder, f.Cores.Host) >= 0, "cores cannot be negative")
+	orDefault(&f.Cores.Store, 32)
+	orDefault(&f.Cores.Builder, 32)
+	orDefault(&f.Cores.Host, 8)
 	for _, o := range f.WANOverrides {
 		c.need(len(o.Between) == 2 && o.Between[0] != o.Between[1], "wan_overrides: between must name two regions")
 		c.regions("wan_overrides", o.Between...)

@@ -4,7 +4,6 @@ package scenario
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -50,8 +49,9 @@ type Fleet struct {
 	DiskMBPerS      float64    `json:"disk_mb_s,omitempty"`
 	// WANCapMbit is what an operator allows between each pair of regions, from the start of the clock.
 	WANCapMbit float64 `json:"wan_cap_mbit,omitempty"`
-	// Cores and HostMemoryMB are read, but no kind of run supports them yet.
-	Cores        Cores   `json:"cores,omitzero"`
+	// Cores is for the simulator only.
+	Cores Cores `json:"cores,omitzero"`
+	// HostMemoryMB is the memory that each host may use for assembled builds.
 	HostMemoryMB float64 `json:"host_memory_mb,omitempty"`
 
 	// canaries are the extra hosts of the services. Complete deals them.
@@ -65,17 +65,8 @@ type Cores struct {
 	Host    int `json:"host,omitempty"`
 }
 
-// Unsupported names the keys that the fleet sets and that a run would have to ignore. It is nil if there are none.
-func (f *Fleet) Unsupported() error {
-	var refusals []error
-	if f.Cores != (Cores{}) {
-		refusals = append(refusals, errors.New("fleet: cores is not yet supported"))
-	}
-	if f.HostMemoryMB != 0 {
-		refusals = append(refusals, errors.New("fleet: host_memory_mb is not yet supported"))
-	}
-	return errors.Join(refusals...)
-}
+// HostMemoryBytes is the memory that each host may use for assembled builds.
+func (f *Fleet) HostMemoryBytes() int64 { return int64(f.HostMemoryMB * 1e6) }
 
 // A Region is racks of like hosts.
 type Region struct {

@@ -82,13 +82,10 @@ func TestMistakesInIncidentsAreNamed(t *testing.T) {
 		{"target: {region: eu-west}", "target: {role: host}", "only a region"},
 		{"target: {region: eu-west}", "target: {region: mars}", `"mars"`},
 		{"do: kill", "do: wipe", "a program can only be killed"},
-		{"builders: 8", "cores: {host: 4}", "cores is not yet supported"},
-		{"builders: 8", "host_memory_mb: 100", "host_memory_mb is not yet supported"},
+		{"builders: 8", "cores: {host: -4}", "cores cannot be negative"},
+		{"builders: 8", "host_memory_mb: -100", "host_memory_mb must be between"},
 	} {
-		s, err := Parse([]byte(strings.Replace(string(text), c.old, c.new, 1)))
-		if err == nil {
-			err = s.Fleet.Unsupported()
-		}
+		_, err := Parse([]byte(strings.Replace(string(text), c.old, c.new, 1)))
 		if err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("with %q: got %v, want an error with %s", c.new, err, c.want)
 		}

@@ -199,7 +199,25 @@ func (st *step) measureCommits(record *result.Record, out *result.Step) {
 		}
 	}
 	out.BuiltToReady, out.BuilderCopies = result.Median(seconds), result.Median(copies)
+	out.SetCosts(st.costs())
 	if lost := st.unshipped(); len(lost) > 0 {
 		st.w.violation("P9: step %d: no successful rollout contains the sound commits %v", st.number, lost)
 	}
+}
+
+func (st *step) costs() result.Costs {
+	costs := result.Costs{SizeBytes: st.service.SizeBytes()}
+	for _, b := range st.w.builds {
+		if b.service == st.service.Name && b.builtAt > st.began && b.readyAt > 0 && b.builtAt < st.ended {
+			costs.Builds++
+			costs.Sent = append(costs.Sent, float64(b.uploadedBytes.Load())/float64(b.size))
+		}
+	}
+	for _, m := range st.w.swarm.Stores {
+		costs.StoreBytes = append(costs.StoreBytes, st.written[m])
+	}
+	for _, h := range st.service.hosts {
+		costs.HostBytes = append(costs.HostBytes, st.written[h.bytes])
+	}
+	return costs
 }

@@ -26,7 +26,7 @@ const mode = "sim"
 
 // Run plays the scenario. What goes wrong in it is a violation in the result. An error means that it cannot be simulated.
 func Run(s *scenario.Scenario, res Resolution, log *slog.Logger) (*result.Result, []history.Event, error) {
-	if err := errors.Join(s.Fleet.Unsupported(), checkFaults(s), checkBehaviours(s)); err != nil {
+	if err := errors.Join(checkFaults(s), checkBehaviours(s)); err != nil {
 		return nil, nil, err
 	}
 	res = res.orDefault(s)

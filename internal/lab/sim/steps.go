@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/network"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
 )
 
 // These are as in a real run.
@@ -53,6 +54,8 @@ type step struct {
 	busyAt        time.Duration
 	changesSeen   int
 	lastUnshipped []int
+	// written has, by machine, the count of its disk as the step began, and after the step what it wrote meanwhile.
+	written map[*swarmsim.Machine]int64
 }
 
 // prepare makes the services, and every step's builds.
@@ -125,6 +128,10 @@ func (st *step) start() {
 		w.operator.Order(&api.Command{Key: svc.key(), Service: svc.Name, Kind: &api.Command_Rollback{Rollback: order}},
 			func(r state.Result) { answered(r.Rollout, r.Err) })
 	case st.Commits != nil:
+		st.written = map[*swarmsim.Machine]int64{}
+		for _, m := range slices.Concat(w.swarm.Stores, svc.machines()) {
+			st.written[m] = m.Written()
+		}
 		lastMerge := st.began + st.mergeTimes[len(st.mergeTimes)-1]
 		st.giveUpAt = lastMerge + (svc.Build + svc.Every).Duration() + rolloutsPerWait*(svc.Deadline.Duration()+slack)
 	}
@@ -141,6 +148,9 @@ func (st *step) watch() {
 		return
 	}
 	st.ended = w.Now()
+	for m, before := range st.written {
+		st.written[m] = m.Written() - before
+	}
 	w.record(history.Event{Step: &history.Step{Number: st.number, Ended: true, Outcome: st.outcome()}})
 	w.say("step ended", "number", st.number, "outcome", st.outcome(), "after", (st.ended - st.began).Round(ms))
 	if st.Rollback != nil && st.refusal == nil {

@@ -186,6 +186,9 @@ func (n *Node) command() (args, env []string) {
 		for key, value := range b.Scenario.Fleet.Labels(n.Node) {
 			args = append(args, "--label", key+"="+value)
 		}
+		if memory := b.Scenario.Fleet.HostMemoryBytes(); memory > 0 {
+			args = append(args, "--build-memory", fmt.Sprint(memory))
+		}
 		share := max(minHostCores, hostsPerCore*runtime.NumCPU()/len(b.Nodes(scenario.Host)))
 		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(share, maxHostCores, runtime.NumCPU())))
 	}

@@ -129,9 +129,6 @@ func (b *Bed) endWarmUp(ctx context.Context) error {
 }
 
 func (b *Bed) prepare(context.Context) (err error) {
-	if err := b.Scenario.Fleet.Unsupported(); err != nil {
-		return err
-	}
 	if stores := b.Scenario.Fleet.Stores; !slices.ContainsFunc(stores, func(r string) bool { return r != stores[0] }) {
 		return errors.New("no build is ready until stores of two regions have it: add a region to fleet.stores")
 	}

@@ -16,11 +16,15 @@ func (m *Machine) SetDiskRate(mbPerS float64) { m.disk.rate = mbPerS * 1e6 }
 // Write queues bytes for the disk, and returns how long it is until they are on it.
 func (m *Machine) Write(bytes int) time.Duration {
 	if m.disk.rate == 0 {
+		m.disk.carried += int64(bytes)
 		return max(m.disk.freeAt-m.clock.now, 0)
 	}
 	_, left := m.disk.carry(m.clock.now, bytes)
 	return left
 }
+
+// Written is all that the disk has been given to write.
+func (m *Machine) Written() int64 { return m.disk.carried }
 
 // Keep removes from the disk every build for which keep returns false.
 func (m *Machine) Keep(keep func(*Build) bool) {
