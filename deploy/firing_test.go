@@ -53,7 +53,7 @@ func TestAlertsFireInARealPrometheus(t *testing.T) {
 	awaitAlerts := func(names ...string) {
 		t.Helper()
 		for _, name := range names {
-			awaitSeries(t, prometheus, `ALERTS{alertstate="firing",alertname="Fleetwave` + name + `"}`)
+			awaitSeries(t, prometheus, `ALERTS{alertstate="firing",alertname="Fleetwave`+name+`"}`)
 		}
 	}
 	ship := func(script string) error {
