@@ -108,6 +108,7 @@ func TestThePackageMakesAFleet(t *testing.T) {
 	devtest.Run(t, "dpkg-deb", "--raw-extract", strings.Join(packages, " "), root)
 	devtest.Run(t, "sh", "-n", root+"/DEBIAN/postinst")
 	devtest.Run(t, "sh", "-n", root+"/DEBIAN/prerm")
+	devtest.Run(t, "sh", "-n", root+"/DEBIAN/postrm")
 	if os.Geteuid() == 0 {
 		devtest.Run(t, "install", "-d", "-m", "755", filepath.Dir(dir), dir, root+"/etc")
 		devtest.Run(t, "systemd-sysusers", "--root", root)
@@ -118,7 +119,7 @@ func TestThePackageMakesAFleet(t *testing.T) {
 	}
 
 	units, _ := filepath.Glob(root + "/usr/lib/systemd/system/*.service")
-	if len(units) != 6 || !strings.Contains(read(t, units[0]), "\nKillMode=process\n") {
+	if len(units) != 7 || !strings.Contains(read(t, units[0]), "\nKillMode=process\n") {
 		t.Errorf("of %v, the agent's must leave its programs running", units)
 	}
 	for _, unit := range units {

@@ -63,6 +63,8 @@ type Config struct {
 	Bind    string
 	Log     *slog.Logger
 	Metrics *metrics.Registry // may be nil
+	// Progress is that of the Host.
+	Progress func()
 
 	// beforeStep lets a test fail a step on the disk, or crash there.
 	beforeStep func(step string) error
@@ -124,9 +126,10 @@ func Run(ctx context.Context, config Config) error {
 		Supervisor: func(ctx context.Context, service string, tell func(*api.SupervisorState)) Supervisor {
 			return supervisor.Connect(ctx, filepath.Join(services, service), tell)
 		},
-		Bind:    config.Bind,
-		Log:     log,
-		Metrics: config.Metrics,
+		Bind:     config.Bind,
+		Log:      log,
+		Metrics:  config.Metrics,
+		Progress: config.Progress,
 	}
 	if os.Geteuid() == 0 {
 		host.UsersDir = filepath.Join(dir, usersDir)

@@ -45,6 +45,8 @@ type Host struct {
 	VolumesDir string
 	Log        *slog.Logger
 	Metrics    *metrics.Registry // may be nil
+	// Progress, if set, is called each time that the control loop has turned, which is every few seconds at least. It must not block.
+	Progress func()
 }
 
 // Payload is the builds on the host's disk, and the swarm that fetches them. Only Verify and Untouched may block.
@@ -112,6 +114,9 @@ func (h Host) Run(ctx context.Context) error {
 		case <-timer.C:
 		}
 		timer.Reset(l.driver.Step() - clock.Boot())
+		if h.Progress != nil {
+			h.Progress()
+		}
 	}
 }
 

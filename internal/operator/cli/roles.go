@@ -69,6 +69,7 @@ func (a *app) roleCommands() []*cobra.Command {
 			return agent.Run(ctx, agent.Config{
 				Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log, Metrics: n.metrics,
 				AlsoListens: []string{n.metricsAddress, n.debugAddress},
+				Progress:    feedWatchdog(ctx, n.log),
 			})
 		})
 	agentCommand.Flags().StringVar(&bind, "bind", "",

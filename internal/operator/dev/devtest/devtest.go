@@ -67,6 +67,13 @@ func Run(t *testing.T, program string, args ...string) string {
 	return string(output)
 }
 
+// Long skips a test that takes too long for `make test`. `make test-all` runs it.
+func Long(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too long for -short")
+	}
+}
+
 // Need skips the test unless the programs are installed.
 func Need(t *testing.T, programs ...string) {
 	for _, program := range programs {
