@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -32,7 +33,7 @@ func (b *builder) pushOwnCommits(ctx context.Context, m *mirror, src *api.Source
 	}
 	var refspecs []string
 	for _, id := range commits {
-		refspecs = append(refspecs, id+":"+ownRefs+time.Now().UTC().Format(time.DateOnly)+"/"+id)
+		refspecs = append(refspecs, id+":"+ownRefs+clock.Wall().UTC().Format(time.DateOnly)+"/"+id)
 	}
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
@@ -62,7 +63,7 @@ func (b *builder) removeOldRefs(ctx context.Context, m *mirror, src *api.Source)
 	for ref := range refs {
 		name, own := strings.CutPrefix(ref, ownRefs)
 		day, _, _ := strings.Cut(name, "/")
-		if pushed, err := time.Parse(time.DateOnly, day); own && err == nil && time.Since(pushed) > ownRefLife {
+		if pushed, err := time.Parse(time.DateOnly, day); own && err == nil && clock.Wall().Sub(pushed) > ownRefLife {
 			deletions = append(deletions, ":"+ref)
 		}
 	}
