@@ -122,15 +122,17 @@ func TestThePackageMakesAFleet(t *testing.T) {
 	if len(units) != 7 || !strings.Contains(read(t, units[0]), "\nKillMode=process\n") {
 		t.Errorf("of %v, the agent's must leave its programs running", units)
 	}
+	verify := []string{"verify", "--man=no"}
 	for _, unit := range units {
 		moved := filepath.Join(dir, filepath.Base(unit))
 		text := strings.ReplaceAll(read(t, unit), "/usr/bin/fleetwave", program)
 		if err := os.WriteFile(moved, []byte(text), 0o644); err != nil {
 			t.Fatal(err)
 		}
-		if complaints := devtest.Run(t, "systemd-analyze", "verify", "--man=no", moved); complaints != "" {
-			t.Error(complaints)
-		}
+		verify = append(verify, moved)
+	}
+	if complaints := devtest.Run(t, "systemd-analyze", verify...); complaints != "" {
+		t.Error(complaints)
 	}
 
 	join := func(role, credentials string, flags ...string) []string {

@@ -116,14 +116,14 @@ func (m machine) do(format string, args ...any) string {
 
 func (m machine) agentPID() string { return m.do("systemctl show --value -p MainPID fleetwave-agent") }
 
-// slowRequest takes four seconds over its body. It reports whether the host took the request, and whether that failed.
-func slowRequest(address string, onTaken func()) (taken bool, err error) {
+// slowRequest takes some time over its body. It reports whether the host took the request, and whether that failed.
+func slowRequest(address string, lasts time.Duration, onTaken func()) (taken bool, err error) {
 	conn, err := net.Dial("tcp", address)
 	if err != nil {
 		return false, err
 	}
 	defer conn.Close()
-	_ = conn.SetDeadline(time.Now().Add(supervisortest.Patience))
+	_ = conn.SetDeadline(time.Now().Add(lasts + supervisortest.Patience))
 	fmt.Fprint(conn, "POST / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n")
 	in := bufio.NewReader(conn)
 	response, err := http.ReadResponse(in, nil)
@@ -132,7 +132,7 @@ func slowRequest(address string, onTaken func()) (taken bool, err error) {
 	}
 	if response.StatusCode == http.StatusContinue {
 		onTaken()
-		time.Sleep(4 * time.Second)
+		time.Sleep(lasts)
 		fmt.Fprint(conn, "!")
 	}
 	for response.StatusCode == http.StatusContinue { // The front and the program may each say so.
@@ -155,13 +155,17 @@ func (m machine) rebootUnderLoad(address string) {
 	)
 	defer clients.Wait()
 	defer booted.Store(true)
+	request := func(lasts time.Duration) {
+		clients.Go(func() {
+			if wasTaken, err := slowRequest(address, lasts, func() { taken.Add(1) }); err != nil && (wasTaken || !ordered.Load()) {
+				m.t.Errorf("a request of %v failed: %v", lasts, err)
+			}
+		})
+	}
+	request(100 * time.Second) // This is within the service's drain, and longer than systemd gives a unit by default.
 	clients.Go(func() {
 		for ; !booted.Load(); time.Sleep(50 * time.Millisecond) {
-			clients.Go(func() {
-				if wasTaken, err := slowRequest(address, func() { taken.Add(1) }); err != nil && (wasTaken || !ordered.Load()) {
-					m.t.Errorf("a request failed: %v", err)
-				}
-			})
+			request(4 * time.Second)
 		}
 	})
 	eventually(m.t, "requests to be under way", func() bool { return taken.Load() >= 20 })
@@ -201,7 +205,9 @@ func TestThePackageUnderARealSystemd(t *testing.T) {
 	build := filepath.Join(t.TempDir(), "server")
 	devtest.Run(t, "cp", supervisortest.Command("")[0], build)
 	write(t, dir+"/web.yaml", "name: web\nhosts: {name: agent}\n"+
-		"run: {command: [./server, program, v1], listen: '"+web+"', front: http, health: {http: /health}, data: files}\n")
+		// A program that finished its requests by itself would pass without being drained.
+		"run: {command: [./server, program, v1, "+supervisortest.DiesOnSIGTERM+"],\n"+
+		"  listen: '"+web+"', front: http, health: {http: /health}, data: files, drain: 5m}\n")
 	fleet.Do(t, "apply", dir+"/web.yaml")
 	fleet.Do(t, "ship", build, "--service", "web")
 
@@ -226,6 +232,9 @@ func TestThePackageUnderARealSystemd(t *testing.T) {
 	m.rebootUnderLoad(web)
 	eventually(t, "the program to serve again", func() bool { return supervisortest.Get(web, "/") == "v1" })
 	m.do("systemctl is-active fleetwave-relay")
+	if journal := m.do("journalctl -u fleetwave-programs"); !strings.Contains(journal, "Deactivated successfully") {
+		t.Errorf("the shutdown went on before the programs had drained:\n%s", journal)
+	}
 
 	t.Log("purge")
 	const volume = "/var/lib/fleetwave/agent/data/volumes/web/files/precious"

@@ -48,8 +48,8 @@ const (
 
 	defaultLogBytes = 64 << 10
 	maxLogBytes     = 2 << 20
-	// stopTimeout is longer than the default drain.
-	stopTimeout = time.Minute
+	// stopTimeout bounds the wait for drains. deploy/systemd/fleetwave-programs.service allows a little more.
+	stopTimeout = 10 * time.Minute
 )
 
 // Config is what an agent needs.

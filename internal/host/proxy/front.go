@@ -23,11 +23,11 @@ const acceptPause = 20 * time.Millisecond
 type Front struct {
 	Addr   *net.TCPAddr
 	router *Router
-	socket int // kept out of Go's poller, which would wake for every client that an inheriting program accepts
 	// steering is nil until PrepareSteering has succeeded.
 	steering atomic.Pointer[steering]
 
 	mu       sync.Mutex
+	socket   int // -1 once closed. It is kept out of Go's poller, which would wake for every client that an inheriting program accepts.
 	kind     api.Run_Front
 	listener net.Listener // nil while this process does not accept from the socket
 	http     *httpServer  // nil until the kind has been FRONT_HTTP; its clients may outlast a change of kind
@@ -53,6 +53,12 @@ func Listen(address string, router *Router) (*Front, error) {
 
 // File returns a copy of the socket, which the caller closes.
 func (f *Front) File() (*os.File, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.file()
+}
+
+func (f *Front) file() (*os.File, error) {
 	fd, err := unix.FcntlInt(uintptr(f.socket), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("copying the socket of %v: %w", f.Addr, err)
@@ -73,10 +79,12 @@ func (f *Front) SetKind(kind api.Run_Front) {
 
 // Close gives up the address. Requests that are under way are finished.
 func (f *Front) Close() {
+	f.router.closed.Store(true)
 	f.SetKind(api.Run_FRONT_NONE)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	unix.Close(f.socket)
+	f.socket = -1
 	if steering := f.steering.Swap(nil); steering != nil {
 		steering.close()
 	}
@@ -105,7 +113,7 @@ func (f *Front) updateListener() {
 }
 
 func (f *Front) startAccepting() error {
-	file, err := f.File()
+	file, err := f.file()
 	if err != nil {
 		return err
 	}

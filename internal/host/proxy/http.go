@@ -109,7 +109,9 @@ func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 		}
 		return true
 	})
-	if !taken {
+	if !taken && router.closed.Load() {
+		panic(http.ErrAbortHandler) // Hang up, so that it is turned away like those who come a moment later.
+	} else if !taken {
 		http.Error(w, "no program is serving", http.StatusServiceUnavailable)
 	}
 	batchWrites() // The server writes a short response when this function returns.

@@ -9,6 +9,7 @@ package proxy
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -25,6 +26,8 @@ type Router struct {
 	// address is that of the front which uses this router, and named says that it was opened for a named port.
 	address string
 	named   bool
+	// closed is set when that front has closed. Its last clients do not wait for a backend.
+	closed atomic.Bool
 }
 
 // routes is what the routers of a service's fronts share, so that one switch moves all of its ports.
@@ -101,6 +104,8 @@ func (r *Router) route(ctx context.Context, offer func(*Backend) (taken bool)) b
 
 		if backend != nil && r.offerTo(backend, offer) {
 			return true
+		} else if backend == nil && r.closed.Load() {
+			return false
 		}
 		select {
 		case <-switched:

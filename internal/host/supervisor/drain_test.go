@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -61,4 +62,33 @@ func TestASupervisorThatIsStarvedDuringADrainStillGivesTheProgramTimeToExit(t *t
 	if !strings.Contains(r.log(), "finished its work") {
 		t.Errorf("the program was killed before it could exit. The log has:\n%s", r.log())
 	}
+}
+
+func TestASupervisorThatIsExitingRefusesNewClientsAndFinishesWithTheOthers(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		if r.run.Front == api.Run_FRONT_NONE {
+			return
+		}
+		r.run.DrainMs = 3 * supervisortest.Patience.Milliseconds()
+		r.serve(supervisortest.Command("v1"))
+		conn := mustDial(r)
+		in := bufio.NewReader(conn)
+		fmt.Fprint(conn, "POST / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n")
+		if _, err := http.ReadResponse(in, nil); err != nil {
+			r.Fatal(err)
+		}
+		_ = syscall.Kill(r.supervisorPID(), syscall.SIGTERM)
+		supervisortest.Eventually(r, "new clients are refused", func() bool {
+			late, err := net.DialTimeout("tcp", r.address, time.Second)
+			if err == nil {
+				late.Close()
+			}
+			return errors.Is(err, syscall.ECONNREFUSED)
+		})
+		fmt.Fprint(conn, "!")
+		if rest, _ := in.ReadString('!'); !strings.HasSuffix(rest, "v1!") {
+			r.Errorf("the last client got %q", rest)
+		}
+		conn.Close()
+	})
 }

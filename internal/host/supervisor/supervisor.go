@@ -241,9 +241,13 @@ func (s *supervisor) recordFault(p *program, fault api.Program_Fault, why string
 	}
 }
 
-// shutDown drains every program, and then the supervisor exits.
+// shutDown drains every program, and then the supervisor exits. New clients are refused at once, so that they try another host.
 func (s *supervisor) shutDown() {
 	s.exiting = true
+	for address, front := range s.fronts {
+		front.Close()
+		delete(s.fronts, address)
+	}
 	for _, p := range slices.Clone(s.programs) {
 		s.stop(p)
 	}
