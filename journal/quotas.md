@@ -32,6 +32,23 @@ clients may compress, so their requests are now bounded after decompression and 
 
 **What is left.** More than about 5,000 strangers at once overflow the queue, and honest ones must then retry.
 
+# The same hole, by another door
+
+**The problem.** 1,500 strangers who kept reconnecting, each with two unfinished calls, took a leader from 39 MB to 1.85 GB in a minute.
+The quota counted open connections, and the memory was in closed ones. When an HTTP/2 connection closes with a call open, `net/http` starts
+its idle timer again, and the timer holds all of its buffers for two minutes.
+
+**The fix.** Servers have no idle timeout. Quotas bound the idle connections, and pings end the dead ones. A shorter timeout would only
+have divided the figure, which grows with the rate of reconnection.
+
+**The other doors.** Asking what else a stranger can make a server hold gave [the list in SECURITY.md](../docs/SECURITY.md#what-a-stranger-can-make-a-server-hold).
+An unfinished handshake could hold 256 KiB of certificate, a follower passed unfinished calls on to the leader, and the ports for metrics and
+the dashboard had no bound at all. Strangers now share 384 places of one call each.
+
+**Figures.** `go test ./internal/lab/breakin -v -run 'LeadersMemory.*/calls' -siege 5m` keeps the 1,500 strangers going for five minutes. The
+leader's resident memory peaked at 216 MB. A new client asked it something every second, and the slowest of 282 answers took 2.1 s, under a
+load of over 100 on 32 cores.
+
 # Why an upload of two bytes timed out
 
 It was seen once, while a store removed ten old builds. The store deleted them while it held the lock that every upload

@@ -34,7 +34,8 @@ A controller that is not root cannot change user. A second unit to run the comma
 refusing them would take the feature from every packaged fleet. Landlock needs no privilege. The first plan allowed
 everything but the controller's two folders. But in `fleetwave dev` one user owns three controllers' keys and the
 admin's, so the rule is now a list of what may be read. Landlock does not govern `chmod`;
-[SECURITY.md](../docs/SECURITY.md#comparisons) says what that leaves.
+[SECURITY.md](../docs/SECURITY.md#comparisons) says what that leaves. The rules are built with `go-landlock`, but applied by hand to one
+thread. The library would restrict every thread, and the command could then signal its reaper.
 
 ## Passwords
 
