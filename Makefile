@@ -1,9 +1,11 @@
 export CGO_ENABLED ?= 0
+# With one set of flags for the package, the tests and the programs that tests build, everything is compiled only once.
+export GOFLAGS := $(shell go env GOFLAGS) -trimpath
 
-.PHONY: build deb demo test race planted lint generate clean
+.PHONY: build deb demo test test-all race planted lint generate clean
 
 build:
-	go build -trimpath -o bin/ ./cmd/...
+	go build -o bin/ ./cmd/...
 
 deb:
 	deploy/debian/build out
@@ -11,13 +13,26 @@ deb:
 demo: build
 	bin/fleetwave dev -- examples/hello/demo.sh
 
-test:
-	go test -timeout 30m $(TESTFLAGS) ./...
+# Most tests spend their time waiting for a fleet, so the number that run at once does not depend on the number of cores.
+# Vetting is left to lint.
+TEST = go test -timeout 30m -vet=off -p 8 -parallel 16 $(TESTFLAGS)
+
+# These are left out of `make test`, and so is any test that calls devtest.Long.
+LONG_PACKAGES = /model|/lab/(explore|load|outage|verdicts)
+LONG_TESTS = TestTheNewestSoundCommitShipsWhateverThePattern
+
+# Needs no root, and takes under five minutes on four cores. Many tests build the programs, and would otherwise all compile them at once.
+test: build
+	$(TEST) -short -skip '$(LONG_TESTS)' $$(go list ./... | grep -vE '($(LONG_PACKAGES))$$')
+
+# Adds the long tests: most scripts, the runs of the lab, and the package under a real systemd. Many of them need root.
+test-all: build
+	$(TEST) ./...
 
 # The tests of cmd/fleetwave-lab only drive programs that are built apart, which the detector cannot see into. Those of
 # rollout and explore play thousands of runs in virtual time, each on a single goroutine, so it would only slow them down.
 race:
-	CGO_ENABLED=1 go test -race -timeout 30m $(TESTFLAGS) $$(go list ./... | grep -vE '/cmd/fleetwave-lab|/control/rollout|/lab/explore')
+	CGO_ENABLED=1 $(TEST) -race $$(go list ./... | grep -vE '/cmd/fleetwave-lab|/control/rollout|/lab/explore')
 
 # Needs root. Each planted bug is built apart from bin/, and must be caught.
 planted: build

@@ -73,6 +73,7 @@ func load(t *testing.T, dir string) *identity.Identity {
 }
 
 func TestUpgradeOneNodeAtATimeUnderLoad(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	fleet := devtest.Start(t)
 	hosts := fleet.Of(api.Role_ROLE_HOST)
@@ -123,6 +124,7 @@ func TestUpgradeOneNodeAtATimeUnderLoad(t *testing.T) {
 }
 
 func TestRotateTheKeysUnderLoad(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	fleet := devtest.Start(t)
 	controllers, hosts := fleet.Of(api.Role_ROLE_CONTROLLER), fleet.Of(api.Role_ROLE_HOST)

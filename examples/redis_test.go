@@ -18,6 +18,7 @@ import (
 )
 
 func TestRedisLosesNoAcknowledgedWriteThroughTenShipsAndARollback(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	devtest.Need(t, "redis-server", "redis-cli")
 	build := t.TempDir()

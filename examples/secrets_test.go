@@ -171,6 +171,7 @@ func (r *secretsRig) leaks() (places []string) {
 }
 
 func TestSecretsChangeAndRollBackUnderLoadAndAppearNowhere(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	devtest.Need(t, "wrk")
 	r := startSecrets(t)
@@ -362,6 +363,7 @@ func TestOnlyAServicesOwnHostsCanFetchItsSecrets(t *testing.T) {
 }
 
 func TestSecretsSurviveACutOffRestartTwoRotationsAndARestore(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	r := startSecrets(t)
 	backup := filepath.Join(t.TempDir(), "backup")

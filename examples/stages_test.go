@@ -21,6 +21,7 @@ exec python3 -m http.server --bind 127.0.0.1 --directory . "$PORT"
 `
 
 func TestACommitGoesThroughThreeStagesAndABadOneLeavesThemAll(t *testing.T) {
+	devtest.Long(t)
 	t.Parallel()
 	devtest.Need(t, "git", "python3")
 	fleet := devtest.Start(t)

@@ -11,24 +11,24 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/lab/result"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 )
 
 const smoke = "../../scenarios/smoke.yaml"
 
-// buildLab builds both binaries, and returns the lab's.
+// buildLab builds both binaries for a long run, and returns the lab's.
 func buildLab(t *testing.T) string {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("starts a whole fleet")
-	}
-	if _, err := exec.LookPath("git"); err != nil {
-		t.Skip("needs git")
-	}
+	devtest.Long(t)
+	return buildLabForAShortRun(t)
+}
+
+func buildLabForAShortRun(t *testing.T) string {
+	t.Helper()
+	devtest.Need(t, "git")
 	dir := t.TempDir()
-	if out, err := exec.Command("env", "CGO_ENABLED=0", "go", "build", "-o", dir, "../...").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, out)
-	}
-	return filepath.Join(dir, "fleetwave-lab")
+	devtest.Build(t, "fleetwave", dir)
+	return devtest.Build(t, "fleetwave-lab", dir)
 }
 
 func needRoot(t *testing.T) {
@@ -115,7 +115,7 @@ func TestCulpritsAreRevertedOnRealProcesses(t *testing.T) {
 }
 
 func TestARunFailsForAWrongEndingAndAFaultThatNeverFired(t *testing.T) {
-	r := runLab(t, buildLab(t), "run", "testdata/wrong.yaml", "--unshaped")
+	r := runLab(t, buildLabForAShortRun(t), "run", "testdata/wrong.yaml", "--unshaped")
 	got := strings.Join(r.Violations, "\n")
 	for _, want := range []string{"step 1: expected succeeded, but got rolled_back", "fault 1 (kill) never fired"} {
 		if !strings.Contains(got, want) {

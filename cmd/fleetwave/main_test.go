@@ -30,7 +30,7 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"fleetwave": 
 // TestScripts plays testdata/*.txtar: the real command, against fleets of real processes.
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
-		Dir: "testdata",
+		Files: scriptFiles(),
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("HOME", env.WorkDir)
 			env.Setenv("COLUMNS", "10000") // so that a pattern need not allow for where a table wraps

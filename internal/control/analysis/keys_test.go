@@ -43,7 +43,7 @@ func TestACommandCannotReachTheKeysOfAControllerThatIsNotRoot(t *testing.T) {
 	if err := errors.Join(os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o777)); err != nil {
 		t.Fatal(err)
 	}
-	devtest.Run(t, "go", "build", "-o", dir+"/fleetwave", "github.com/fleetwave/fleetwave/cmd/fleetwave")
+	devtest.Build(t, "fleetwave", dir)
 	write(t, dir+"/service.yaml", fmt.Sprintf(robbed, dir+"/thief"))
 	write(t, dir+"/thief.in", fmt.Sprintf(thief, dir))
 	cmd := exec.CommandContext(t.Context(), "./fleetwave", "dev", "--hosts", "1", "--dir", dir+"/fleet", "--", "sh", "-ec", `

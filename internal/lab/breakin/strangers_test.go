@@ -23,6 +23,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
@@ -128,6 +129,7 @@ func (f *target) leader() (leader *api.Node) {
 }
 
 func TestACrowdOfStrangersTakesLittleOfTheLeadersMemoryAndKeepsNobodyOut(t *testing.T) {
+	devtest.Long(t)
 	for _, c := range []struct {
 		name        string
 		connections int
@@ -169,6 +171,7 @@ func TestACrowdOfStrangersTakesLittleOfTheLeadersMemoryAndKeepsNobodyOut(t *test
 }
 
 func TestACrowdOfStrangersTakesLittleOfTheDashboardsMemory(t *testing.T) {
+	devtest.Long(t)
 	f, address := newTarget(t), supervisortest.Address()
 	fleetAddress := must(f.admin.GetAccess(t.Context(), &api.GetAccessRequest{}))(t).Fleet
 	dashboard := exec.CommandContext(t.Context(), f.Program,

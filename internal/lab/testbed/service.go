@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -151,6 +152,9 @@ func (s *Service) Spec() *api.Service {
 	s.mu.Lock()
 	s.settings.addTo(spec.Run)
 	s.mu.Unlock()
+	if os.Geteuid() != 0 && !b.driving() {
+		spec.Run.User = "" // The agents are not root either, and programs run as their user.
+	}
 	if s.StopFirst {
 		spec.Run.Replace = api.Run_REPLACE_STOP_FIRST
 	}

@@ -29,8 +29,7 @@ func must(t *testing.T, err error) {
 // smallFleet has nine hosts, all of which have served a sound build for a while.
 func smallFleet(t *testing.T) *loadedFleet {
 	t.Parallel()
-	program := filepath.Join(t.TempDir(), "fleetwave")
-	devtest.Run(t, "go", "build", "-o", program, "github.com/fleetwave/fleetwave/cmd/fleetwave")
+	program := devtest.Build(t, "fleetwave", t.TempDir())
 	f, err := startFleet(t.Context(), program, Shape{Regions: 3, HostsPerRegion: 3, RequestsPerSecond: 400}, 2)
 	must(t, err)
 	t.Cleanup(func() { must(t, f.close()) })

@@ -30,10 +30,8 @@ func Start(t *testing.T) Fleet {
 	if err := os.Chmod(dir, 0o755); err != nil {
 		t.Fatal(err)
 	}
-	program := filepath.Join(dir, "fleetwave")
-	Run(t, "env", "CGO_ENABLED=0", "go", "build", "-o", program, "github.com/fleetwave/fleetwave/cmd/fleetwave")
 	fleet, err := dev.Start(t.Context(), dev.Config{
-		Dir: filepath.Join(dir, "fleet"), Program: program, HostsPerRegion: 1, Log: slog.New(slog.DiscardHandler),
+		Dir: filepath.Join(dir, "fleet"), Program: Build(t, "fleetwave", dir), HostsPerRegion: 1, Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -44,6 +42,14 @@ func Start(t *testing.T) Fleet {
 		}
 	})
 	return Fleet{fleet}
+}
+
+// Build puts one of the programs of cmd/ in a folder, and returns its path. It uses `go run`, which keeps the programs that it
+// has linked, whereas `go build` would take seconds to link the same one again for each test.
+func Build(t *testing.T, name, dir string) string {
+	t.Helper()
+	Run(t, "env", "CGO_ENABLED=0", "go", "run", "-exec", "install -t '"+dir+"'", "github.com/fleetwave/fleetwave/cmd/"+name)
+	return filepath.Join(dir, name)
 }
 
 // Command is a fleetwave command, given as the admin.
