@@ -999,7 +999,9 @@ type GetServiceResponse struct {
 	// Empty for a service that has no stages. The goal's stable and fallback are those of the first stage.
 	Stages []*StageStatus `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The newest 50 bars, oldest first. ListServices leaves them out.
-	Barred        []*BarredBuild `protobuf:"bytes,180,rep,name=barred,proto3" json:"barred,omitempty"`
+	Barred []*BarredBuild `protobuf:"bytes,180,rep,name=barred,proto3" json:"barred,omitempty"`
+	// The build that a new one should be uploaded against, and then the one that is likely to take its place.
+	Bases         []string `protobuf:"bytes,7,rep,name=bases,proto3" json:"bases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1095,13 @@ func (x *GetServiceResponse) GetStages() []*StageStatus {
 func (x *GetServiceResponse) GetBarred() []*BarredBuild {
 	if x != nil {
 		return x.Barred
+	}
+	return nil
+}
+
+func (x *GetServiceResponse) GetBases() []string {
+	if x != nil {
+		return x.Bases
 	}
 	return nil
 }
@@ -6049,7 +6058,7 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"-\n" +
 	"\x11GetServiceRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\"\xa4\x03\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\"\xba\x03\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -6060,7 +6069,8 @@ const file_control_proto_rawDesc = "" +
 	"host_count\x18\x06 \x01(\rR\thostCount\x12H\n" +
 	"\x10pending_settings\x18\x14 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\x122\n" +
-	"\x06barred\x18\xb4\x01 \x03(\v2\x19.fleetwave.v1.BarredBuildR\x06barred\"p\n" +
+	"\x06barred\x18\xb4\x01 \x03(\v2\x19.fleetwave.v1.BarredBuildR\x06barred\x12\x14\n" +
+	"\x05bases\x18\a \x03(\tR\x05bases\"p\n" +
 	"\vBarredBuild\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x123\n" +

@@ -1871,14 +1871,12 @@ func (x *CanaryRound) GetGroups() []uint32 {
 type CanaryGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hosts []byte                 `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	// The build against which the group fetches those of its round.
-	Base string `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
 	// The release of the group's previous run, if that passed.
 	PassedRelease string `protobuf:"bytes,5,opt,name=passed_release,json=passedRelease,proto3" json:"passed_release,omitempty"`
 	// When the previous round ended.
 	Freed *Stamp `protobuf:"bytes,6,opt,name=freed,proto3" json:"freed,omitempty"`
-	// The build that the group ran last. The group keeps it, since the next is a smaller delta against it than against the stable one.
-	LastBuild string `protobuf:"bytes,7,opt,name=last_build,json=lastBuild,proto3" json:"last_build,omitempty"`
+	// The build of the group's previous run, if that failed. The group keeps it for the trial.
+	FailedBuild string `protobuf:"bytes,7,opt,name=failed_build,json=failedBuild,proto3" json:"failed_build,omitempty"`
 	// Its one host is no canary, and goes back to its stage when the incident ends or a rollout starts.
 	Borrowed      bool   `protobuf:"varint,8,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
 	Stage         uint32 `protobuf:"varint,9,opt,name=stage,proto3" json:"stage,omitempty"`
@@ -1923,13 +1921,6 @@ func (x *CanaryGroup) GetHosts() []byte {
 	return nil
 }
 
-func (x *CanaryGroup) GetBase() string {
-	if x != nil {
-		return x.Base
-	}
-	return ""
-}
-
 func (x *CanaryGroup) GetPassedRelease() string {
 	if x != nil {
 		return x.PassedRelease
@@ -1944,9 +1935,9 @@ func (x *CanaryGroup) GetFreed() *Stamp {
 	return nil
 }
 
-func (x *CanaryGroup) GetLastBuild() string {
+func (x *CanaryGroup) GetFailedBuild() string {
 	if x != nil {
-		return x.LastBuild
+		return x.FailedBuild
 	}
 	return ""
 }
@@ -3526,14 +3517,12 @@ const file_log_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\v2\x17.fleetwave.v1.CanaryRunR\x03run\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x14\n" +
 	"\x05hosts\x18\x03 \x01(\fR\x05hosts\x12\x18\n" +
-	"\afollows\x18\x04 \x01(\tR\afollows\"\xda\x01\n" +
+	"\afollows\x18\x04 \x01(\tR\afollows\"\xca\x01\n" +
 	"\vCanaryGroup\x12\x14\n" +
-	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x12\n" +
-	"\x04base\x18\x04 \x01(\tR\x04base\x12%\n" +
+	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12%\n" +
 	"\x0epassed_release\x18\x05 \x01(\tR\rpassedRelease\x12)\n" +
-	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12\x1d\n" +
-	"\n" +
-	"last_build\x18\a \x01(\tR\tlastBuild\x12\x1a\n" +
+	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12!\n" +
+	"\ffailed_build\x18\a \x01(\tR\vfailedBuild\x12\x1a\n" +
 	"\bborrowed\x18\b \x01(\bR\bborrowed\x12\x14\n" +
 	"\x05stage\x18\t \x01(\rR\x05stage\"\xa0\x03\n" +
 	"\x0eSettingsChange\x12\x1a\n" +

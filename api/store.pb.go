@@ -108,9 +108,12 @@ func (x *Offer) GetParts() uint32 {
 
 // Announces a piece. The piece's bytes follow on the stream, outside any message so that they are never copied.
 type Delivery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chunk         uint32                 `protobuf:"varint,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	PieceBytes    uint32                 `protobuf:"varint,2,opt,name=piece_bytes,json=pieceBytes,proto3" json:"piece_bytes,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Chunk      uint32                 `protobuf:"varint,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	PieceBytes uint32                 `protobuf:"varint,2,opt,name=piece_bytes,json=pieceBytes,proto3" json:"piece_bytes,omitempty"`
+	// In a download, either of these takes the place of a piece: the build's manifest, or why the store cannot go on.
+	Offer         *Offer `protobuf:"bytes,3,opt,name=offer,proto3" json:"offer,omitempty"`
+	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +162,83 @@ func (x *Delivery) GetPieceBytes() uint32 {
 	return 0
 }
 
+func (x *Delivery) GetOffer() *Offer {
+	if x != nil {
+		return x.Offer
+	}
+	return nil
+}
+
+func (x *Delivery) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+// A publisher's request for a build that it will make deltas against. The store answers with a Delivery for each chunk or, if
+// none is named, with one that has the manifest.
+type Download struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Build  string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Chunks []uint32               `protobuf:"varint,2,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
+	// A build that the publisher holds, against which the pieces may be deltas.
+	Base          string `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Download) Reset() {
+	*x = Download{}
+	mi := &file_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Download) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Download) ProtoMessage() {}
+
+func (x *Download) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Download.ProtoReflect.Descriptor instead.
+func (*Download) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Download) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Download) GetChunks() []uint32 {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *Download) GetBase() string {
+	if x != nil {
+		return x.Base
+	}
+	return ""
+}
+
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The chunks that the publisher should send.
@@ -179,7 +259,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +271,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,7 +284,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Receipt) GetLacks() []uint32 {
@@ -261,7 +341,7 @@ type WriteLogRequest struct {
 
 func (x *WriteLogRequest) Reset() {
 	*x = WriteLogRequest{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +353,7 @@ func (x *WriteLogRequest) String() string {
 func (*WriteLogRequest) ProtoMessage() {}
 
 func (x *WriteLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +366,7 @@ func (x *WriteLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteLogRequest.ProtoReflect.Descriptor instead.
 func (*WriteLogRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WriteLogRequest) GetService() string {
@@ -324,7 +404,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +416,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +429,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadLogRequest) GetService() string {
@@ -389,7 +469,7 @@ type LogText struct {
 
 func (x *LogText) Reset() {
 	*x = LogText{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +481,7 @@ func (x *LogText) String() string {
 func (*LogText) ProtoMessage() {}
 
 func (x *LogText) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +494,7 @@ func (x *LogText) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogText.ProtoReflect.Descriptor instead.
 func (*LogText) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogText) GetText() []byte {
@@ -434,11 +514,17 @@ const file_store_proto_rawDesc = "" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
-	"\x05parts\x18\x05 \x01(\rR\x05parts\"A\n" +
+	"\x05parts\x18\x05 \x01(\rR\x05parts\"\x86\x01\n" +
 	"\bDelivery\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\rR\x05chunk\x12\x1f\n" +
 	"\vpiece_bytes\x18\x02 \x01(\rR\n" +
-	"pieceBytes\"\xaf\x01\n" +
+	"pieceBytes\x12)\n" +
+	"\x05offer\x18\x03 \x01(\v2\x13.fleetwave.v1.OfferR\x05offer\x12\x18\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"L\n" +
+	"\bDownload\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
+	"\x06chunks\x18\x02 \x03(\rR\x06chunks\x12\x12\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\"\xaf\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05lacks\x18\x01 \x03(\rR\x05lacks\x12\x1d\n" +
 	"\n" +
@@ -474,28 +560,30 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_store_proto_goTypes = []any{
 	(*Offer)(nil),           // 0: fleetwave.v1.Offer
 	(*Delivery)(nil),        // 1: fleetwave.v1.Delivery
-	(*Receipt)(nil),         // 2: fleetwave.v1.Receipt
-	(*WriteLogRequest)(nil), // 3: fleetwave.v1.WriteLogRequest
-	(*ReadLogRequest)(nil),  // 4: fleetwave.v1.ReadLogRequest
-	(*LogText)(nil),         // 5: fleetwave.v1.LogText
-	(*Signed)(nil),          // 6: fleetwave.v1.Signed
-	(*Done)(nil),            // 7: fleetwave.v1.Done
+	(*Download)(nil),        // 2: fleetwave.v1.Download
+	(*Receipt)(nil),         // 3: fleetwave.v1.Receipt
+	(*WriteLogRequest)(nil), // 4: fleetwave.v1.WriteLogRequest
+	(*ReadLogRequest)(nil),  // 5: fleetwave.v1.ReadLogRequest
+	(*LogText)(nil),         // 6: fleetwave.v1.LogText
+	(*Signed)(nil),          // 7: fleetwave.v1.Signed
+	(*Done)(nil),            // 8: fleetwave.v1.Done
 }
 var file_store_proto_depIdxs = []int32{
-	6, // 0: fleetwave.v1.Offer.signature:type_name -> fleetwave.v1.Signed
-	3, // 1: fleetwave.v1.BuildLogs.WriteLog:input_type -> fleetwave.v1.WriteLogRequest
-	4, // 2: fleetwave.v1.BuildLogs.ReadLog:input_type -> fleetwave.v1.ReadLogRequest
-	7, // 3: fleetwave.v1.BuildLogs.WriteLog:output_type -> fleetwave.v1.Done
-	5, // 4: fleetwave.v1.BuildLogs.ReadLog:output_type -> fleetwave.v1.LogText
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	7, // 0: fleetwave.v1.Offer.signature:type_name -> fleetwave.v1.Signed
+	0, // 1: fleetwave.v1.Delivery.offer:type_name -> fleetwave.v1.Offer
+	4, // 2: fleetwave.v1.BuildLogs.WriteLog:input_type -> fleetwave.v1.WriteLogRequest
+	5, // 3: fleetwave.v1.BuildLogs.ReadLog:input_type -> fleetwave.v1.ReadLogRequest
+	8, // 4: fleetwave.v1.BuildLogs.WriteLog:output_type -> fleetwave.v1.Done
+	6, // 5: fleetwave.v1.BuildLogs.ReadLog:output_type -> fleetwave.v1.LogText
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -511,7 +599,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -156,6 +156,15 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 	if err != nil {
 		return err
 	}
+	var following sync.WaitGroup
+	ctx, stopFollowing := context.WithCancel(ctx)
+	defer following.Wait()
+	defer stopFollowing()
+	following.Go(func() { // The next base is fetched too, so that no upload has to wait when it takes over.
+		for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = listEvery {
+			b.fetchBases(ctx, service.Name, space, 2)
+		}
+	})
 	revisions, err := revisionsToBuild(ctx, space.mirror, job)
 	if err != nil {
 		return err
@@ -191,17 +200,17 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 		return err
 	}
 
-	bases, releaseBases := space.outputs.bases()
-	defer releaseBases()
 	folder, path := tree.filesToShip(service)
 	if kept, release := space.outputs.keep(checkout{dir: folder}, path, output); kept != nil {
 		free()
 		output, free = kept, release
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	publishing, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	awaitReady, err := b.stores.publish(ctx, job, output, bases)
+	// A builder that is late with its base waits for it. A larger upload would only make a busy line later still.
+	b.fetchBases(publishing, service.Name, space, 1)
+	awaitReady, err := b.stores.publish(publishing, job, output, space.bases.Held())
 	if err != nil {
 		free()
 		return err
@@ -211,7 +220,6 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 	// fills the disk.
 	space.setBackgroundTask(func(ctx context.Context) {
 		defer free()
-		defer output.Index() // Made now, the index does not delay the next build's upload.
 		if err := awaitReady(ctx); err != nil && ctx.Err() == nil {
 			b.log.Warn("a build did not reach two regions", "build", fleet.Short(output.Manifest.ID()), "err", err)
 		}

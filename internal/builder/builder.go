@@ -65,9 +65,10 @@ type controllers interface {
 // stores is where builds and their logs go.
 type stores interface {
 	// publish returns once one store has the build. Until awaitReady returns, the build's files may be needed again.
-	// Bases are the earlier builds that are still on this disk, newest first.
+	// Bases are the earlier builds that are on this disk, newest first.
 	publish(ctx context.Context, job *api.ClaimCommitResponse, build *artifact.Source, bases []*artifact.Source) (
 		awaitReady func(context.Context) error, err error)
+	fetchBase(ctx context.Context, into *publish.Bases, build string) error
 	openLog(service, commit string) io.WriteCloser
 }
 
@@ -194,6 +195,10 @@ func (f fleetStores) publish(
 		return nil, err
 	}
 	return p.AwaitReady, p.Upload(ctx, nil)
+}
+
+func (f fleetStores) fetchBase(ctx context.Context, into *publish.Bases, build string) error {
+	return into.Fetch(ctx, f.id, build)
 }
 
 // awaitTurn waits while the leader wants more urgent builds stored first. If the leader does not answer, it waits no longer.

@@ -23,6 +23,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
@@ -47,7 +48,6 @@ type world struct {
 	reverts  []*api.FinishRevertRequest
 	finished map[string]*api.FinishCommitRequest
 	builds   map[string]string // the bytes of each
-	bases    []string          // the bytes of the bases that came with the latest build
 	logs     strings.Builder
 }
 
@@ -192,19 +192,16 @@ func (w *world) FinishRevert(_ context.Context, req *api.FinishRevertRequest) (*
 	return &api.Done{}, nil
 }
 
-func (w *world) publish(_ context.Context, _ *api.ClaimCommitResponse, build *artifact.Source, bases []*artifact.Source) (func(context.Context) error, error) {
+func (w *world) publish(_ context.Context, _ *api.ClaimCommitResponse, build *artifact.Source, _ []*artifact.Source) (func(context.Context) error, error) {
 	data := make([]byte, build.Manifest.Size())
 	_, err := build.ReadAt(data, 0)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.builds[build.Manifest.ID()] = strings.TrimSpace(string(data))
-	w.bases = nil
-	for _, base := range bases {
-		data, _ := base.ReadChunk(0, nil)
-		w.bases = append(w.bases, strings.TrimSpace(string(data)))
-	}
 	return func(context.Context) error { return nil }, err
 }
+
+func (w *world) fetchBase(context.Context, *publish.Bases, string) error { return nil }
 
 func (w *world) openLog(string, string) io.WriteCloser { return w }
 func (w *world) Close() error                          { return nil }
@@ -509,17 +506,14 @@ func TestNoLinkThatIsMadeLaterLeadsOutOfTheCheckout(t *testing.T) {
 	}
 }
 
-func TestTheLatestOutputsAreKeptAsBases(t *testing.T) {
+func TestPublishedOutputsAreRemoved(t *testing.T) {
 	w := newWorld(t)
 	b := w.builder(Config{})
 	for _, script := range []string{"echo 1 > out", "echo 2 > out", "mkdir out; echo 3 > out/file", "echo 4 > out"} {
 		w.outcome(b, w.script(script))
 	}
-	if got := strings.Join(w.bases, " "); got != "3 2" {
-		t.Errorf("the fourth build came with the bases %q", got)
-	}
-	w.until("the older outputs to be removed", func() bool {
+	w.until("the outputs to be removed", func() bool {
 		kept, _ := os.ReadDir(filepath.Join(b.dir, "web", "outputs"))
-		return len(kept) == keptOutputs
+		return len(kept) == 0
 	})
 }

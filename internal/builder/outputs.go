@@ -4,7 +4,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -12,39 +11,15 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
-// keptOutputs is two because the newest output may not have reached a second region when the next one needs a base.
-const keptOutputs = 2
-
-// outputs keeps a service's latest builds, so that the next one can be uploaded as a delta against one of them. They are
-// moved out of their checkouts, which costs nothing, and are forgotten when the builder restarts.
+// outputs holds a service's builds while they are published. They are moved out of their checkouts, which costs nothing and frees
+// those for the next commits.
 type outputs struct {
 	dir     string
 	created sync.Once
-
-	mu     sync.Mutex
-	latest []*keptOutput // newest first
-}
-
-type keptOutput struct {
-	source *artifact.Source
-	dir    string
-	refs   int // one for its place in outputs.latest, and one for each user; guarded by outputs.mu
-}
-
-// bases returns the kept builds, newest first. Their files stay until release is called.
-func (o *outputs) bases() (sources []*artifact.Source, release func()) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	taken := slices.Clone(o.latest)
-	for _, kept := range taken {
-		kept.refs++
-		sources = append(sources, kept.source)
-	}
-	return sources, func() { o.release(taken...) }
 }
 
 // keep moves a build out of its checkout, in which it has the path output, and returns it in its new place. Its files stay
-// at least until release is called. The result is nil if the build cannot be moved.
+// until release is called. The result is nil if the build cannot be moved.
 func (o *outputs) keep(from checkout, output string, source *artifact.Source) (moved *artifact.Source, release func()) {
 	o.created.Do(func() {
 		removeTree(o.dir)
@@ -58,26 +33,7 @@ func (o *outputs) keep(from checkout, output string, source *artifact.Source) (m
 		_ = os.Remove(dir)
 		return nil, nil
 	}
-	kept := &keptOutput{source: source.MovedTo(dir), dir: dir, refs: 2}
-
-	o.mu.Lock()
-	all := append([]*keptOutput{kept}, o.latest...)
-	n := min(len(all), keptOutputs)
-	o.latest = all[:n]
-	o.mu.Unlock()
-	o.release(all[n:]...)
-	return kept.source, func() { o.release(kept) }
-}
-
-func (o *outputs) release(released ...*keptOutput) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, kept := range released {
-		kept.refs--
-		if kept.refs == 0 {
-			go removeTree(kept.dir) // Deleting a large build takes seconds.
-		}
-	}
+	return source.MovedTo(dir), func() { go removeTree(dir) } // Deleting a large build takes seconds.
 }
 
 // removeTree removes a folder even if a build has made parts of it read-only. What it cannot remove only takes space.

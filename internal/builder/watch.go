@@ -28,6 +28,7 @@ type watcher struct {
 	service string
 	source  *api.Source
 	head    atomic.Value // string: the controllers' newest commit, possibly outdated; only used to skip needless fetches
+	bases   atomic.Value // []string: the builds that outputs should be uploaded against, most needed first
 	failure atomic.Value // string: why the last poll failed, or ""
 	nudged  chan struct{}
 	stop    context.CancelFunc
@@ -45,15 +46,36 @@ func (b *builder) updateWatchers(ctx context.Context, listed map[string]*api.Get
 	}
 	for name, s := range listed {
 		if w := b.watchers[name]; w != nil {
-			w.head.Store(s.Head)
+			w.update(s)
 			continue
 		}
 		ctx, stop := context.WithCancel(ctx)
 		w := &watcher{service: name, source: s.Service.Source, nudged: make(chan struct{}, 1), stop: stop}
-		w.head.Store(s.Head)
+		w.update(s)
 		b.watchers[name] = w
 		watching.Go(func() { b.watch(ctx, w) })
 		watching.Go(func() { b.keepRemovingOldRefs(ctx, name, w.source) })
+	}
+}
+
+func (w *watcher) update(listed *api.GetServiceResponse) {
+	w.head.Store(listed.Head)
+	w.bases.Store(listed.Bases)
+}
+
+// fetchBases fetches up to so many of the builds that a service's outputs should be uploaded against, unless it has them.
+func (b *builder) fetchBases(ctx context.Context, service string, space *workspace, most int) {
+	b.mu.Lock()
+	w := b.watchers[service]
+	b.mu.Unlock()
+	if w == nil {
+		return
+	}
+	wanted := w.bases.Load().([]string)
+	for _, build := range wanted[:min(most, len(wanted))] {
+		if err := b.stores.fetchBase(ctx, &space.bases, build); err != nil && ctx.Err() == nil {
+			b.log.Warn("cannot fetch the build that uploads should be deltas against", "service", service, "err", err)
+		}
 	}
 }
 

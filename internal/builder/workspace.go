@@ -14,16 +14,18 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
 	"github.com/fleetwave/fleetwave/internal/support/tail"
 )
 
-// A workspace is one service's folder. It holds the mirror, the home folder of the service's builds, the latest
-// outputs, and one checkout for each concurrent build. Only the builder can add or replace these entries,
+// A workspace is one service's folder. It holds the mirror, the home folder of the service's builds, the outputs that are
+// being published, their bases, and one checkout for each concurrent build. Only the builder can add or replace these entries,
 // so their paths can be trusted. The contents of the home folder and the checkouts cannot.
 type workspace struct {
 	dir     string
 	mirror  *mirror
 	outputs outputs
+	bases   publish.Bases
 	refs    int // how many watchers and builds are using it; guarded by builder.mu
 
 	mu              sync.Mutex
@@ -40,7 +42,7 @@ func (b *builder) workspace(service string) (space *workspace, release func()) {
 	if space == nil {
 		dir := filepath.Join(b.dir, service)
 		space = &workspace{dir: dir, mirror: &mirror{dir: filepath.Join(dir, "mirror.git")}, busy: map[int]bool{}}
-		space.outputs.dir = filepath.Join(dir, "outputs")
+		space.outputs.dir, space.bases.Dir = filepath.Join(dir, "outputs"), filepath.Join(dir, "bases")
 		b.workspaces[service] = space
 	}
 	space.refs++

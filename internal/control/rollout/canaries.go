@@ -141,18 +141,11 @@ func (k *canaries) decide(svc *state.Service) (commands []*api.Command, work dec
 	return commands, work
 }
 
-// freeGroups returns the free groups, best first. The group that was freed last holds the nearest delta base. But one that has
-// only just returned to the stable release has permits that must run out first.
+// freeGroups returns the free groups, best first. One that has only just returned to the stable release has permits that must run
+// out first.
 func (k *canaries) freeGroups() []*canaryGroup {
-	sinceSettled := func(g *canaryGroup) time.Duration {
-		since := k.now() - fleet.Millis(g.Freed.GetFleetMs()) - fleet.PermitDrain
-		if since < 0 {
-			return k.now() - since
-		}
-		return since
-	}
 	free := slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return !g.free })
-	slices.SortStableFunc(free, func(a, b *canaryGroup) int { return cmp.Compare(sinceSettled(a), sinceSettled(b)) })
+	slices.SortStableFunc(free, func(a, b *canaryGroup) int { return cmp.Compare(a.Freed.GetFleetMs(), b.Freed.GetFleetMs()) })
 	return free
 }
 

@@ -52,7 +52,7 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: svc.Name()}
 	}
 	b.Registered, b.RegisteredBy = s.data.Now, by
-	b.UploadBase = svc.firstReady(req.Bases, b.Id)
+	b.UploadBase = svc.chooseBase(req.Bases, b.Id)
 	if c := svc.CommitByID(req.Commit); c != nil && c.Built == nil && req.Attempt == c.Rebuilds+1 {
 		c.Storing = b.Id
 	}
@@ -60,10 +60,13 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 	return nil
 }
 
-// firstReady returns the first of the builds that is ready, apart from except, or "".
-func (svc *Service) firstReady(builds []string, except string) string {
-	for _, id := range builds {
-		if id != except && svc.Build(id).GetReady() != nil {
+// chooseBase returns the build to upload another against, out of those that its publisher holds, or "" if the stores have none.
+func (svc *Service) chooseBase(held []string, build string) string {
+	if slices.Contains(held, svc.Base()) {
+		held = append([]string{svc.Base()}, held...)
+	}
+	for _, id := range held {
+		if id != build && svc.Build(id).GetReady() != nil {
 			return id
 		}
 	}
@@ -111,12 +114,27 @@ func (s *State) StoreRegions(stores []string) []string {
 	return slices.Compact(regions)
 }
 
-// Base returns the build against which a new one is best sent: the newest that both stores and hosts hold.
+// Base returns the build against which a new one is best sent: the newest that both stores and hosts hold. Builders fetch it too,
+// so that a delta is encoded once, and travels from there to the stores, the canaries and the other hosts unchanged.
 func (svc *Service) Base() string {
 	if r := svc.Running(); len(r.GetWaves()) > 0 && r.StageIndex == 0 {
 		return r.Release.Build
 	}
 	return svc.Stable().GetBuild()
+}
+
+// BasesToFetch returns the base, and then the build that is likely to follow it, as far as they are ready.
+func (svc *Service) BasesToFetch() []string {
+	return slices.DeleteFunc([]string{svc.Base(), svc.NextBuild().GetId()}, func(id string) bool { return svc.Build(id).GetReady() == nil })
+}
+
+// canaryBase returns the build against which canaries should fetch this one: that of its upload, as long as they still hold it.
+func (svc *Service) canaryBase(build string) string {
+	base := svc.Build(build).GetUploadBase()
+	if base != "" && (base == svc.Stable().GetBuild() || base == svc.fallback().GetBuild()) {
+		return base
+	}
+	return svc.Base()
 }
 
 // StoreBase returns the build against which stores should receive this one. They use the same base as its publisher,

@@ -49,10 +49,10 @@ func (svc *Service) canaryAssignments() (assignments []*api.Assignment) {
 		rest.Group = fleet.CanaryPermitGroup(uint32(i + 1))
 		sides := svc.RoundOf(uint32(i + 1)).GetSides()
 		for _, side := range sides {
-			rest.Stage = append(rest.Stage, newPrefetch(side.Release.Build, side.Release.SizeBytes, g.Base))
+			rest.Stage = append(rest.Stage, newPrefetch(side.Release.Build, side.Release.SizeBytes, svc.canaryBase(side.Release.Build)))
 		}
-		if last := svc.Build(g.LastBuild); last != nil && len(sides) == 0 {
-			rest.Stage = []*api.Stage{newPrefetch(last.Id, last.SizeBytes, rest.Release.GetBuild())}
+		if failed := svc.Build(g.FailedBuild); failed != nil && len(sides) == 0 && svc.heldBack(failed.Id) && svc.Barred(failed.Id) == nil {
+			rest.Stage = []*api.Stage{newPrefetch(failed.Id, failed.SizeBytes, svc.canaryBase(failed.Id))}
 		}
 		// The whole fleet has the stable build, so it need not come through the group's own swarm.
 		rest.Stage = slices.DeleteFunc(rest.Stage, func(p *api.Stage) bool { return p.Build == rest.Release.GetBuild() })
@@ -163,13 +163,6 @@ func (s *State) startCanaryRound(svc *Service, start *api.StartCanaryRound) erro
 		round.Sides = append(round.Sides, s.newSide(round, release, side.Hosts, first.PassedRelease))
 	}
 
-	for _, number := range round.Groups {
-		g := svc.CanaryGroups[number-1]
-		g.Base = svc.Base()
-		if svc.registeredAt(g.LastBuild) > svc.registeredAt(g.Base) && g.LastBuild != start.Sides[0].Build {
-			g.Base = g.LastBuild
-		}
-	}
 	if len(round.Sides) == 2 {
 		round.Sides[0].Run.Round, round.Sides[1].Run.Round, round.Sides[1].Run.Control = 1, 1, true
 	} else if svc.Build(start.Sides[0].Build).GetReady() != nil || start.Sides[0].Commit == "" {
@@ -389,12 +382,12 @@ func (s *State) recordRound(svc *Service, round *api.CanaryRound, runs []*api.Ca
 	svc.CanaryRounds = slices.DeleteFunc(svc.CanaryRounds, func(r *api.CanaryRound) bool { return r == round })
 	for _, number := range round.Groups {
 		g := svc.CanaryGroups[number-1]
-		g.PassedRelease, g.LastBuild, g.Freed = "", "", s.data.Now
+		g.PassedRelease, g.FailedBuild, g.Freed = "", "", s.data.Now
 		if runs[0].Result == api.CanaryRun_RESULT_PASSED && len(runs) == 1 {
 			g.PassedRelease = round.Sides[0].Release.Id
 		}
-		if runs[0].Result != api.CanaryRun_RESULT_CANCELLED {
-			g.LastBuild = runs[0].Build
+		if runs[0].Result == api.CanaryRun_RESULT_FAILED {
+			g.FailedBuild = runs[0].Build
 		}
 	}
 	for _, run := range runs {
@@ -411,13 +404,4 @@ func (s *State) recordRound(svc *Service, round *api.CanaryRound, runs []*api.Ca
 		}
 	}
 	svc.setCanaryRuns(append(svc.CanaryRuns, runs...))
-}
-
-// dropOldBases lets each free group delete its last build once a newer one is stable.
-func (svc *Service) dropOldBases() {
-	for _, g := range svc.CanaryGroups {
-		if svc.registeredAt(g.LastBuild) <= svc.registeredAt(svc.Stable().GetBuild()) {
-			g.LastBuild = ""
-		}
-	}
 }

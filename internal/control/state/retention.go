@@ -32,9 +32,6 @@ const (
 	// keptUploads limits the builds that are kept because they are still being published: no store has them yet, or
 	// their builder has not finished the commit. Each is kept for as long as a rollout could wait for it.
 	keptUploads = 100
-	// keptBases limits the builds that are kept because each is the latest of its builder, which will send its next build
-	// as a delta against it.
-	keptBases = 32
 
 	// maxQueuedCommits limits the queue. Further commits stay in git, and are queued once some have shipped.
 	maxQueuedCommits = 50_000
@@ -74,9 +71,6 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 	for _, release := range svc.Good() {
 		needed[release.Build] = true
 	}
-	for _, g := range svc.CanaryGroups {
-		needed[g.Base], needed[g.LastBuild] = true, true
-	}
 	for _, round := range svc.CanaryRounds {
 		for _, side := range round.Sides {
 			needed[side.Run.Build] = true
@@ -100,9 +94,6 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 			needed[b.Id] = true
 		}
 	}
-	for _, build := range s.latestOfBuilders(svc) {
-		needed[build] = true
-	}
 	return needed
 }
 
@@ -125,20 +116,6 @@ func (svc *Service) mayYetRun(e *Entry) (builds []string) {
 		builds = append(builds, e.Parent.Build)
 	}
 	return builds
-}
-
-// latestOfBuilders returns the latest ready build of each builder that has made one lately.
-func (s *State) latestOfBuilders(svc *Service) map[string]string {
-	latest := map[string]string{}
-	for _, b := range slices.Backward(svc.Builds) {
-		if fleet.Millis(s.data.Now.FleetMs-b.Registered.FleetMs) >= fleet.MaxDeadline || len(latest) == keptBases {
-			break
-		}
-		if b.Ready != nil && latest[b.RegisteredBy] == "" && s.Node(b.RegisteredBy).GetRole() == api.Role_ROLE_BUILDER {
-			latest[b.RegisteredBy] = b.Id
-		}
-	}
-	return latest
 }
 
 // awaitsCommit reports whether a build's builder has yet to finish. The stores can report the build before it does.

@@ -326,7 +326,6 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 	}
 	svc.markShipped(r)
 	s.endIncident(svc, api.Incident_KIND_PROGRAMS, OpenWave(r).Opened.FleetMs)
-	svc.dropOldBases()
 	return nil
 }
 

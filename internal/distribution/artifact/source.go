@@ -53,6 +53,9 @@ func openInside(folder string) func(string) (*os.File, error) {
 	}
 }
 
+// At returns a build whose files are known to be in a folder already, to serve as a base. Its chunks cannot be uploaded.
+func At(dir string, m *Manifest) *Source { return &Source{Manifest: m, root: dir, open: os.Open} }
+
 // MovedTo returns the same build after its file or folder has been moved into the folder dir, under the same name. As with
 // CutInside, nothing is ever read from outside dir.
 func (s *Source) MovedTo(dir string) *Source {

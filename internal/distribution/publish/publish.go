@@ -2,7 +2,7 @@
 // commands, which the stores keep.
 //
 // A publisher uploads to one store only. That store seeds each chunk as it arrives, and the other stores fetch from it.
-// A publisher that still has an earlier build, of which the stores have a copy, sends only deltas against it.
+// A publisher that has an earlier build, of which the stores have a copy, sends only deltas against it. It can fetch one (see Bases).
 package publish
 
 import (

@@ -130,6 +130,7 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 		Listener: server.Stream(wire.Swarm, api.Role_ROLE_HOST, api.Role_ROLE_STORE),
 	})
 	uploads := server.Stream(wire.Upload, api.Role_ROLE_BUILDER, api.Role_ROLE_DEPLOY, api.Role_ROLE_ADMIN)
+	downloads := server.Stream(wire.Download, api.Role_ROLE_BUILDER, api.Role_ROLE_DEPLOY, api.Role_ROLE_ADMIN)
 	server.HTTP(logsHandler(logs))
 	cfg.Metrics.AddRole(s.measure)
 
@@ -140,7 +141,8 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 	s.running.Go(func() { stop(s.swarm.Run(ctx)) })
 	s.running.Go(func() { witness.Serve(ctx, server.Stream(wire.Guard, api.Role_ROLE_CONTROLLER)) })
 	s.running.Go(func() { s.watchSwarm(ctx) })
-	s.running.Go(func() { s.acceptUploads(ctx, uploads) })
+	s.running.Go(func() { s.acceptPublishers(ctx, uploads, s.serveUpload) })
+	s.running.Go(func() { s.acceptPublishers(ctx, downloads, s.serveDownload) })
 	s.log.Info("store started", "address", server.Addr(), "builds", len(s.cache.List()))
 	uplink.Run(ctx, uplink.Config{Identity: s.id, Log: s.log}, func(_ context.Context, session *uplink.Session) error {
 		return s.follow(ctx, session)

@@ -38,7 +38,7 @@ const (
 // A rejection is an error that the publisher caused, so another store would refuse the upload too.
 type rejection struct{ error }
 
-func (s *store) acceptUploads(ctx context.Context, listener *wire.Listener) {
+func (s *store) acceptPublishers(ctx context.Context, listener *wire.Listener, serve func(context.Context, *wire.Conn)) {
 	slots := make(chan struct{}, maxUploads)
 	for {
 		conn, err := listener.AcceptConn()
@@ -49,7 +49,7 @@ func (s *store) acceptUploads(ctx context.Context, listener *wire.Listener) {
 		case slots <- struct{}{}:
 			s.running.Go(func() {
 				defer func() { <-slots }()
-				s.serveUpload(ctx, conn)
+				serve(ctx, conn)
 			})
 		default:
 			sendReceipt(conn, &api.Receipt{Failure: fmt.Sprintf("it is busy with %d other uploads", maxUploads)})

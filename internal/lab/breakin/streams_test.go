@@ -29,6 +29,7 @@ var open = []door{
 	{relay, controller, wire.LeaderLink},
 	{store, controller, wire.LeaderLink}, {store, host, wire.Swarm}, {store, store, wire.Swarm},
 	{deploy, store, wire.Upload},
+	{deploy, store, wire.Download},
 }
 
 // Each thief tries every stream of every node, and fills those that open with noise. The fleet must then still work.
@@ -42,7 +43,7 @@ func TestEveryDoorIsShutOrHoldsAgainstNoise(t *testing.T) {
 		thieves.Go(func() {
 			for _, n := range f.Nodes {
 				for _, protocol := range []string{
-					wire.HostLink, wire.LeaderLink, wire.Swarm, wire.Raft, wire.Guard, wire.Upload,
+					wire.HostLink, wire.LeaderLink, wire.Swarm, wire.Raft, wire.Guard, wire.Upload, wire.Download,
 				} {
 					if admitted := f.makeNoise(thief, n, protocol); admitted != slices.Contains(open,
 						door{role, n.Role, protocol}) {

@@ -37,7 +37,7 @@ func version() string {
 
 func (a *app) versionCommand() *cobra.Command {
 	return command("version", "Show the version, the protocols and the data format", func(context.Context, []string) error {
-		protocols := []string{wire.HostLink, wire.LeaderLink, wire.Swarm, wire.Raft, wire.Guard, wire.Upload}
+		protocols := []string{wire.HostLink, wire.LeaderLink, wire.Swarm, wire.Raft, wire.Guard, wire.Upload, wire.Download}
 		return a.showf(map[string]any{"version": version(), "protocols": protocols, "data_format": dataFormat},
 			"fleetwave %s, built with %s\nProtocols: %s\nData format: %d",
 			version(), runtime.Version(), strings.Join(protocols, " "), dataFormat)

@@ -25,6 +25,7 @@ const (
 	Raft       = "fleetwave-raft/1"
 	Guard      = "fleetwave-guard/1"
 	Upload     = "fleetwave-upload/1"
+	Download   = "fleetwave-download/1"
 )
 
 // HandshakeTimeout bounds connecting and the handshake together, at both ends.
