@@ -22,6 +22,7 @@ day and a 10 GB program.
 | | |
 |---|---|
 | [ledger-and-leader](ledger-and-leader.md) | Decisions go in the log, and reports stay in the leader's memory. |
+| [one-judge](one-judge.md) | Accusing a commit only after a trial, recognising an incident, and deriving all blame from results. |
 | [canaries](canaries.md) | Trying every commit on a few hosts, when to blame it, and why the stores set the pace. |
 | [assignments](assignments.md) | A goal is a list of assignments, and what a change revokes is found by comparing two goals. |
 | [permits-without-a-halt](permits-without-a-halt.md) | A goal changes only when its permits have expired, and that needs no extra entry. |
@@ -64,6 +65,7 @@ day and a 10 GB program.
 | [swarm-pacing](swarm-pacing.md) | Request windows, CPU and the operator's caps. |
 | [swarm-depth](swarm-depth.md) | Where the swarm lost time as regions grew, and why gateways form groups. |
 | [passes](passes.md) | Fewer passes over a build's bytes: deltas from builders, linked files, and what a relink still costs. |
+| [one-base](one-base.md) | Why every delta is made once, by its builder, against the build that hosts hold. |
 | [deltas](deltas.md) | Sending about 1% of a relinked program, chunk by chunk. |
 | [cache](cache.md) | What is read before a start, and why nothing on disk says what is held. |
 | [fast-links](fast-links.md) | Filling links of 5 Gbit/s without a sysctl, and what waking threads costs. |

@@ -23,16 +23,18 @@
 // Once for each service (service.go, which also orders the service's commands):
 //
 //	permits.go      which permits are granted, and when they have all expired
-//	train.go        when the next rollout starts, and when its build is staged; search.go chooses the commit
+//	train.go        when the next rollout starts, and when its build is prefetched; search.go chooses the commit
 //	departure.go    which commit a train with canaries will take, and whether it should wait for a later one
-//	canaries.go     the groups of canaries; canaryqueue.go says which builds need them, and canaryrun.go judges a run
+//	canaries.go     the groups of canaries; canaryplan.go gives them their runs, trials and probes
+//	stages.go       when a release passes a gate
 //	overdue.go      which hosts have missed a rollback's deadline
 //
-// Once for each running rollout (progress.go):
+// Once for each bake (bake.go, with the signals in traffic.go and comparison.go), which is a canary run (canaryrun.go) or a running
+// rollout (progress.go). A rollout also has:
 //
-//	waves.go        when a wave opens, and when it is finished
-//	wavehosts.go    which hosts a wave takes
-//	verdict.go      when to roll back, on the grounds in evidence.go, trial.go and comparison.go
+//	waves.go        when a wave opens, and when it is finished; wavehosts.go chooses its hosts
+//	turns.go        which hosts may switch, under max_unavailable
+//	verdict.go      when to roll back, on the grounds in evidence.go and secondhost.go
 //	attestation.go  the proofs that a success needs
 //
 // Package buildqueue decides which builder builds which commit.
