@@ -148,7 +148,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41, 0}
+	return file_control_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -204,7 +204,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52, 0}
+	return file_control_proto_rawDescGZIP(), []int{53, 0}
 }
 
 type Done struct {
@@ -1001,9 +1001,11 @@ type GetServiceResponse struct {
 	// The newest 50 bars, oldest first. ListServices leaves them out.
 	Barred []*BarredBuild `protobuf:"bytes,180,rep,name=barred,proto3" json:"barred,omitempty"`
 	// The build that a new one should be uploaded against, and then the one that is likely to take its place.
-	Bases         []string `protobuf:"bytes,7,rep,name=bases,proto3" json:"bases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bases []string `protobuf:"bytes,7,rep,name=bases,proto3" json:"bases,omitempty"`
+	// How long ago head was last known to be the newest commit on the branch. It is absent if this leader has not been told.
+	BranchReadMsAgo *int64 `protobuf:"varint,8,opt,name=branch_read_ms_ago,json=branchReadMsAgo,proto3,oneof" json:"branch_read_ms_ago,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetServiceResponse) Reset() {
@@ -1104,6 +1106,13 @@ func (x *GetServiceResponse) GetBases() []string {
 		return x.Bases
 	}
 	return nil
+}
+
+func (x *GetServiceResponse) GetBranchReadMsAgo() int64 {
+	if x != nil && x.BranchReadMsAgo != nil {
+		return *x.BranchReadMsAgo
+	}
+	return 0
 }
 
 type BarredBuild struct {
@@ -1465,9 +1474,9 @@ type RegisterBuildRequest struct {
 	Service   string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Build     string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
 	SizeBytes int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	// Set by a builder: the commit that was built.
+	// The commit that was built, if the build is to be its own. The call fails if Publish would.
 	Commit string `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
-	// With commit: as in FinishCommitRequest.
+	// Set by a builder, as in FinishCommitRequest.
 	Attempt uint32 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The earlier builds that the publisher can make deltas against, best first.
 	Bases         []string `protobuf:"bytes,6,rep,name=bases,proto3" json:"bases,omitempty"`
@@ -2543,6 +2552,83 @@ func (x *CommitInStage) GetBuild() string {
 	return ""
 }
 
+type PublishRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Commit  string                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Either a registered build that a store has, or why there is none.
+	Build         string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
+	Failure       string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishRequest) Reset() {
+	*x = PublishRequest{}
+	mi := &file_control_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishRequest) ProtoMessage() {}
+
+func (x *PublishRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
+func (*PublishRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *PublishRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PublishRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *PublishRequest) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *PublishRequest) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *PublishRequest) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 type RebuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2554,7 +2640,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2652,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2665,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RebuildRequest) GetKey() string {
@@ -2616,7 +2702,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2714,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2727,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -2682,7 +2768,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2780,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2793,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -2737,7 +2823,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2835,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2848,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -2832,7 +2918,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +2930,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +2943,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -2885,7 +2971,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +2983,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +2996,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -2952,7 +3038,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3050,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3063,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HostService) GetService() string {
@@ -3051,7 +3137,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3149,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3162,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -3130,7 +3216,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3228,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3241,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -3184,7 +3270,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3282,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3295,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -3271,7 +3357,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3369,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3382,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -3323,7 +3409,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3421,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3434,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -3374,7 +3460,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3472,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3485,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -3419,7 +3505,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3517,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3530,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -3465,7 +3551,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3563,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3576,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -3522,7 +3608,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3620,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3633,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 type DescribeResponse struct {
@@ -3575,7 +3661,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3587,7 +3673,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3600,7 +3686,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -3703,7 +3789,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +3801,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +3814,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -3750,7 +3836,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3762,7 +3848,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3775,7 +3861,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -3808,7 +3894,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +3906,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +3919,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -3851,7 +3937,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +3949,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +3962,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 type BackupPart struct {
@@ -3890,7 +3976,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +3988,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +4001,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -3942,7 +4028,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3954,7 +4040,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3967,7 +4053,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -3988,7 +4074,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4000,7 +4086,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4013,7 +4099,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -4048,7 +4134,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4146,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4159,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -4103,7 +4189,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4201,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4214,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -4199,7 +4285,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4211,7 +4297,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4224,7 +4310,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -4418,7 +4504,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4430,7 +4516,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4443,7 +4529,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *StageStatus) GetName() string {
@@ -4508,7 +4594,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4520,7 +4606,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4533,7 +4619,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -4612,7 +4698,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4624,7 +4710,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4637,7 +4723,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -4683,7 +4769,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4695,7 +4781,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4708,7 +4794,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -4755,7 +4841,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4767,7 +4853,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4780,7 +4866,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -4844,7 +4930,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4856,7 +4942,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4869,7 +4955,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -4910,7 +4996,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4922,7 +5008,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4935,7 +5021,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -4970,7 +5056,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4982,7 +5068,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4995,7 +5081,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Flow) GetBuild() string {
@@ -5060,7 +5146,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5072,7 +5158,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5085,7 +5171,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -5119,7 +5205,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5131,7 +5217,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5144,7 +5230,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -5167,7 +5253,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5179,7 +5265,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5192,7 +5278,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -5224,7 +5310,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5236,7 +5322,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5249,7 +5335,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 type GetRosterRequest struct {
@@ -5260,7 +5346,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5272,7 +5358,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5285,7 +5371,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 type ObserveCommitsRequest struct {
@@ -5303,7 +5389,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5315,7 +5401,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5328,7 +5414,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -5369,14 +5455,16 @@ func (x *ObserveCommitsRequest) GetFork() string {
 type ClaimCommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The services whose branch this builder cannot follow at present, and why.
-	Unreadable    map[string]string `protobuf:"bytes,1,rep,name=unreadable,proto3" json:"unreadable,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Unreadable map[string]string `protobuf:"bytes,1,rep,name=unreadable,proto3" json:"unreadable,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By service: how long ago this builder last found that the controllers knew every commit on the branch.
+	ReadMsAgo     map[string]int64 `protobuf:"bytes,2,rep,name=read_ms_ago,json=readMsAgo,proto3" json:"read_ms_ago,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5388,7 +5476,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5401,12 +5489,19 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
 	if x != nil {
 		return x.Unreadable
+	}
+	return nil
+}
+
+func (x *ClaimCommitRequest) GetReadMsAgo() map[string]int64 {
+	if x != nil {
+		return x.ReadMsAgo
 	}
 	return nil
 }
@@ -5429,7 +5524,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5441,7 +5536,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5454,7 +5549,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -5504,7 +5599,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5516,7 +5611,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5529,7 +5624,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Change) GetCommit() string {
@@ -5554,7 +5649,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5566,7 +5661,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5579,7 +5674,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 // A culprit to revert. It is empty if there is none.
@@ -5598,7 +5693,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5610,7 +5705,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5623,7 +5718,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -5674,7 +5769,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5686,7 +5781,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5699,7 +5794,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -5746,7 +5841,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5758,7 +5853,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5771,7 +5866,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -5822,7 +5917,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5834,7 +5929,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5847,7 +5942,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -5890,7 +5985,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5902,7 +5997,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5915,7 +6010,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -6058,7 +6153,7 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"-\n" +
 	"\x11GetServiceRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\"\xba\x03\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\"\x83\x04\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -6070,7 +6165,9 @@ const file_control_proto_rawDesc = "" +
 	"\x10pending_settings\x18\x14 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\x122\n" +
 	"\x06barred\x18\xb4\x01 \x03(\v2\x19.fleetwave.v1.BarredBuildR\x06barred\x12\x14\n" +
-	"\x05bases\x18\a \x03(\tR\x05bases\"p\n" +
+	"\x05bases\x18\a \x03(\tR\x05bases\x120\n" +
+	"\x12branch_read_ms_ago\x18\b \x01(\x03H\x00R\x0fbranchReadMsAgo\x88\x01\x01B\x15\n" +
+	"\x13_branch_read_ms_ago\"p\n" +
 	"\vBarredBuild\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x123\n" +
@@ -6189,7 +6286,13 @@ const file_control_proto_rawDesc = "" +
 	"\vwaiting_for\x18\x03 \x01(\tR\n" +
 	"waitingFor\x12%\n" +
 	"\x0eneeds_approval\x18\x04 \x01(\bR\rneedsApproval\x12\x14\n" +
-	"\x05build\x18\x05 \x01(\tR\x05build\"T\n" +
+	"\x05build\x18\x05 \x01(\tR\x05build\"\x84\x01\n" +
+	"\x0ePublishRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
+	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x14\n" +
+	"\x05build\x18\x04 \x01(\tR\x05build\x12\x18\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure\"T\n" +
 	"\x0eRebuildRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -6430,14 +6533,18 @@ const file_control_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12.\n" +
 	"\acommits\x18\x03 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\x12\x1c\n" +
 	"\trewritten\x18\x04 \x01(\bR\trewritten\x12\x12\n" +
-	"\x04fork\x18\x05 \x01(\tR\x04fork\"\xa5\x01\n" +
+	"\x04fork\x18\x05 \x01(\tR\x04fork\"\xb4\x02\n" +
 	"\x12ClaimCommitRequest\x12P\n" +
 	"\n" +
 	"unreadable\x18\x01 \x03(\v20.fleetwave.v1.ClaimCommitRequest.UnreadableEntryR\n" +
-	"unreadable\x1a=\n" +
+	"unreadable\x12O\n" +
+	"\vread_ms_ago\x18\x02 \x03(\v2/.fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntryR\treadMsAgo\x1a=\n" +
 	"\x0fUnreadableEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
+	"\x0eReadMsAgoEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe8\x01\n" +
 	"\x13ClaimCommitResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12%\n" +
@@ -6480,7 +6587,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"built_from\x18\x16 \x01(\tR\tbuiltFrom\x12\x18\n" +
 	"\acontrol\x18\x17 \x01(\tR\acontrol\x12'\n" +
-	"\x0fcontrol_failure\x18\x18 \x01(\tR\x0econtrolFailure2\xe0\x14\n" +
+	"\x0fcontrol_failure\x18\x18 \x01(\tR\x0econtrolFailure2\x9d\x15\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -6504,7 +6611,8 @@ const file_control_proto_rawDesc = "" +
 	"\aApprove\x12\x1c.fleetwave.v1.ApproveRequest\x1a\x15.fleetwave.v1.Rollout\x12L\n" +
 	"\tGetCommit\x12\x1e.fleetwave.v1.GetCommitRequest\x1a\x1f.fleetwave.v1.GetCommitResponse\x12R\n" +
 	"\vListCommits\x12 .fleetwave.v1.ListCommitsRequest\x1a!.fleetwave.v1.ListCommitsResponse\x12;\n" +
-	"\aRebuild\x12\x1c.fleetwave.v1.RebuildRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
+	"\aRebuild\x12\x1c.fleetwave.v1.RebuildRequest\x1a\x12.fleetwave.v1.Done\x12;\n" +
+	"\aPublish\x12\x1c.fleetwave.v1.PublishRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListHosts\x12\x1e.fleetwave.v1.ListHostsRequest\x1a\x1f.fleetwave.v1.ListHostsResponse\x12A\n" +
 	"\n" +
 	"ChangeNode\x12\x1f.fleetwave.v1.ChangeNodeRequest\x1a\x12.fleetwave.v1.Node\x12R\n" +
@@ -6557,7 +6665,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -6596,259 +6704,264 @@ var file_control_proto_goTypes = []any{
 	(*GetCommitRequest)(nil),            // 34: fleetwave.v1.GetCommitRequest
 	(*GetCommitResponse)(nil),           // 35: fleetwave.v1.GetCommitResponse
 	(*CommitInStage)(nil),               // 36: fleetwave.v1.CommitInStage
-	(*RebuildRequest)(nil),              // 37: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 38: fleetwave.v1.ListCommitsRequest
-	(*ListCommitsResponse)(nil),         // 39: fleetwave.v1.ListCommitsResponse
-	(*ListHostsRequest)(nil),            // 40: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 41: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 42: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 43: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 44: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 45: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 46: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 47: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 48: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 49: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 50: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 51: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 52: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 53: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 54: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 55: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 56: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 57: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 58: fleetwave.v1.BackupPart
-	(*RestoreResponse)(nil),             // 59: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 60: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 61: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 62: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 63: fleetwave.v1.ServiceStatus
-	(*StageStatus)(nil),                 // 64: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 65: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 66: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 67: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 68: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 69: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 70: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 71: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 72: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 73: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 74: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 75: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 76: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 77: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 78: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 79: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 80: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 81: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 82: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 83: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 84: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 85: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 86: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 87: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 88: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 89: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	(*Service)(nil),                     // 90: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 91: fleetwave.v1.Stamp
-	(*Selector)(nil),                    // 92: fleetwave.v1.Selector
-	(*Release)(nil),                     // 93: fleetwave.v1.Release
-	(*Stage)(nil),                       // 94: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 95: fleetwave.v1.Signed
-	(*Node)(nil),                        // 96: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 97: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 98: fleetwave.v1.Commit
-	(Role)(0),                           // 99: fleetwave.v1.Role
-	(*Limits)(nil),                      // 100: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 101: fleetwave.v1.Incident
-	(*CanaryRun)(nil),                   // 102: fleetwave.v1.CanaryRun
-	(*SetAccessRequest)(nil),            // 103: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 104: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 105: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 106: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 107: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 108: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 109: fleetwave.v1.ListProvidersResponse
+	(*PublishRequest)(nil),              // 37: fleetwave.v1.PublishRequest
+	(*RebuildRequest)(nil),              // 38: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 39: fleetwave.v1.ListCommitsRequest
+	(*ListCommitsResponse)(nil),         // 40: fleetwave.v1.ListCommitsResponse
+	(*ListHostsRequest)(nil),            // 41: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 42: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 43: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 44: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 45: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 46: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 47: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 48: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 49: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 50: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 51: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 52: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 53: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 54: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 55: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 56: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 57: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 58: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 59: fleetwave.v1.BackupPart
+	(*RestoreResponse)(nil),             // 60: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 61: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 62: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 63: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 64: fleetwave.v1.ServiceStatus
+	(*StageStatus)(nil),                 // 65: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 66: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 67: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 68: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 69: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 70: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 71: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 72: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 73: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 74: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 75: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 76: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 77: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 78: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 79: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 80: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 81: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 82: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 83: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 84: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 85: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 86: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 87: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 88: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 89: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 90: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 91: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	(*Service)(nil),                     // 92: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 93: fleetwave.v1.Stamp
+	(*Selector)(nil),                    // 94: fleetwave.v1.Selector
+	(*Release)(nil),                     // 95: fleetwave.v1.Release
+	(*Stage)(nil),                       // 96: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 97: fleetwave.v1.Signed
+	(*Node)(nil),                        // 98: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 99: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 100: fleetwave.v1.Commit
+	(Role)(0),                           // 101: fleetwave.v1.Role
+	(*Limits)(nil),                      // 102: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 103: fleetwave.v1.Incident
+	(*CanaryRun)(nil),                   // 104: fleetwave.v1.CanaryRun
+	(*SetAccessRequest)(nil),            // 105: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 106: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 107: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 108: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 109: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 110: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 111: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	90,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	92,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	91,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	93,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	87,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	90,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	88,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	92,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	64,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	65,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	92,  // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	93,  // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	93,  // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	93,  // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	94,  // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	94,  // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	95,  // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	95,  // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	95,  // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	96,  // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	16,  // 16: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	95,  // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	96,  // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	97,  // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	97,  // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	98,  // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	99,  // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 20: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	98,  // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	100, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	35,  // 22: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	98,  // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	100, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	36,  // 24: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	98,  // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	92,  // 26: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	42,  // 27: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	96,  // 28: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	43,  // 29: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	100, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	94,  // 26: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	43,  // 27: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	98,  // 28: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	44,  // 29: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 30: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	88,  // 31: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	99,  // 32: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	92,  // 33: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	100, // 34: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	51,  // 35: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	91,  // 36: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	96,  // 37: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	89,  // 31: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	101, // 32: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	94,  // 33: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	102, // 34: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	52,  // 35: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	93,  // 36: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	98,  // 37: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
 	2,   // 38: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	96,  // 39: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	63,  // 40: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	91,  // 41: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	97,  // 42: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	68,  // 43: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	69,  // 44: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	71,  // 45: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	98,  // 39: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	64,  // 40: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	93,  // 41: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	99,  // 42: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	69,  // 43: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	70,  // 44: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	72,  // 45: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
 	19,  // 46: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	67,  // 47: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	66,  // 48: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	98,  // 49: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	98,  // 50: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	101, // 51: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	64,  // 52: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	65,  // 53: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	91,  // 54: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	102, // 55: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	68,  // 56: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	71,  // 57: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	70,  // 58: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	68,  // 59: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	96,  // 60: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	95,  // 61: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	98,  // 62: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	89,  // 63: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	90,  // 64: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	98,  // 65: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	80,  // 66: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	90,  // 67: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	80,  // 68: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	4,   // 69: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 70: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 71: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 72: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 73: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 74: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 75: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 76: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 77: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 78: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 79: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 80: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 81: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 82: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 83: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 84: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 85: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 86: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 87: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	38,  // 88: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	37,  // 89: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	40,  // 90: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	44,  // 91: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	46,  // 92: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	45,  // 93: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	103, // 94: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	104, // 95: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	48,  // 96: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	49,  // 97: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	55,  // 98: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	57,  // 99: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	56,  // 100: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	56,  // 101: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	52,  // 102: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	54,  // 103: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	58,  // 104: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	60,  // 105: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	61,  // 106: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	61,  // 107: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	72,  // 108: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	105, // 109: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	106, // 110: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	73,  // 111: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	76,  // 112: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 113: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	75,  // 114: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	77,  // 115: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	78,  // 116: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	84,  // 117: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	86,  // 118: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	81,  // 119: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	83,  // 120: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 121: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 122: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 123: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 124: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 125: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 126: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 127: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 128: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 129: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 130: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	107, // 131: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	97,  // 132: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	97,  // 133: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 134: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	97,  // 135: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 136: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	97,  // 137: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	97,  // 138: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 139: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	39,  // 140: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,   // 141: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	41,  // 142: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	96,  // 143: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	47,  // 144: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 145: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 146: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	108, // 147: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 148: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	50,  // 149: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 150: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	58,  // 151: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 152: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 153: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	53,  // 154: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 155: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	59,  // 156: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 157: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	62,  // 158: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	62,  // 159: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	74,  // 160: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	109, // 161: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	74,  // 162: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	74,  // 163: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	95,  // 164: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 165: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 166: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 167: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	79,  // 168: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	85,  // 169: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 170: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	82,  // 171: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 172: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	121, // [121:173] is the sub-list for method output_type
-	69,  // [69:121] is the sub-list for method input_type
-	69,  // [69:69] is the sub-list for extension type_name
-	69,  // [69:69] is the sub-list for extension extendee
-	0,   // [0:69] is the sub-list for field type_name
+	68,  // 47: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	67,  // 48: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	100, // 49: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	100, // 50: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	103, // 51: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	65,  // 52: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	66,  // 53: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	93,  // 54: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	104, // 55: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	69,  // 56: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	72,  // 57: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	71,  // 58: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	69,  // 59: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	98,  // 60: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	97,  // 61: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	100, // 62: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	90,  // 63: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	91,  // 64: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	92,  // 65: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	100, // 66: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	81,  // 67: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	92,  // 68: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	81,  // 69: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	4,   // 70: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 71: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 72: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 73: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 74: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 75: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 76: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 77: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 78: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 79: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 80: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 81: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 82: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 83: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 84: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 85: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 86: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 87: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 88: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	39,  // 89: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	38,  // 90: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	37,  // 91: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	41,  // 92: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	45,  // 93: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	47,  // 94: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	46,  // 95: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	105, // 96: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	106, // 97: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	49,  // 98: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	50,  // 99: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	56,  // 100: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	58,  // 101: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	57,  // 102: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	57,  // 103: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	53,  // 104: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	55,  // 105: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	59,  // 106: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	61,  // 107: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	62,  // 108: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	62,  // 109: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	73,  // 110: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	107, // 111: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	108, // 112: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	74,  // 113: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	77,  // 114: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 115: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	76,  // 116: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	78,  // 117: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	79,  // 118: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	85,  // 119: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	87,  // 120: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	82,  // 121: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	84,  // 122: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 123: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 124: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 125: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 126: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 127: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 128: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 129: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 130: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 131: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 132: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	109, // 133: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	99,  // 134: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	99,  // 135: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 136: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	99,  // 137: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 138: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	99,  // 139: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	99,  // 140: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 141: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	40,  // 142: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,   // 143: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 144: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	42,  // 145: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	98,  // 146: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	48,  // 147: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 148: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 149: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	110, // 150: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 151: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	51,  // 152: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 153: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	59,  // 154: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 155: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 156: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	54,  // 157: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 158: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	60,  // 159: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 160: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	63,  // 161: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	63,  // 162: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	75,  // 163: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	111, // 164: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	75,  // 165: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	75,  // 166: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	97,  // 167: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 168: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 169: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 170: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	80,  // 171: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	86,  // 172: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 173: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	83,  // 174: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 175: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	123, // [123:176] is the sub-list for method output_type
+	70,  // [70:123] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -6858,13 +6971,14 @@ func file_control_proto_init() {
 	}
 	file_access_proto_init()
 	file_fleet_proto_init()
+	file_control_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   87,
+			NumMessages:   89,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -2604,7 +2604,9 @@ type CanaryRun struct {
 	// For the suspect's failed run in a trial: its parent ran beside it for longer, and did not fail.
 	Outlasted bool `protobuf:"varint,18,opt,name=outlasted,proto3" json:"outlasted,omitempty"`
 	// For a failed run: the release had passed in those regions before, so the failure is not held against it.
-	HadPassed     bool `protobuf:"varint,19,opt,name=had_passed,json=hadPassed,proto3" json:"had_passed,omitempty"`
+	HadPassed bool `protobuf:"varint,19,opt,name=had_passed,json=hadPassed,proto3" json:"had_passed,omitempty"`
+	// For the suspect's run in a trial: the commit that ran beside it.
+	Beside        string `protobuf:"bytes,20,opt,name=beside,proto3" json:"beside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2770,6 +2772,13 @@ func (x *CanaryRun) GetHadPassed() bool {
 		return x.HadPassed
 	}
 	return false
+}
+
+func (x *CanaryRun) GetBeside() string {
+	if x != nil {
+		return x.Beside
+	}
+	return ""
 }
 
 type TrafficPolicy struct {
@@ -4717,6 +4726,8 @@ type Commit struct {
 	Canary *CanaryRun `protobuf:"bytes,100,opt,name=canary,proto3" json:"canary,omitempty"`
 	// For a culprit that a trial has convicted: the hosts or builders on which it failed there.
 	CulpritProvedBy []string `protobuf:"bytes,101,rep,name=culprit_proved_by,json=culpritProvedBy,proto3" json:"culprit_proved_by,omitempty"`
+	// For a culprit: the commits just before it that have no build, oldest first. The fault may have begun in any of them instead.
+	OtherCandidates []string `protobuf:"bytes,102,rep,name=other_candidates,json=otherCandidates,proto3" json:"other_candidates,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -4968,6 +4979,13 @@ func (x *Commit) GetCulpritProvedBy() []string {
 	return nil
 }
 
+func (x *Commit) GetOtherCandidates() []string {
+	if x != nil {
+		return x.OtherCandidates
+	}
+	return nil
+}
+
 var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
@@ -5192,7 +5210,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bCanaries\x12,\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xb1\x05\n" +
+	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xc9\x05\n" +
 	"\tCanaryRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -5215,7 +5233,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\acontrol\x18\x11 \x01(\bR\acontrol\x12\x1c\n" +
 	"\toutlasted\x18\x12 \x01(\bR\toutlasted\x12\x1d\n" +
 	"\n" +
-	"had_passed\x18\x13 \x01(\bR\thadPassed\"\\\n" +
+	"had_passed\x18\x13 \x01(\bR\thadPassed\x12\x16\n" +
+	"\x06beside\x18\x14 \x01(\tR\x06beside\"\\\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRESULT_PASSED\x10\x01\x12\x11\n" +
@@ -5417,7 +5436,7 @@ const file_fleet_proto_rawDesc = "" +
 	"built_from\x18\b \x01(\tR\tbuiltFrom\x12\x18\n" +
 	"\acontrol\x18\t \x01(\tR\acontrol\x12%\n" +
 	"\x0econtrol_failed\x18\n" +
-	" \x01(\bR\rcontrolFailed\"\xc3\b\n" +
+	" \x01(\bR\rcontrolFailed\"\xee\b\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -5452,7 +5471,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\ffirst_failed\x18\x14 \x01(\v2\x13.fleetwave.v1.StampR\vfirstFailed\x12\x1a\n" +
 	"\brebuilds\x18\x13 \x01(\rR\brebuilds\x12/\n" +
 	"\x06canary\x18d \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\x12*\n" +
-	"\x11culprit_proved_by\x18e \x03(\tR\x0fculpritProvedBy*\xa2\x01\n" +
+	"\x11culprit_proved_by\x18e \x03(\tR\x0fculpritProvedBy\x12)\n" +
+	"\x10other_candidates\x18f \x03(\tR\x0fotherCandidates*\xa2\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROLE_CONTROLLER\x10\x01\x12\x0e\n" +

@@ -122,6 +122,7 @@ type Command struct {
 	//	*Command_PrefetchNext
 	//	*Command_Depart
 	//	*Command_Rebuild
+	//	*Command_Publish
 	//	*Command_FinishRevert
 	//	*Command_StartRollout
 	//	*Command_OpenWave
@@ -491,6 +492,15 @@ func (x *Command) GetRebuild() *RebuildRequest {
 	return nil
 }
 
+func (x *Command) GetPublish() *PublishRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Publish); ok {
+			return x.Publish
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetFinishRevert() *FinishRevertRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_FinishRevert); ok {
@@ -795,6 +805,10 @@ type Command_Rebuild struct {
 	Rebuild *RebuildRequest `protobuf:"bytes,36,opt,name=rebuild,proto3,oneof"`
 }
 
+type Command_Publish struct {
+	Publish *PublishRequest `protobuf:"bytes,230,opt,name=publish,proto3,oneof"`
+}
+
 type Command_FinishRevert struct {
 	FinishRevert *FinishRevertRequest `protobuf:"bytes,136,opt,name=finish_revert,json=finishRevert,proto3,oneof"`
 }
@@ -939,6 +953,8 @@ func (*Command_PrefetchNext) isCommand_Kind() {}
 func (*Command_Depart) isCommand_Kind() {}
 
 func (*Command_Rebuild) isCommand_Kind() {}
+
+func (*Command_Publish) isCommand_Kind() {}
 
 func (*Command_FinishRevert) isCommand_Kind() {}
 
@@ -3364,7 +3380,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x93\x18\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xce\x18\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -3409,7 +3425,8 @@ const file_log_proto_rawDesc = "" +
 	"\rfinish_commit\x18! \x01(\v2!.fleetwave.v1.FinishCommitRequestH\x00R\ffinishCommit\x129\n" +
 	"\rprefetch_next\x18\" \x01(\v2\x12.fleetwave.v1.PickH\x00R\fprefetchNext\x12,\n" +
 	"\x06depart\x18# \x01(\v2\x12.fleetwave.v1.PickH\x00R\x06depart\x128\n" +
-	"\arebuild\x18$ \x01(\v2\x1c.fleetwave.v1.RebuildRequestH\x00R\arebuild\x12I\n" +
+	"\arebuild\x18$ \x01(\v2\x1c.fleetwave.v1.RebuildRequestH\x00R\arebuild\x129\n" +
+	"\apublish\x18\xe6\x01 \x01(\v2\x1c.fleetwave.v1.PublishRequestH\x00R\apublish\x12I\n" +
 	"\rfinish_revert\x18\x88\x01 \x01(\v2!.fleetwave.v1.FinishRevertRequestH\x00R\ffinishRevert\x12H\n" +
 	"\rstart_rollout\x18( \x01(\v2!.fleetwave.v1.StartRolloutRequestH\x00R\fstartRollout\x125\n" +
 	"\topen_wave\x18) \x01(\v2\x16.fleetwave.v1.OpenWaveH\x00R\bopenWave\x128\n" +
@@ -3715,135 +3732,137 @@ var file_log_proto_goTypes = []any{
 	(*ObserveCommitsRequest)(nil),   // 46: fleetwave.v1.ObserveCommitsRequest
 	(*FinishCommitRequest)(nil),     // 47: fleetwave.v1.FinishCommitRequest
 	(*RebuildRequest)(nil),          // 48: fleetwave.v1.RebuildRequest
-	(*FinishRevertRequest)(nil),     // 49: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 50: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 51: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 52: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 53: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 54: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 55: fleetwave.v1.Done
-	(*MemberList)(nil),              // 56: fleetwave.v1.MemberList
-	(Role)(0),                       // 57: fleetwave.v1.Role
-	(*Selector)(nil),                // 58: fleetwave.v1.Selector
-	(Cause)(0),                      // 59: fleetwave.v1.Cause
-	(*Run)(nil),                     // 60: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 61: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 62: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 63: fleetwave.v1.Access
-	(*Goal)(nil),                    // 64: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 65: fleetwave.v1.Rollout
-	(*Build)(nil),                   // 66: fleetwave.v1.Build
-	(*Commit)(nil),                  // 67: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 68: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 69: fleetwave.v1.Incident
-	(*Release)(nil),                 // 70: fleetwave.v1.Release
-	(CanaryRun_Result)(0),           // 71: fleetwave.v1.CanaryRun.Result
+	(*PublishRequest)(nil),          // 49: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 50: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 51: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 52: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 53: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 54: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 55: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 56: fleetwave.v1.Done
+	(*MemberList)(nil),              // 57: fleetwave.v1.MemberList
+	(Role)(0),                       // 58: fleetwave.v1.Role
+	(*Selector)(nil),                // 59: fleetwave.v1.Selector
+	(Cause)(0),                      // 60: fleetwave.v1.Cause
+	(*Run)(nil),                     // 61: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 62: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 63: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 64: fleetwave.v1.Access
+	(*Goal)(nil),                    // 65: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 66: fleetwave.v1.Rollout
+	(*Build)(nil),                   // 67: fleetwave.v1.Build
+	(*Commit)(nil),                  // 68: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 69: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 70: fleetwave.v1.Incident
+	(*Release)(nil),                 // 71: fleetwave.v1.Release
+	(CanaryRun_Result)(0),           // 72: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	32, // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	32, // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	33, // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	34, // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
-	2,  // 4: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	3,  // 5: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	34, // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	34, // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	35, // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
-	5,  // 9: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	36, // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	37, // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	38, // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	39, // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	40, // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	41, // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	42, // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	42, // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	42, // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	43, // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	44, // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	45, // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	6,  // 22: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	46, // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	47, // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	7,  // 25: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
-	7,  // 26: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	48, // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	49, // 28: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	50, // 29: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	8,  // 30: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	9,  // 31: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	10, // 32: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	11, // 33: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	51, // 34: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	52, // 35: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	53, // 36: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	12, // 37: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	13, // 38: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	14, // 39: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	34, // 40: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	54, // 41: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	22, // 42: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	55, // 43: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	34, // 44: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	56, // 45: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,  // 46: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	34, // 47: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	57, // 48: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	32, // 49: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	58, // 50: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	32, // 51: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	28, // 52: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	59, // 53: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	29, // 54: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	30, // 55: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	13, // 56: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	31, // 57: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	32, // 58: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	32, // 59: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	60, // 60: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	61, // 61: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,  // 62: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	32, // 63: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	34, // 64: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,  // 65: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	56, // 66: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	19, // 67: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	27, // 68: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	62, // 69: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	43, // 70: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	63, // 71: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	41, // 72: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	64, // 73: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	65, // 74: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	66, // 75: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	26, // 76: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	67, // 77: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	7,  // 78: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	25, // 79: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	17, // 80: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	24, // 81: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	16, // 82: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	68, // 83: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	15, // 84: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	69, // 85: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	23, // 86: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	20, // 87: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	70, // 88: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	21, // 89: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	70, // 90: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	32, // 91: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	68, // 92: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	69, // 93: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	59, // 94: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	32, // 95: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	71, // 96: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	68, // 97: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	70, // 98: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	99, // [99:99] is the sub-list for method output_type
-	99, // [99:99] is the sub-list for method input_type
-	99, // [99:99] is the sub-list for extension type_name
-	99, // [99:99] is the sub-list for extension extendee
-	0,  // [0:99] is the sub-list for field type_name
+	32,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	32,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	33,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	34,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	2,   // 4: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
+	3,   // 5: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
+	34,  // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	34,  // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	35,  // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	5,   // 9: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
+	36,  // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	37,  // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	38,  // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	39,  // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	40,  // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	41,  // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	42,  // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	42,  // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	42,  // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	43,  // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	44,  // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	45,  // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	6,   // 22: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	46,  // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	47,  // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	7,   // 25: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
+	7,   // 26: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	48,  // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	49,  // 28: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	50,  // 29: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	51,  // 30: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	8,   // 31: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	9,   // 32: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	10,  // 33: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	11,  // 34: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	52,  // 35: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	53,  // 36: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	54,  // 37: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	12,  // 38: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	13,  // 39: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	14,  // 40: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	34,  // 41: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	55,  // 42: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	22,  // 43: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	56,  // 44: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	34,  // 45: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	57,  // 46: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 47: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	34,  // 48: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	58,  // 49: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	32,  // 50: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	59,  // 51: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	32,  // 52: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	28,  // 53: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	60,  // 54: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	29,  // 55: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	30,  // 56: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	13,  // 57: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	31,  // 58: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	32,  // 59: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	32,  // 60: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	61,  // 61: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	62,  // 62: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 63: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	32,  // 64: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	34,  // 65: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 66: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	57,  // 67: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	19,  // 68: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	27,  // 69: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	63,  // 70: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	43,  // 71: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	64,  // 72: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	41,  // 73: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	65,  // 74: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	66,  // 75: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	67,  // 76: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	26,  // 77: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	68,  // 78: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	7,   // 79: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	25,  // 80: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	17,  // 81: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	24,  // 82: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	16,  // 83: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	69,  // 84: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	15,  // 85: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	70,  // 86: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	23,  // 87: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	20,  // 88: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	71,  // 89: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	21,  // 90: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	71,  // 91: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	32,  // 92: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	69,  // 93: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	70,  // 94: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	60,  // 95: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	32,  // 96: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	72,  // 97: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	69,  // 98: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	71,  // 99: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	100, // [100:100] is the sub-list for method output_type
+	100, // [100:100] is the sub-list for method input_type
+	100, // [100:100] is the sub-list for extension type_name
+	100, // [100:100] is the sub-list for extension extendee
+	0,   // [0:100] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -3882,6 +3901,7 @@ func file_log_proto_init() {
 		(*Command_PrefetchNext)(nil),
 		(*Command_Depart)(nil),
 		(*Command_Rebuild)(nil),
+		(*Command_Publish)(nil),
 		(*Command_FinishRevert)(nil),
 		(*Command_StartRollout)(nil),
 		(*Command_OpenWave)(nil),

@@ -87,6 +87,8 @@ const (
 	ControlListCommitsProcedure = "/fleetwave.v1.Control/ListCommits"
 	// ControlRebuildProcedure is the fully-qualified name of the Control's Rebuild RPC.
 	ControlRebuildProcedure = "/fleetwave.v1.Control/Rebuild"
+	// ControlPublishProcedure is the fully-qualified name of the Control's Publish RPC.
+	ControlPublishProcedure = "/fleetwave.v1.Control/Publish"
 	// ControlListHostsProcedure is the fully-qualified name of the Control's ListHosts RPC.
 	ControlListHostsProcedure = "/fleetwave.v1.Control/ListHosts"
 	// ControlChangeNodeProcedure is the fully-qualified name of the Control's ChangeNode RPC.
@@ -186,6 +188,8 @@ type ControlClient interface {
 	ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error)
 	// Builds a commit again whose build failed, or was rejected by a health verdict.
 	Rebuild(context.Context, *api.RebuildRequest) (*api.Done, error)
+	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
+	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
 	ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error)
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
@@ -352,6 +356,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("Rebuild")),
 			connect.WithClientOptions(opts...),
 		),
+		publish: connect.NewClient[api.PublishRequest, api.Done](
+			httpClient,
+			baseURL+ControlPublishProcedure,
+			connect.WithSchema(controlMethods.ByName("Publish")),
+			connect.WithClientOptions(opts...),
+		),
 		listHosts: connect.NewClient[api.ListHostsRequest, api.ListHostsResponse](
 			httpClient,
 			baseURL+ControlListHostsProcedure,
@@ -474,6 +484,7 @@ type controlClient struct {
 	getCommit        *connect.Client[api.GetCommitRequest, api.GetCommitResponse]
 	listCommits      *connect.Client[api.ListCommitsRequest, api.ListCommitsResponse]
 	rebuild          *connect.Client[api.RebuildRequest, api.Done]
+	publish          *connect.Client[api.PublishRequest, api.Done]
 	listHosts        *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
 	changeNode       *connect.Client[api.ChangeNodeRequest, api.Node]
 	createToken      *connect.Client[api.CreateTokenRequest, api.CreateTokenResponse]
@@ -681,6 +692,15 @@ func (c *controlClient) Rebuild(ctx context.Context, req *api.RebuildRequest) (*
 	return nil, err
 }
 
+// Publish calls fleetwave.v1.Control.Publish.
+func (c *controlClient) Publish(ctx context.Context, req *api.PublishRequest) (*api.Done, error) {
+	response, err := c.publish.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListHosts calls fleetwave.v1.Control.ListHosts.
 func (c *controlClient) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
 	response, err := c.listHosts.CallUnary(ctx, connect.NewRequest(req))
@@ -850,6 +870,8 @@ type ControlHandler interface {
 	ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error)
 	// Builds a commit again whose build failed, or was rejected by a health verdict.
 	Rebuild(context.Context, *api.RebuildRequest) (*api.Done, error)
+	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
+	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
 	ChangeNode(context.Context, *api.ChangeNodeRequest) (*api.Node, error)
 	CreateToken(context.Context, *api.CreateTokenRequest) (*api.CreateTokenResponse, error)
@@ -1012,6 +1034,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("Rebuild")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlPublishHandler := connect.NewUnaryHandlerSimple(
+		ControlPublishProcedure,
+		svc.Publish,
+		connect.WithSchema(controlMethods.ByName("Publish")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlListHostsHandler := connect.NewUnaryHandlerSimple(
 		ControlListHostsProcedure,
 		svc.ListHosts,
@@ -1152,6 +1180,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlListCommitsHandler.ServeHTTP(w, r)
 		case ControlRebuildProcedure:
 			controlRebuildHandler.ServeHTTP(w, r)
+		case ControlPublishProcedure:
+			controlPublishHandler.ServeHTTP(w, r)
 		case ControlListHostsProcedure:
 			controlListHostsHandler.ServeHTTP(w, r)
 		case ControlChangeNodeProcedure:
@@ -1275,6 +1305,10 @@ func (UnimplementedControlHandler) ListCommits(context.Context, *api.ListCommits
 
 func (UnimplementedControlHandler) Rebuild(context.Context, *api.RebuildRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Rebuild is not implemented"))
+}
+
+func (UnimplementedControlHandler) Publish(context.Context, *api.PublishRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Publish is not implemented"))
 }
 
 func (UnimplementedControlHandler) ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error) {

@@ -59,7 +59,7 @@ func (b *builder) work(ctx context.Context) {
 	failures := retryLog{log: b.log, what: "asking for a commit to build"}
 	for pause, backoff := time.Duration(0), minBackoff; wait.Sleep(ctx, pause); {
 		b.claiming.Lock()
-		claim, err := call(ctx, b.controllers.ClaimCommit, &api.ClaimCommitRequest{Unreadable: b.unreadable()})
+		claim, err := call(ctx, b.controllers.ClaimCommit, b.branches())
 		b.claiming.Unlock()
 		failures.note(ctx, err)
 		if claim.GetCommit() == nil {

@@ -174,23 +174,11 @@ type fleetStores struct {
 	client *client.Client
 }
 
-// commitRegistry adds the commit to each registration, so that hosts can fetch the build for the next train while it is
-// still being stored.
-type commitRegistry struct {
-	publish.Registry
-	job *api.ClaimCommitResponse
-}
-
-func (o commitRegistry) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
-	req.Commit, req.Attempt = o.job.Commit.Id, attemptNumber(o.job)
-	return o.Registry.RegisterBuild(ctx, req)
-}
-
 func (f fleetStores) publish(
 	ctx context.Context, job *api.ClaimCommitResponse, build *artifact.Source, bases []*artifact.Source,
 ) (func(context.Context) error, error) {
 	f.awaitTurn(ctx, job.Service.Name, job.Commit.Id)
-	p, err := publish.Register(ctx, commitRegistry{f.client, job}, f.id, job.Service.Name, build, bases...)
+	p, err := publish.Register(ctx, publish.ForCommit(f.client, job.Commit.Id, attemptNumber(job)), f.id, job.Service.Name, build, bases...)
 	if err != nil {
 		return nil, err
 	}

@@ -166,7 +166,7 @@ func (acceptingRegistry) RegisterBuild(context.Context, *api.RegisterBuildReques
 }
 
 func TestABuildIsRegisteredWithItsCommitAndAttempt(t *testing.T) {
-	registry := commitRegistry{acceptingRegistry{}, &api.ClaimCommitResponse{Commit: &api.Commit{Id: "abc", Rebuilds: 2}}}
+	registry := publish.ForCommit(acceptingRegistry{}, "abc", attemptNumber(&api.ClaimCommitResponse{Commit: &api.Commit{Rebuilds: 2}}))
 	req := &api.RegisterBuildRequest{}
 	if _, err := registry.RegisterBuild(t.Context(), req); err != nil || req.Commit != "abc" || req.Attempt != 3 {
 		t.Errorf("the request is %v, and the error %v", req, err)

@@ -29,6 +29,7 @@ type watcher struct {
 	source  *api.Source
 	head    atomic.Value // string: the controllers' newest commit, possibly outdated; only used to skip needless fetches
 	bases   atomic.Value // []string: the builds that outputs should be uploaded against, most needed first
+	read    atomic.Value // time.Time: when the controllers were last found to know the whole branch
 	failure atomic.Value // string: why the last poll failed, or ""
 	nudged  chan struct{}
 	stop    context.CancelFunc
@@ -90,17 +91,20 @@ func (b *builder) nudge(branch string) {
 	}
 }
 
-// unreadable says which services' branches cannot be followed, and why.
-func (b *builder) unreadable() map[string]string {
+// branches says when each service's branch was last read, and why any cannot be.
+func (b *builder) branches() *api.ClaimCommitRequest {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	reasons := map[string]string{}
+	report := &api.ClaimCommitRequest{Unreadable: map[string]string{}, ReadMsAgo: map[string]int64{}}
 	for name, w := range b.watchers {
 		if why, _ := w.failure.Load().(string); why != "" {
-			reasons[name] = why
+			report.Unreadable[name] = why
+		}
+		if read, ok := w.read.Load().(time.Time); ok {
+			report.ReadMsAgo[name] = time.Since(read).Milliseconds()
 		}
 	}
-	return reasons
+	return report
 }
 
 func (b *builder) watch(ctx context.Context, w *watcher) {
@@ -127,8 +131,12 @@ func (b *builder) watch(ctx context.Context, w *watcher) {
 
 // poll reports to the controllers any commits on the branch that they do not know yet.
 func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
-	if tip, err := remoteTip(ctx, b.dir, w.source); err != nil || tip == w.head.Load() {
+	began := time.Now()
+	if tip, err := remoteTip(ctx, b.dir, w.source); err != nil {
 		return err
+	} else if tip == w.head.Load() {
+		w.read.Store(began)
+		return nil
 	}
 	// Read the controllers' head before fetching the tip. In the other order, a commit that another builder reported in
 	// between would seem to have been removed by a force push.

@@ -122,8 +122,9 @@ func CheckService(s *api.Service) error {
 		need(src.Repository != "" && !strings.HasPrefix(src.Repository, "-"),
 			"source.repository must be a URL or path that git can fetch")
 		need(!strings.HasPrefix(src.Branch, "-"), "source.branch %q is not a branch name", src.Branch)
-		need(src.BuildCommand != "", "source.build is missing: give the command that builds the program")
-		need(filepath.IsLocal(src.Output), "source.output %q must be a path inside the checkout", src.Output)
+		need(src.BuildCommand != "" || src.Output == "" && src.VerifyCommand == "",
+			"source.build is missing: give the command that builds the program or, if your own CI builds it, leave out output and verify too")
+		need(src.BuildCommand == "" || filepath.IsLocal(src.Output), "source.output %q must be a path inside the checkout", src.Output)
 		need(src.BuildTimeoutMs > 0 && src.PollMs > 0, "source.timeout and source.poll must be positive")
 		need(api.Source_OnCulprit_name[int32(src.OnCulprit)] != "", "source.on_culprit must be wait or revert")
 		need(src.PushCredential == "" || filepath.IsAbs(src.PushCredential),

@@ -52,8 +52,9 @@ type Queue struct {
 	active   map[string]time.Duration
 	lastCall time.Duration
 
-	sourceErrors map[string]sourceError // by service
-	uploads      map[string]*uploads    // by service
+	branchRead   map[string]time.Duration // by service
+	sourceErrors map[string]sourceError   // by service
+	uploads      map[string]*uploads      // by service
 }
 
 type claimKey struct{ service, commit string }
@@ -83,6 +84,7 @@ func New(state *state.State, termBegan time.Duration, missing func(build string)
 		state: state, missing: missing, termBegan: termBegan, claims: map[claimKey]*Claim{},
 		reverting: map[string]*Claim{}, idle: map[string]time.Duration{}, uploads: map[string]*uploads{},
 		lastServed: map[string]time.Duration{}, active: map[string]time.Duration{}, sourceErrors: map[string]sourceError{},
+		branchRead: map[string]time.Duration{},
 	}
 }
 

@@ -21,7 +21,7 @@ func (q *Queue) ClaimRevert(at *api.Stamp, builder string) *api.RevertJob {
 		if claim := q.reverting[svc.Name()]; claim != nil && claim.Builder != builder && claim.expires > now {
 			continue
 		}
-		i := slices.IndexFunc(svc.Queue(), func(c *api.Commit) bool { return mayRevert(svc, c, builder) && !svc.MayBeFixed(c, nil) })
+		i := slices.IndexFunc(svc.Queue(), func(c *api.Commit) bool { return mayRevert(svc, c, builder) && !svc.MayBeFixed(now, c, nil) })
 		if i < 0 {
 			delete(q.reverting, svc.Name())
 			continue
@@ -40,12 +40,12 @@ func (q *Queue) lastRevert(svc *state.Service) time.Duration {
 }
 
 // ConfirmRevert answers a builder that is about to push the revert of a culprit and of the commits that conflict with it.
-func (q *Queue) ConfirmRevert(builder string, req *api.ExtendClaimRequest) *api.ExtendClaimResponse {
+func (q *Queue) ConfirmRevert(at *api.Stamp, builder string, req *api.ExtendClaimRequest) *api.ExtendClaimResponse {
 	svc, err := q.state.Service(req.Service)
 	if err != nil || !mayRevert(svc, svc.CommitByID(req.Commit), builder) {
 		return &api.ExtendClaimResponse{Lost: true}
 	}
-	return &api.ExtendClaimResponse{Wait: svc.MayBeFixed(svc.CommitByID(req.Commit), req.Conflicting)}
+	return &api.ExtendClaimResponse{Wait: svc.MayBeFixed(fleet.Millis(at.FleetMs), svc.CommitByID(req.Commit), req.Conflicting)}
 }
 
 // mayRevert is false for a frozen service, since an operator has then asked that nothing be changed.

@@ -22,16 +22,27 @@ type sourceError struct {
 	at      time.Duration
 }
 
-// Unreadable takes a builder's complete list of the services whose branch it cannot fetch, each with the error.
-func (q *Queue) Unreadable(at *api.Stamp, builder string, errors map[string]string) {
+// NoteBranches takes what a builder says about each service's branch: when it last read it, or why it cannot.
+func (q *Queue) NoteBranches(at *api.Stamp, builder string, report *api.ClaimCommitRequest) {
 	now := fleet.Millis(at.FleetMs)
 	for _, svc := range q.state.Services() {
+		if ago, read := report.ReadMsAgo[svc.Name()]; read {
+			q.branchRead[svc.Name()] = max(q.branchRead[svc.Name()], now-fleet.Millis(ago))
+		}
 		// One builder's error stays until that builder clears it or falls silent. Otherwise the status would alternate
 		// between the builders' reports.
 		if old := q.sourceErrors[svc.Name()]; old.builder == builder || old.message == "" || now > old.at+builderSilence {
-			q.sourceErrors[svc.Name()] = sourceError{builder, fleet.Line(errors[svc.Name()], maxSourceErrorBytes), now}
+			q.sourceErrors[svc.Name()] = sourceError{builder, fleet.Line(report.Unreadable[svc.Name()], maxSourceErrorBytes), now}
 		}
 	}
+}
+
+// BranchReadMsAgo returns how long ago the service's head was last known to be the tip of its branch, or nil if it has not been.
+func (q *Queue) BranchReadMsAgo(at *api.Stamp, svc *state.Service) *int64 {
+	if read, ok := q.branchRead[svc.Name()]; ok {
+		return new(at.FleetMs - read.Milliseconds())
+	}
+	return nil
 }
 
 // SourceProblem says why a service's new commits may be going unnoticed, or is empty. Without it, such a service would

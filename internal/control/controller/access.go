@@ -57,6 +57,7 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlStartRolloutProcedure:  deployers,
 	apiconnect.ControlRollbackProcedure:      deployers,
 	apiconnect.ControlRebuildProcedure:       deployers,
+	apiconnect.ControlPublishProcedure:       deployers,
 	apiconnect.ControlSteerProcedure:         deployers,
 	apiconnect.ControlApproveProcedure:       deployers,
 	apiconnect.ControlFreezeProcedure:        deployers,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -27,8 +28,9 @@ func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*
 	t, claim := termOf(ctx), &api.ClaimCommitResponse{}
 	waiting, cancel := context.WithTimeout(ctx, claimWait)
 	defer cancel()
+	noteBranches := sync.OnceFunc(func() { t.leader.NoteBranches(t.machine.now(), caller(ctx).Name, req) })
 	err := t.await(waiting, func() bool {
-		t.leader.Unreadable(t.machine.now(), caller(ctx).Name, req.Unreadable)
+		noteBranches()
 		svc, commit := t.leader.Claim(t.machine.now(), caller(ctx).Name)
 		if commit != nil {
 			claim = svc.BuildJob(commit)
@@ -45,7 +47,7 @@ func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*
 	if req.Revert {
 		// A push cannot be taken back, so it needs a leader with a majority, and a decision that is durable.
 		return read(ctx, func(t *term) (*api.ExtendClaimResponse, uint64, error) {
-			return t.leader.ConfirmRevert(caller(ctx).Name, req), t.state.DecidedIndex(), nil
+			return t.leader.ConfirmRevert(t.machine.now(), caller(ctx).Name, req), t.state.DecidedIndex(), nil
 		})
 	}
 	return readUnconfirmed(ctx, func(t *term) (*api.ExtendClaimResponse, uint64, error) {

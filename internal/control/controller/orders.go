@@ -99,6 +99,10 @@ func (control) Rebuild(ctx context.Context, req *api.RebuildRequest) (*api.Done,
 	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Rebuild{Rebuild: req}})
 }
 
+func (control) Publish(ctx context.Context, req *api.PublishRequest) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Publish{Publish: req}})
+}
+
 func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
 	cmd := &api.Command{Service: req.Service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}
 	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.RegisterBuildResponse, uint64, error) {

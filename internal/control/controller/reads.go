@@ -92,7 +92,7 @@ func describeService(ctx context.Context, t *term, svc *state.Service) *api.GetS
 	return &api.GetServiceResponse{
 		Service: visibleSpec(ctx, svc.Spec), Goal: svc.GoalView(), ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause,
 		Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()), PendingSettings: svc.PendingSettings(),
-		Stages: t.leader.Stages(svc), Bases: svc.BasesToFetch(),
+		Stages: t.leader.Stages(svc), Bases: svc.BasesToFetch(), BranchReadMsAgo: t.leader.BranchReadMsAgo(t.machine.now(), svc),
 	}
 }
 

@@ -54,6 +54,11 @@ func (r *rig) settle(culprits ...string) {
 	if running := r.leader.Status(r.Svc()).Canaries.Running; len(running) > 0 {
 		r.T.Errorf("the canaries are still at work: %v", running)
 	}
+	r.wantCulprits(culprits...)
+}
+
+func (r *rig) wantCulprits(culprits ...string) {
+	r.T.Helper()
 	if !slices.Equal(r.Culprits(), culprits) {
 		r.T.Errorf("the culprits are %v, and should be %v", r.Culprits(), culprits)
 	}

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 func TestTheStatusSaysWhyCommitsGoUnseen(t *testing.T) {
@@ -15,7 +17,7 @@ func TestTheStatusSaysWhyCommitsGoUnseen(t *testing.T) {
 		}
 	}
 	ask := func(builder, why string) {
-		r.leader.Unreadable(r.Stamp(), builder, map[string]string{service: why})
+		r.leader.NoteBranches(r.Stamp(), builder, &api.ClaimCommitRequest{Unreadable: map[string]string{service: why}})
 		r.leader.Claim(r.Stamp(), builder)
 	}
 	expect("") // Builders have yet to find a new leader.

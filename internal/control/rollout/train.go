@@ -197,6 +197,8 @@ func whyNotReady(svc *state.Service, e *state.Entry, gated bool) wait {
 		return waitf("the end of an incident: %s", fleet.Line(svc.Incident(api.Incident_KIND_BUILDS).Reason, fleet.MaxTroubleBytes))
 	case fault != nil && fault.Suspect && fault.CulpritBecause == "" && (e.Failing() || e.Ahead):
 		return waitf("the trial of commit %s (%s)", fleet.Short(fault.Id), fault.Subject)
+	case e.Status == state.Unbuilt && svc.BuildsElsewhere():
+		return waitf("CI to publish a build of commit %s, or of a later one", fleet.Short(e.Id))
 	case e.Status == state.Unbuilt || e.Status == state.Conflicting || len(e.Without) > 0 && !e.Ahead && !svc.MayPrefetch(e.Commit):
 		return waitf("commit %s to be built", fleet.Short(e.Id))
 	case gated && svc.Shippable(e.Commit):

@@ -159,6 +159,8 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 		return "staged", "hosts are fetching the build that will carry it, for the next rollout"
 	case claim != nil && c.Built == nil:
 		return "building", claim.Builder + " is building it"
+	case c.Built == nil && svc.BuildsElsewhere():
+		return explainMissingBuild(svc, c)
 	case c.Built == nil:
 		return "waiting", "it is waiting for a builder"
 	case svc.Running() != nil:
@@ -166,6 +168,20 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 	default:
 		return "built", "the train is waiting for " + cmp.Or(waiting, "its next step")
 	}
+}
+
+// explainMissingBuild says whom a commit is waiting for, when CI has published no build of it.
+func explainMissingBuild(svc *state.Service, c *api.Commit) (stage, explanation string) {
+	for _, later := range svc.Queue() {
+		if slices.Contains(later.OtherCandidates, c.Id) {
+			return "held", fmt.Sprintf("CI has published no build of it, so it may have caused the failure of commit %s, and ships with the fix",
+				fleet.Short(later.Id))
+		}
+		if later.Seq > c.Seq && svc.MayPrefetch(later) {
+			return "built", fmt.Sprintf("CI has published no build of it, but that of commit %s contains it", fleet.Short(later.Id))
+		}
+	}
+	return "waiting", "it is waiting for CI to publish a build of it, or of a later commit"
 }
 
 // explainRevert says what reverted a commit, why, and what its author has to do.

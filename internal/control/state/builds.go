@@ -45,6 +45,11 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 	if req.SizeBytes < 0 {
 		return reject(Invalid, "a build's size cannot be negative")
 	}
+	if req.Commit != "" && (svc.BuildsElsewhere() || req.Attempt == 0) {
+		if _, err := s.commitToPublish(svc, req.Commit, req.Build); err != nil {
+			return err
+		}
+	}
 
 	// Registering a build again resets its age, so that it is not collected during the upload.
 	b := svc.Build(req.Build)

@@ -242,6 +242,7 @@ func (s *State) endCanaryRound(svc *Service, cmd *api.Command, end *api.EndCanar
 		runs = append(runs, run)
 	}
 	if len(runs) == 2 {
+		runs[0].Beside = runs[1].Commit
 		runs[0].Outlasted = runs[0].Result == api.CanaryRun_RESULT_FAILED && len(runs[1].FailedOn) == 0 &&
 			!onSide(round.Sides[1], end.Sides[1].HealthyHosts).IsEmpty()
 	}
@@ -356,6 +357,9 @@ func (svc *Service) OnTrial(round *api.CanaryRound) bool {
 // convict bars a suspect's build, and rolls it back if an operator has sent it ahead of the canaries.
 func (s *State) convict(svc *Service, cmd *api.Command, round *api.CanaryRound, provedBy []string, failure string) {
 	suspect, parent := round.Sides[0].Release, round.Sides[1].Release
+	if len(svc.line.Entry(svc.CommitByID(suspect.Commit)).Skips) > 0 {
+		return // The fault may be in a commit that has no build. If one comes yet, there can be another trial.
+	}
 	reason := fmt.Sprintf("it failed both rounds of a trial beside its parent %s, which did not: %s", fleet.Short(parent.Commit), failure)
 	if r := svc.Running(); r.GetRelease().GetBuild() == suspect.Build {
 		s.withdraw(svc, withdrawal{bad: r, cause: api.Cause_CAUSE_VERDICT, reason: reason, decided: cmd.Decided})

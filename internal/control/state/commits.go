@@ -193,7 +193,7 @@ func (svc *Service) worthRebuilding(c *api.Commit) bool {
 // paths, the commits that have been ignored since the last build may matter after all.
 func (svc *Service) sourceChanged(next *api.Source) {
 	for _, c := range svc.Queue() {
-		if svc.worthRebuilding(c) {
+		if svc.worthRebuilding(c) && next.GetBuildCommand() != "" {
 			svc.startAfresh(c)
 		}
 	}
@@ -229,7 +229,7 @@ func (s *State) rebuild(svc *Service, by string, req *api.RebuildRequest) error 
 // It is also so for a build that is needed and not in stores of two regions, because the only copy may have been lost.
 func (svc *Service) MayBuild(c *api.Commit) bool {
 	switch e := svc.line.Entry(c); {
-	case e == nil || e.Urgency == Needless || e.Convicted:
+	case e == nil || e.Urgency == Needless || e.Convicted || svc.BuildsElsewhere():
 		return false
 	case e.Status == BuildFailed:
 		// One failure may be an accident, which would hide the fix if the commit is one.
@@ -256,7 +256,7 @@ func (svc *Service) awaited(e *Entry) bool {
 // WorthRetrying reports whether a failing entry that can have no trial should be tried again from time to time. If the newest
 // commit failed by accident, nothing else would ever ship it.
 func (svc *Service) WorthRetrying(e *Entry) bool {
-	return e == svc.line.Head() && e.Seq > svc.ShippedSeq && !e.Convicted && !e.Ahead && (e.Fault == nil || !e.Fault.Suspect)
+	return e == svc.line.Head() && e.Seq > svc.ShippedSeq && !e.Convicted && !e.lostToEarlierBuild() && !e.Ahead && (e.Fault == nil || !e.Fault.Suspect)
 }
 
 // BuildJob returns what a builder needs to know to build a commit. A suspect is built beside its parent.

@@ -124,7 +124,7 @@ func (svc *Service) GoalView() *api.GoalView {
 func Bookkeeping(cmd *api.Command) bool {
 	switch cmd.Kind.(type) {
 	case *api.Command_RegisterBuild, *api.Command_BuildStored, *api.Command_ObserveCommits, *api.Command_FinishCommit,
-		*api.Command_Rebuild, *api.Command_PrefetchNext, *api.Command_Freeze, *api.Command_Thaw, *api.Command_LiftBar,
+		*api.Command_Rebuild, *api.Command_Publish, *api.Command_PrefetchNext, *api.Command_Freeze, *api.Command_Thaw, *api.Command_LiftBar,
 		*api.Command_Notified, *api.Command_Approve, *api.Command_FinishRevert:
 		return true
 	}

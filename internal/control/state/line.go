@@ -53,8 +53,10 @@ type Entry struct {
 	Urgency Urgency
 	// Canaries is the standing of its build.
 	Canaries Standing
-	// Parent has all that this entry has, except its own change. It may be nil.
+	// Parent has all that this entry has, except its own change and those that it skips. It may be nil.
 	Parent *Entry
+	// Skips are the ids of the commits in between, for which CI has published no build.
+	Skips []string
 	// Fault is the nearest earlier entry in which a failure began that this one has not been shown to be free of, or nil.
 	Fault *Entry
 	// Suspect means that it failed where its parent did not, and is to have a trial.
@@ -157,12 +159,15 @@ func (w *walk) next(c *api.Commit) *Entry {
 		return e.fixes(f) || f.Fixed && c.Seq > w.svc.ShippedSeq
 	})
 	e.Parent, e.Fault, w.parent = w.parent, at(w.faults, len(w.faults)-1), e
+	if w.svc.BuildsElsewhere() {
+		e.skipUnbuilt()
+	}
 
 	sameTest := func(f *Entry) bool { return (f.Status == BuildFailed) == (e.Status == BuildFailed) }
 	switch {
 	case !e.Failing():
 	case e.Convicted || !slices.ContainsFunc(w.faults, sameTest):
-		e.Suspect = !e.Convicted && e.failedWhereItsParentDidNot()
+		e.Suspect = !e.Convicted && e.failedWhereItsParentDidNot() && !(w.svc.BuildsElsewhere() && e.Status == BuildFailed) && !e.lostToEarlierBuild()
 		e.Fixed = c.Seq <= w.svc.ShippedSeq
 		w.faults = append(w.faults, e)
 	default:
@@ -216,7 +221,7 @@ func (w *walk) ahead(e *Entry) *Entry {
 			accused = append(accused, f.Commit)
 		}
 	}
-	if len(accused) < len(w.faults) || e.Seq <= w.svc.ShippedSeq {
+	if len(accused) < len(w.faults) || e.Seq <= w.svc.ShippedSeq || w.svc.BuildsElsewhere() {
 		return e
 	}
 	ahead := w.examine(e.Commit, w.leftOut(accused...))
@@ -336,10 +341,23 @@ func (svc *Service) showLine() {
 		c.Canary = cmp.Or(e.Canaries.Running, e.Canaries.Last, at(runs, len(runs)-1))
 
 		named := c.CulpritBecause != ""
-		if c.CulpritBecause, c.CulpritProvedBy = svc.accusation(e); c.CulpritBecause != "" && !named {
+		c.CulpritBecause, c.CulpritProvedBy = svc.accusation(e)
+		if c.OtherCandidates = nil; c.CulpritBecause != "" && e.Status != BuildFailed && len(e.Skips) > 0 {
+			c.OtherCandidates = e.Skips[max(0, len(e.Skips)-maxNamedCommits):]
+			c.CulpritBecause += fmt.Sprintf(". The fault may instead have begun in a commit that has no build: %s", shortIDs(c.OtherCandidates))
+		}
+		if c.CulpritBecause != "" && !named {
 			svc.announce(fmt.Sprintf("%s-blamed-%d", fleet.Short(c.Id), svc.ChangedIndex), &api.Notice{Type: "commit.blamed", Commit: c.Id})
 		}
 	}
+}
+
+func shortIDs(ids []string) string {
+	short := make([]string, len(ids))
+	for i, id := range ids {
+		short[i] = fleet.Short(id)
+	}
+	return strings.Join(short, ", ")
 }
 
 // likelyAfter is how many runs a suspect must fail to be named, where too few canaries are left for a trial.
@@ -360,7 +378,11 @@ func (svc *Service) accusation(e *Entry) (because string, provedBy []string) {
 			strings.Join(builders, " and ")), builders
 	case e.Convicted:
 		return e.bar.Reason, e.bar.ProvedBy
+	case e.Status == BuildFailed && svc.BuildsElsewhere() && (e.Fault == nil || e.Fault.Status != BuildFailed):
+		return e.attempts.failures[0].Builder + " reported that its build failed", nil
 	case e.Ahead || e.Parent == nil || svc.Incident(api.Incident_KIND_PROGRAMS) != nil && e.CulpritBecause == "":
+	case e.lostToEarlierBuild():
+		return fmt.Sprintf("it is the likely culprit: it failed both rounds of a trial beside the earlier commit %s: %s", parent, e.Canaries.Last.Reason), nil
 	case e.Status == Barred && svc.parentOutdid(e.Parent, e.bar):
 		return fmt.Sprintf("it is the likely culprit: its parent %s succeeded, and %s", parent, e.bar.Reason), nil
 	case e.Suspect && e.Parent.Status == Passed && len(alone) >= likelyAfter:

@@ -120,7 +120,7 @@ func (svc *Service) mayYetRun(e *Entry) (builds []string) {
 
 // awaitsCommit reports whether a build's builder has yet to finish. The stores can report the build before it does.
 func (s *State) awaitsCommit(svc *Service, b *api.Build) bool {
-	if s.Node(b.RegisteredBy).GetRole() != api.Role_ROLE_BUILDER || len(svc.runsOf[b.Id]) > 0 {
+	if s.Node(b.RegisteredBy).GetRole() != api.Role_ROLE_BUILDER && !svc.BuildsElsewhere() || len(svc.runsOf[b.Id]) > 0 {
 		return false
 	}
 	for _, c := range slices.Backward(svc.Commits) {

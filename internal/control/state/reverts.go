@@ -50,6 +50,8 @@ func (s *State) whyNotRevert(svc *Service, e *Entry) string {
 		}
 	}
 	switch {
+	case len(e.Skips) > 0 && e.Status != BuildFailed:
+		return "an earlier commit that has no build may be at fault instead: revert whichever is"
 	case !e.Convicted:
 		return "only a trial can convict a commit, and this one can have none: revert it yourself if it is at fault"
 	case slices.ContainsFunc(e.Reverts, func(id string) bool { return svc.CommitByID(id).GetRevertedWith() != "" }):
@@ -76,14 +78,14 @@ func (svc *Service) RevertPending(c *api.Commit) bool {
 
 // MayBeFixed reports whether a revert must wait for a later commit that could be the fix. That is one which the revert would
 // take out too, or the only one that has yet to be tried. A busy branch always has several, and does not wait for those.
-func (svc *Service) MayBeFixed(culprit *api.Commit, conflicting []string) bool {
+func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicting []string) bool {
 	var untried, lastFailed uint64
 	for _, e := range svc.line {
 		switch {
 		case e.Seq <= culprit.Seq:
 		case e.Ahead || e.Failing() || e.Status == Conflicting || e.Canaries.Cancelled > 0:
 			lastFailed, untried = e.Seq, 0
-		case e.Status == Unbuilt || e.Status == Untried:
+		case e.Status == Unbuilt && svc.awaitsBuild(e, now) || e.Status == Untried:
 			untried++
 		}
 	}

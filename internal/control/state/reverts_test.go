@@ -230,7 +230,7 @@ func TestACulpritWhoseFixHasPassedTheCanariesIsNotReverted(t *testing.T) {
 	l.Built("fix")
 	trial(l, "suspect", fails, outlasts, fails, outlasts)
 	fix := l.Svc().CommitByID("fix")
-	if !pending(l, "suspect") || l.Svc().Shippable(fix) || !l.Svc().MayBeFixed(l.Svc().CommitByID("suspect"), nil) {
+	if !pending(l, "suspect") || l.Svc().Shippable(fix) || !l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("suspect"), nil) {
 		t.Fatalf("while the fix is untried, the commits are %v", l.Svc().Commits)
 	}
 	try(l, "fix", passes)
@@ -243,7 +243,9 @@ func TestARevertWaitsForAConflictingCommitButNotForABusyBranch(t *testing.T) {
 	l := reverting(t, 10)
 	l.Merge("bad", "conflicts", "other", "another")
 	l.Broke("bad")
-	waits := func(conflicting ...string) bool { return l.Svc().MayBeFixed(l.Svc().CommitByID("bad"), conflicting) }
+	waits := func(conflicting ...string) bool {
+		return l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("bad"), conflicting)
+	}
 	if waits() || !waits("conflicts") || !waits("not yet seen") {
 		t.Errorf("it waits: %v, %v, %v", waits(), waits("conflicts"), waits("not yet seen"))
 	}

@@ -236,6 +236,8 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.finishCommit(svc, cmd.By, kind.FinishCommit)
 	case *api.Command_FinishRevert:
 		return nil, s.finishRevert(svc, cmd.By, kind.FinishRevert)
+	case *api.Command_Publish:
+		return nil, s.publish(svc, cmd.By, kind.Publish)
 	case *api.Command_Rebuild:
 		return nil, s.rebuild(svc, cmd.By, kind.Rebuild)
 	case *api.Command_PrefetchNext:

@@ -38,6 +38,23 @@ type Registry interface {
 	GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error)
 }
 
+// ForCommit returns a Registry that says which commit each build is of. A builder gives the number of its attempt, so that hosts can
+// fetch the build while it is still being stored. Any other publisher gives zero.
+func ForCommit(registry Registry, commit string, attempt uint32) Registry {
+	return commitRegistry{registry, commit, attempt}
+}
+
+type commitRegistry struct {
+	Registry
+	commit  string
+	attempt uint32
+}
+
+func (r commitRegistry) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
+	req.Commit, req.Attempt = r.commit, r.attempt
+	return r.Registry.RegisterBuild(ctx, req)
+}
+
 // A Publication is a build that the controllers have signed, so that stores will accept it.
 type Publication struct {
 	Build string

@@ -60,7 +60,7 @@ func (b *builderNode) revert(repository Reverter, service, culprit string, then 
 	}
 	claim := &api.ExtendClaimRequest{Service: service, Commit: culprit, Revert: true, Conflicting: repository.Conflicting(service, culprit)}
 	b.call(func(t *Term, reply func(func())) {
-		if answer := t.driver.Leader.ConfirmRevert(b.Name, claim); answer.Lost || answer.Wait {
+		if answer := t.driver.Leader.ConfirmRevert(t.stamp(), b.Name, claim); answer.Lost || answer.Wait {
 			reply(func() { b.After(pollEvery, then) })
 			return
 		}

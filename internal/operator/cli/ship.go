@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"time"
@@ -23,14 +24,13 @@ const abortTimeout = 15 * time.Second
 
 func (a *app) shipCommand() *cobra.Command {
 	var (
-		request         api.StartRolloutRequest
-		detach          bool
-		base            string
-		image, platform string
+		request api.StartRolloutRequest
+		detach  bool
+		program programFlags
 	)
 	c := a.order("ship [PATH]", "Roll out a program built elsewhere, and follow it to its end",
 		func(ctx context.Context, key string, args []string) error {
-			if chosen := len(args) + min(len(image), 1) + min(len(request.Build), 1) + min(len(request.Commit), 1); chosen != 1 {
+			if chosen := len(args) + min(len(program.image), 1) + min(len(request.Build), 1) + min(len(request.Commit), 1); chosen != 1 {
 				return usageError("give one of PATH, --image, --build and --commit")
 			}
 			request.Key = key
@@ -38,35 +38,26 @@ func (a *app) shipCommand() *cobra.Command {
 			defer view.close()
 
 			var (
-				rollout *api.Rollout
-				upload  func(context.Context) error
-				err     error
+				rollout     *api.Rollout
+				publication *publish.Publication
+				err         error
 			)
-			if image != "" {
-				scratch, err := os.MkdirTemp("", "fleetwave-image")
-				if err != nil {
+			if request.Build == "" && request.Commit == "" {
+				defer program.cleanUp()
+				if publication, err = a.register(ctx, a.client, request.Service, args, &program, view); err != nil {
 					return err
 				}
-				defer os.RemoveAll(scratch)
-				args = []string{""}
-				if args[0], base, err = a.unpackImages(ctx, request.Service, image, base, platform, scratch); err != nil {
-					return err
-				}
-			}
-			if len(args) > 0 {
-				if request.Build, upload, err = a.register(ctx, request.Service, args[0], base, view); err != nil {
-					return err
-				}
+				request.Build = publication.Build
 			}
 
 			// Hosts can fetch a build while it is being uploaded, so the upload and the rollout start together.
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			uploaded := make(chan error, 1)
-			if upload == nil {
+			if publication == nil {
 				uploaded <- nil
 			} else {
-				go func() { uploaded <- upload(ctx) }()
+				go func() { uploaded <- uploadForRollout(ctx, publication, view) }()
 			}
 			if rollout, err = a.client.StartRollout(ctx, &request); err != nil {
 				return orderError(err, key)
@@ -79,11 +70,9 @@ func (a *app) shipCommand() *cobra.Command {
 			return a.follow(ctx, rollout, uploaded, detach, view)
 		})
 	a.serviceFlag(c, &request.Service, "the `service` to roll out")
-	c.Flags().StringVar(&image, "image", "", "instead of PATH, a container `image`: a name in a registry, an OCI layout or a docker save file")
-	c.Flags().StringVar(&platform, "platform", "linux/"+runtime.GOARCH, "the hosts' `platform`, for an image that has several")
+	program.addTo(c)
 	c.Flags().StringVar(&request.Build, "build", "", "instead of PATH, a `build` that the stores have")
 	c.Flags().StringVar(&request.Commit, "commit", "", "instead of PATH, a built `commit` to send ahead of the queue")
-	c.Flags().StringVar(&base, "base", "", "the `path` of a program that was shipped earlier; only the differences from it are uploaded")
 	c.Flags().BoolVar(&request.IfIdle, "if-idle", false, "refuse, rather than overtake a rollout that is running")
 	c.Flags().BoolVar(&request.DespiteFreeze, "despite-freeze", false, "go ahead although the service is frozen")
 	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once the stores have the build, without waiting for the rollout to end")
@@ -102,43 +91,92 @@ func (a *app) missingServers() string {
 	return ""
 }
 
-// register makes the program at path known to the fleet, and returns its hash and a function that uploads it.
-func (a *app) register(ctx context.Context, service, path, basePath string, view *progress) (build string,
-	upload func(context.Context) error, err error) {
+// programFlags say where `ship` and `publish` find a program, and an earlier one to send it as a delta against.
+type programFlags struct {
+	image, platform string
+	base, baseCache string
+	scratch         string // a temporary folder for unpacked images, or empty
+}
+
+func (f *programFlags) addTo(c *cobra.Command) {
+	c.Flags().StringVar(&f.image, "image", "", "instead of PATH, a container `image`: a name in a registry, an OCI layout or a docker save file")
+	c.Flags().StringVar(&f.platform, "platform", "linux/"+runtime.GOARCH, "the hosts' `platform`, for an image that has several")
+	c.Flags().StringVar(&f.base, "base", "", "the `path` of a program that was shipped earlier; only the differences from it are uploaded")
+	c.Flags().StringVar(&f.baseCache, "fetch-base", "",
+		"download the build that hosts run into this `folder`, or update it there, and upload only the differences from it")
+}
+
+func (f *programFlags) cleanUp() { _ = os.RemoveAll(f.scratch) }
+
+// register makes a program known to the fleet. Args has its path, unless it is an image.
+func (a *app) register(ctx context.Context, registry publish.Registry, service string, args []string, f *programFlags, view *progress) (
+	_ *publish.Publication, err error) {
 	go publish.Connect(ctx, a.client)
-	source, err := cut(path)
+	fetched := make(chan []*artifact.Source, 1)
+	go func() { fetched <- a.fetchBase(ctx, service, f.baseCache) }()
+	basePath := f.base
+	if f.image != "" {
+		if f.scratch, err = os.MkdirTemp("", "fleetwave-image"); err != nil {
+			return nil, err
+		}
+		args = []string{""}
+		if args[0], basePath, err = a.unpackImages(ctx, service, f.image, f.base, f.platform, f.scratch); err != nil {
+			return nil, err
+		}
+	}
+	source, err := cut(args[0])
 	if err != nil {
-		return "", nil, err
+		return nil, err
 	}
 	for _, warning := range source.Warnings() {
 		view.line("Warning: %s.", warning)
 	}
-	var bases []*artifact.Source
+	bases := <-fetched
 	if basePath != "" {
 		base, err := artifact.Cut(basePath)
 		if err != nil {
-			return "", nil, err
+			return nil, err
 		}
 		bases = append(bases, base)
 	}
-	publication, err := publish.Register(ctx, a.client, a.id, service, source, bases...)
+	publication, err := publish.Register(ctx, registry, a.id, service, source, bases...)
 	if err != nil {
 		// Even if the build was registered, no rollout has been requested.
-		return "", nil, refusedError(err)
+		return nil, refusedError(err)
 	}
 	if basePath != "" && !publication.SendsDeltas() {
 		view.line("Warning: the stores do not have the program at %s, so the upload cannot be a delta against it.", basePath)
 	}
-	return publication.Build, func(ctx context.Context) error {
-		if err := publication.Upload(ctx, view.uploading); err != nil {
-			return err
-		}
-		// One store has it now, so the rollout can do without this process, and a failure from here on does not end it.
-		if err := publication.AwaitReady(ctx); err != nil && ctx.Err() == nil {
-			view.line("The build is not known to be in two regions yet: %s", client.Message(err))
-		}
+	return publication, nil
+}
+
+func uploadForRollout(ctx context.Context, publication *publish.Publication, view *progress) error {
+	if err := publication.Upload(ctx, view.uploading); err != nil {
+		return err
+	}
+	// One store has it now, so the rollout can do without this process, and a failure from here on does not end it.
+	if err := publication.AwaitReady(ctx); err != nil && ctx.Err() == nil {
+		view.line("The build is not known to be in two regions yet: %s", client.Message(err))
+	}
+	return nil
+}
+
+// fetchBase returns the service's base after fetching it into a folder, if one is given. Without a base the upload is only larger.
+func (a *app) fetchBase(ctx context.Context, service, folder string) []*artifact.Source {
+	if folder == "" {
 		return nil
-	}, nil
+	}
+	bases := &publish.Bases{Dir: filepath.Join(folder, service)}
+	answer, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service})
+	if len(answer.GetBases()) > 0 {
+		if err = a.client.RefreshMemberList(ctx); err == nil {
+			err = bases.Fetch(ctx, a.id, answer.Bases[0])
+		}
+	}
+	if err != nil && ctx.Err() == nil {
+		fmt.Fprintf(a.stderr, "Warning: going on without a base: %s.\n", client.Message(err))
+	}
+	return bases.Held()
 }
 
 func cut(path string) (*artifact.Source, error) {

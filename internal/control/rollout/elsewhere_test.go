@@ -1,0 +1,132 @@
+package rollout_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// newCIRig returns a fleet with canaries that reverts culprits, and gets its builds from CI.
+func newCIRig(t *testing.T) *rig {
+	r := newCanaryRig(t, 4, 2)
+	spec := proto.CloneOf(r.Svc().Spec)
+	spec.Source.BuildCommand, spec.Source.Output, spec.Source.OnCulprit = "", "", api.Source_ON_CULPRIT_REVERT
+	r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	return r
+}
+
+func (r *rig) publish(ids ...string) {
+	r.T.Helper()
+	for _, id := range ids {
+		r.Must(&api.Command{By: "ci", Kind: &api.Command_Publish{Publish: &api.PublishRequest{Commit: id, Build: r.Publish(id)}}})
+	}
+}
+
+func (r *rig) revertsWanted() (ids []string) {
+	for _, c := range r.Svc().Commits {
+		if r.Svc().RevertWanted(c) {
+			ids = append(ids, c.Id)
+		}
+	}
+	return ids
+}
+
+func (r *rig) explain(id string) string {
+	return r.leader.Where(r.Stamp(), r.Svc(), r.Svc().CommitByID(id)).Explanation
+}
+
+// Any of six commits may bring a fault, and builds come in any order, twice or never.
+func TestWhateverCIPublishesTheNewestSoundBuildShips(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r, random, ids := newCIRig(t), rand.New(rand.NewPCG(seed, 0)), commits(1, 6)
+			bad := random.IntN(len(ids) + 1)
+			r.crashes = is(ids[bad:]...)
+			r.Merge(ids...)
+			published := map[int]bool{-1: true}
+			for range 7 {
+				i := random.IntN(len(ids))
+				published[i] = true
+				r.publish(ids[i])
+				r.runFor(time.Duration(random.IntN(8000)) * time.Millisecond)
+			}
+			r.runFor(3 * time.Minute)
+
+			newestSound, firstBad := bad-1, bad
+			for ; !published[newestSound]; newestSound-- {
+			}
+			for ; firstBad < len(ids) && !published[firstBad]; firstBad++ {
+			}
+			if want := append([]string{"base"}, ids...)[newestSound+1]; r.Svc().Stable().Commit != want {
+				t.Errorf("%s is live, and not %s", r.Svc().Stable().Commit, want)
+			}
+			var culprits, reverts []string
+			if firstBad < len(ids) {
+				culprits = ids[firstBad : firstBad+1]
+				if others := ids[newestSound+1 : firstBad]; len(others) == 0 {
+					reverts = culprits
+				} else if named := r.Svc().CommitByID(culprits[0]).OtherCandidates; !slices.Equal(named, others) {
+					t.Errorf("the other candidates are %v, and not %v", named, others)
+				}
+			}
+			if r.wantCulprits(culprits...); !slices.Equal(r.revertsWanted(), reverts) {
+				t.Errorf("%v are to be reverted, and not %v", r.revertsWanted(), reverts)
+			}
+			if _, c := r.leader.Claim(r.Stamp(), "builder"); c != nil {
+				t.Errorf("a builder was given %v", c)
+			}
+		})
+	}
+}
+
+func TestOfTwoFaultsThatOverlapTheSecondIsOnlyNamed(t *testing.T) {
+	r := newCIRig(t)
+	r.crashes = is("first", "second", "revert")
+	r.Merge("first", "second")
+	r.publish("first", "second")
+	r.runUntil("a revert", func() bool { return r.leader.ClaimRevert(r.Stamp(), "builder") != nil })
+	r.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: &api.ObserveCommitsRequest{
+		After: "second", Commits: []*api.Commit{{Id: "revert", Reverts: []string{"first"}}},
+	}}})
+	r.publish("revert")
+	r.settle("first", "revert")
+	if named := r.Svc().CommitByID("revert").OtherCandidates; !slices.Equal(named, []string{"second"}) || r.revertsWanted() != nil {
+		t.Errorf("the other candidates are %v, and %v are to be reverted", named, r.revertsWanted())
+	}
+}
+
+func TestAFailureThatCIReportsNamesTheCommitAndRevertsNothing(t *testing.T) {
+	r := newCIRig(t)
+	r.Merge("broken", "on-top")
+	if r.runFor(time.Second); !strings.Contains(r.explain("broken"), "CI") || !strings.Contains(r.waitingFor(), "CI") {
+		t.Errorf("the commit says %q, and the service %q", r.explain("broken"), r.waitingFor())
+	}
+	for _, id := range []string{"on-top", "broken"} {
+		r.Must(&api.Command{By: "ci", Kind: &api.Command_Publish{Publish: &api.PublishRequest{Commit: id, Failure: "tests failed"}}})
+	}
+	if r.settle("broken"); r.revertsWanted() != nil || !strings.Contains(r.explain("broken"), "tests failed") {
+		t.Errorf("%v are to be reverted, and the commit says %q", r.revertsWanted(), r.explain("broken"))
+	}
+	r.publish("broken") // The job was run again.
+	r.untilShipped("broken")
+}
+
+func TestARevertDoesNotWaitForEverForABuildThatMayBeTheFix(t *testing.T) {
+	r := newCIRig(t)
+	r.crashes = is("bad")
+	r.Merge("bad", "never-built")
+	r.publish("bad")
+	seen := r.Time
+	r.runUntil("a revert", func() bool { return r.leader.ClaimRevert(r.Stamp(), "builder") != nil })
+	if waited := r.Time - seen; waited < fleet.Millis(r.Svc().Spec.Source.BuildTimeoutMs) {
+		t.Errorf("it waited only %v", waited)
+	}
+}

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/publish"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+// branchLag is how far the repository that builders read may be behind the one that CI has read.
+const branchLag = 3 * time.Second
+
+func (a *app) publishCommand() *cobra.Command {
+	var (
+		request api.PublishRequest
+		program programFlags
+		follow  bool
+		timeout time.Duration
+	)
+	c := a.order("publish [PATH]", "Hand over the build that CI has made of a commit",
+		func(ctx context.Context, key string, args []string) error {
+			if len(args)+min(len(program.image), 1)+min(len(request.Failure), 1) != 1 {
+				return usageError("give one of PATH, --image and --failed")
+			}
+			request.Key = key
+			began := time.Now()
+			limited, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			if err := a.publishCommit(limited, &request, args, &program); err != nil {
+				return err
+			}
+			where := &api.GetCommitRequest{Service: request.Service, Commit: request.Commit}
+			if follow {
+				return a.awaitCommit(ctx, where, timeout-time.Since(began))
+			}
+			found, err := a.client.GetCommit(ctx, where)
+			if err != nil {
+				return err
+			}
+			return a.show(found, func() { a.printCommit(found) })
+		})
+	a.serviceFlag(c, &request.Service, "the `service` whose source has the commit")
+	c.Flags().StringVar(&request.Commit, "commit", "", "the `commit` that was built")
+	program.addTo(c)
+	c.Flags().StringVar(&request.Failure, "failed", "", "instead of PATH, the `reason` why the commit did not build")
+	c.Flags().BoolVar(&follow, "wait", false, "follow the commit until it is live (exit code 0) or has failed (3)")
+	c.Flags().DurationVar(&timeout, "timeout", time.Hour, "give up after this long (exit code 5)")
+	return required(required(c, "service"), "commit")
+}
+
+// publishCommit returns once the build is ready, or the failure is on record.
+func (a *app) publishCommit(ctx context.Context, request *api.PublishRequest, args []string, program *programFlags) error {
+	view := a.newProgress()
+	defer view.close()
+	if stage, err := a.awaitSeen(ctx, request, view); err != nil || stage == "ignored" {
+		return err
+	}
+	var publication *publish.Publication
+	if request.Failure == "" {
+		defer program.cleanUp()
+		var err error
+		registry := publish.ForCommit(a.client, request.Commit, 0)
+		if publication, err = a.register(ctx, registry, request.Service, args, program, view); err != nil {
+			return err
+		}
+		if err := publication.Upload(ctx, view.uploading); err != nil {
+			return refusedError(err)
+		}
+		request.Build = publication.Build
+	}
+	if _, err := a.client.Publish(ctx, request); err != nil {
+		return orderError(err, request.Key)
+	}
+	if publication != nil {
+		if err := publication.AwaitReady(ctx); err != nil {
+			return &exitError{ExitUnknown, err}
+		}
+	}
+	return nil
+}
+
+// awaitSeen returns the stage of a commit once the fleet knows of it, since CI may be quicker than the builders. It gives up when
+// a builder has read the branch afresh without finding the commit.
+func (a *app) awaitSeen(ctx context.Context, request *api.PublishRequest, view *progress) (stage string, err error) {
+	for began, said := time.Now(), false; ; {
+		waited := time.Since(began)
+		service, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: request.Service})
+		var found *api.GetCommitResponse
+		if err == nil && service.Service.Source != nil {
+			found, err = a.client.GetCommit(ctx, &api.GetCommitRequest{Service: request.Service, Commit: request.Commit})
+		}
+		unknown := service != nil && connect.CodeOf(err) == connect.CodeNotFound
+		switch {
+		case err == nil:
+			return found.GetStage(), nil
+		case unknown && service.BranchReadMsAgo != nil && fleet.Millis(*service.BranchReadMsAgo)+branchLag < waited:
+			return "", refusedError(fmt.Errorf("commit %s is not on the branch %s, or is older than the service: publish only what has been merged",
+				short(request.Commit), service.Service.Source.Branch))
+		case !unknown && connect.CodeOf(err) != connect.CodeUnavailable && ctx.Err() == nil:
+			return "", refusedError(err)
+		case !said && waited > 2*branchLag:
+			said = true
+			view.line("Waiting for a builder to read the branch. `fleetwave status %s` says if none can.", request.Service)
+		}
+		if !wait.Sleep(ctx, commitPoll) {
+			return "", refusedError(fmt.Errorf("stopped waiting for a builder to see commit %s, and published nothing", short(request.Commit)))
+		}
+	}
+}
