@@ -163,12 +163,12 @@ func TestAFaultInOneRegionIsTriedOnASecondHostThere(t *testing.T) {
 
 func TestAParentThatPassedOnlyElsewhereDoesNotClearItself(t *testing.T) {
 	r := newCanaryRig(t, 6, 2)
-	r.crashes = func(h *host, build string) bool { return h.Region == "c" && is("bad", "child")(h, build) }
+	r.crashes = func(h *host, build string) bool { return h.Region == "b" && is("bad", "child")(h, build) }
 	r.Svc().Spec.Policy.EveryMs = time.Hour.Milliseconds() // The train would otherwise find the fault first.
 	r.land("bad")
 	r.runUntil("a pass", func() bool { return r.runsOf("bad") != nil })
-	if r.Svc().Line().Head().Canaries.PassedIn("c") || r.runsOf("bad")[0].Result != api.CanaryRun_RESULT_PASSED {
-		t.Fatalf("the test needs a first run that passes outside region c: %v", r.runsOf("bad"))
+	if r.Svc().Line().Head().Canaries.PassedIn("b") || r.runsOf("bad")[0].Result != api.CanaryRun_RESULT_PASSED {
+		t.Fatalf("the test needs a first run that passes outside region b: %v", r.runsOf("bad"))
 	}
 	r.land("child")
 	r.settle("bad")
