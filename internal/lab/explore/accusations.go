@@ -73,6 +73,13 @@ type pair struct{ suspect, parent *build }
 
 // pairsOf lists the builds that stand for a commit: its own, and those of its tree without some earlier changes.
 func (s *source) pairsOf(c *commit) (pairs []pair) {
+	for _, leftOut := range c.builtWithout {
+		if len(leftOut) > 0 && c.parent != nil {
+			suspect, _ := s.buildWithout(c, leftOut)
+			parent, _ := s.buildWithout(c.parent, leftOut)
+			pairs = append(pairs, pair{suspect, parent})
+		}
+	}
 	for _, b := range slices.Clone(s.builds) {
 		switch {
 		case b == c.build && c.parent != nil:
@@ -94,9 +101,9 @@ func conviction(pairs []pair, byAccident bool) *attempt {
 	} {
 		var failures, controls []*attempt
 		for _, p := range pairs {
-			failures = append(failures, attemptsOf(p.suspect)...)
+			failures = union(failures, attemptsOf(p.suspect))
 			if p.parent != nil {
-				controls = append(controls, attemptsOf(p.parent)...)
+				controls = union(controls, attemptsOf(p.parent))
 			}
 		}
 		failures = slices.DeleteFunc(failures, func(a *attempt) bool { return a.failedAt == 0 || byAccident && a.cause == "" })
@@ -107,6 +114,11 @@ func conviction(pairs []pair, byAccident bool) *attempt {
 		}
 	}
 	return nil
+}
+
+// union counts an attempt once, although its build may be in several pairs.
+func union(some, more []*attempt) []*attempt {
+	return append(some, slices.DeleteFunc(slices.Clone(more), func(a *attempt) bool { return slices.Contains(some, a) })...)
 }
 
 // outlastsOneOf reports whether an attempt began after the first of some failures, and either has not failed or was still well
@@ -189,8 +201,9 @@ func (c *checker) checkBar(bar *api.Bar) {
 // pairsWith returns the pairs of every commit that a build stands for.
 func (c *checker) pairsWith(b *build) (pairs []pair) {
 	for _, shown := range c.w.shownCommits() {
-		if commit := c.w.source.commits[shown.Id]; commit.build == b || commit == b.lastChange() {
-			pairs = append(pairs, c.w.source.pairsOf(commit)...)
+		own := c.w.source.pairsOf(c.w.source.commits[shown.Id])
+		if slices.ContainsFunc(own, func(p pair) bool { return p.suspect == b }) {
+			pairs = append(pairs, own...)
 		}
 	}
 	return pairs

@@ -38,7 +38,9 @@ func (r repository) Build(job *world.Job) {
 			job.Builder(), job.Commit, job.Without, done.TookMs, done.Build, done.Failure, job.Control, done.ControlFailure)
 		job.End()
 	}
-	b, clean := r.source.buildWithout(r.source.commits[job.Commit], leftOut)
+	c := r.source.commits[job.Commit]
+	c.builtWithout = append(c.builtWithout, leftOut)
+	b, clean := r.source.buildWithout(c, leftOut)
 	if done.Conflicts = !clean; done.Conflicts {
 		r.after(1200*ms, finish)
 		return

@@ -38,6 +38,8 @@ type commit struct {
 	merged      []string
 	byFleetwave bool
 	build       *build
+	// builtWithout has the commits that builders were told to leave out, for each time that they built it.
+	builtWithout [][]*commit
 }
 
 // A build is what one tree builds into, or would if it compiled, or else a program that an operator ships. Equal trees give the
