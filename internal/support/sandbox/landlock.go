@@ -72,7 +72,7 @@ func (f *Files) enforce() error {
 			}
 		}
 	}
-	fd, flags, err := landlock.MustConfig(handled, landlock.V9.Scoped).BestEffort().NewRulesetFD(rules.rules...)
+	fd, flags, err := landlock.Config{HandledAccessFS: handled, Scoped: landlock.V9.Scoped}.BestEffort().NewRulesetFD(rules.rules...)
 	if err != nil {
 		return err
 	}
