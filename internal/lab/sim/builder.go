@@ -8,17 +8,24 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
+	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
 	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
-// gitTime is how long a fetch or a checkout takes.
-const gitTime = 50 * ms
+const (
+	// gitTime is how long a fetch or a checkout takes.
+	gitTime = 50 * ms
+	// hashingCores is as many as have been seen to speed up the hashing of one build: 4 GB took 0.5 s on 32 (journal/passes.md).
+	hashingCores = 12
+)
+
+func hashTime(bytes int64, cores int) time.Duration {
+	return swarmsim.Hashing.Of(bytes) / time.Duration(min(cores, hashingCores))
+}
 
 // A builder is the world.Repository of one machine that builds.
 type builder struct {
 	*machine
-	// diskFreeAt is when the jobs so far will have read their output. They share one disk, and take turns.
-	diskFreeAt time.Duration
 	// outputs has each service's latest two builds, newest first, against which the next can be sent as a delta.
 	outputs map[string][]*build
 }
@@ -103,7 +110,8 @@ func (b *builder) Build(job *world.Job) {
 // publish reads a job's output, registers it, and uploads it.
 func (b *builder) publish(job *world.Job, output *build, then func()) {
 	output.builtAt = cmp.Or(output.builtAt, b.Now())
-	b.diskFreeAt = max(b.diskFreeAt, b.Now()) + readTime(output.size, b.w.Fleet.DiskMBPerS)
+	// The output has just been written, and is in the page cache.
+	hashed := max(b.cores.Run(b.Now(), swarmsim.Hashing.Of(output.size)), hashTime(output.size, b.cores.Cores))
 	store := func() {
 		bases := b.outputs[output.service]
 		b.outputs[output.service] = append([]*build{output}, bases[:min(len(bases), 1)]...)
@@ -112,10 +120,14 @@ func (b *builder) publish(job *world.Job, output *build, then func()) {
 				job.End()
 			} else if !job.Over {
 				b.AskForBase(output.service, output.ID, func(chosen string) {
-					b.upload(output, slices.DeleteFunc(slices.Clone(bases), func(base *build) bool { return base.ID != chosen }), then)
+					var base *build
+					if i := slices.IndexFunc(bases, func(base *build) bool { return base.ID == chosen }); i >= 0 {
+						base = bases[i]
+					}
+					b.upload(output, base, then)
 				})
 			}
 		})
 	}
-	b.After(b.diskFreeAt-b.Now(), func() { job.AwaitTurn(store) })
+	b.After(hashed, func() { job.AwaitTurn(store) })
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
-// hashRate is the bytes a second that a machine cuts or verifies: four cores, each as measured in journal/deltas.md.
-const hashRate = 4 * 1300e6
+// cachedFor is how long a build that a host has written is taken to stay in its page cache.
+const cachedFor = time.Minute
 
 // A host is a world.Host, and its world.Disk. Its builds come through the swarm.
 type host struct {
@@ -23,6 +23,8 @@ type host struct {
 	bytes    *swarmsim.Machine
 	saved    map[string]*api.HostMemory
 	diskRate float64 // MB a second, or zero for no limit
+	// recent has the builds that arrived within cachedFor.
+	recent []string
 }
 
 func (w *run) addHost(m *machine) {
@@ -31,6 +33,8 @@ func (w *run) addHost(m *machine) {
 	m.host, w.hosts = h, append(w.hosts, h)
 	m.gained = func(b *build) {
 		b.gains[h.Region].add(h.Now())
+		h.recent = append(h.recent, b.ID)
+		h.Clock.After(cachedFor, func() { h.recent = h.recent[1:] })
 		h.BuildsChanged()
 	}
 	for _, svc := range w.services {
@@ -50,14 +54,11 @@ func (h *host) Load() (memories []*api.HostMemory) {
 }
 
 func (h *host) Save(service string, memory *api.HostMemory) { h.saved[service] = memory }
-func (h *host) VerifyTime(build string) time.Duration {
-	return readTime(h.w.builds[build].size, h.diskRate)
-}
-func (h *host) Verify(string) error                       { return nil }
-func (h *host) Untouched(string) bool                     { return true }
-func (h *host) Want(service string, stages []*api.Stage)  { h.bytes.WantStages(service, stages) }
-func (h *host) Drop(service string)                       { h.bytes.WantStages(service, nil) }
-func (h *host) SetNeighbourhood(place *api.Neighbourhood) { h.bytes.SetNeighbourhood(place) }
+func (h *host) Verify(string) error                         { return nil }
+func (h *host) Untouched(string) bool                       { return true }
+func (h *host) Want(service string, stages []*api.Stage)    { h.bytes.WantStages(service, stages) }
+func (h *host) Drop(service string)                         { h.bytes.WantStages(service, nil) }
+func (h *host) SetNeighbourhood(place *api.Neighbourhood)   { h.bytes.SetNeighbourhood(place) }
 
 // No scenario sets limits, and flows are only ever shown in a status.
 func (h *host) SetLimits(*api.Limits) {}
@@ -75,11 +76,23 @@ func (h *host) Keep(builds []string) {
 	})
 }
 
-// readTime is how long it takes to read and hash so many bytes. Nothing is assumed to be in memory.
-func readTime(bytes int64, diskMBPerS float64) time.Duration {
-	rate := hashRate
-	if diskMBPerS > 0 {
-		rate = min(rate, diskMBPerS*1e6)
+func (h *host) VerifyTime(build string) time.Duration {
+	size := h.w.builds[build].size
+	took := h.bytes.Compute(swarmsim.Verifying.Of(size))
+	if slices.Contains(h.recent, build) {
+		return took
 	}
-	return time.Duration(float64(bytes) / rate * float64(time.Second))
+	return max(took, readTime(size, h.diskRate))
+}
+
+// readTime is how long a disk takes to read so many bytes.
+func readTime(bytes int64, diskMBPerS float64) time.Duration {
+	if diskMBPerS == 0 {
+		return 0
+	}
+	return transferTime(bytes, diskMBPerS*1e6)
+}
+
+func transferTime(bytes int64, bytesPerS float64) time.Duration {
+	return time.Duration(float64(bytes) / bytesPerS * float64(time.Second))
 }

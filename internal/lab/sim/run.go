@@ -70,6 +70,8 @@ type machine struct {
 	// Only a host or a store has bytes, which is its part in the swarm, and gained, which hears of a build that is whole.
 	bytes  *swarmsim.Machine
 	gained func(*build)
+	// cores are those of a builder or an operator.
+	cores swarmsim.Processors
 	// host is nil unless the machine is one.
 	host *host
 }
@@ -107,7 +109,10 @@ func (w *run) newMachine(n scenario.Node) *machine {
 	if node == nil {
 		node = &api.Node{Name: n.Name, Region: n.Region}
 	}
-	return &machine{Process: w.world.NewProcess(node, clock, w.siteOf[clock].random), w: w, spec: n, bytes: w.swarm.Machine(n.Name)}
+	return &machine{
+		Process: w.world.NewProcess(node, clock, w.siteOf[clock].random), w: w, spec: n, bytes: w.swarm.Machine(n.Name),
+		cores: swarmsim.Processors{Cores: w.Fleet.Cores.Builder},
+	}
 }
 
 // add enrols and starts nodes.

@@ -23,13 +23,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
 )
 
-const (
-	// deltaOverhead is what a delta takes of a chunk in which nothing was rewritten.
-	deltaOverhead = 0.0006
-	// relinkedWordBytes is what a delta takes for each word that a relink has changed: see journal/passes.md.
-	relinkedWordBytes = 1.4
-)
-
 // A service is one of the scenario's, with its builds and its branch.
 type service struct {
 	*scenario.Service
@@ -49,17 +42,6 @@ type service struct {
 	// shown are the rollouts as people have seen them. They belong to the leader's clock.
 	shown  []*shown
 	orders int
-}
-
-// A payload stands for a build's content, and has no bytes. Payloads that descend from the same fresh one share a lineage,
-// and each records how many bytes of each of its parts have been rewritten since then.
-type payload struct {
-	number, lineage int
-	size            int64
-	partBytes       int
-	rewritten       []int
-	// after has the payloads that follow from this one by one edit.
-	after map[program.Edit]*payload
 }
 
 // A build is one version of a service. If confined lists any hosts, only those show its behaviour.
@@ -136,7 +118,7 @@ func (svc *service) payloadOf(of program.Payload) (*payload, error) {
 	p := svc.starts[of.Key]
 	for _, e := range of.AllEdits() {
 		if p.after[e] == nil {
-			p.after[e] = svc.edited(*p, e)
+			p.after[e] = svc.edited(p, e)
 		}
 		p = p.after[e]
 	}
@@ -163,6 +145,7 @@ func (svc *service) buildOf(recipe program.Recipe, content scenario.Content, ste
 	pieces := w.cut(svc.Name, p.size, isWhole(content) && step > 0)
 	b.Build = &swarmsim.Build{ID: id, Pieces: pieces, ChunkBytes: int(max(1, p.size/int64(pieces)))}
 	b.DeltaBytes = func(base string, piece int) int { return b.delta(w.builds[base].payload, piece) }
+	b.Effort = func(base string) swarmsim.Effort { return b.effort(w.builds[base].payload) }
 	for _, r := range w.Fleet.Regions {
 		b.gains[r.Name] = &moments{}
 	}
@@ -172,15 +155,6 @@ func (svc *service) buildOf(recipe program.Recipe, content scenario.Content, ste
 		ID: id, Service: svc.Name, Step: step, Build: id, Behaviour: behaviour, Hosts: b.confined,
 	}})
 	return b, nil
-}
-
-func (svc *service) fresh(size int64) *payload {
-	svc.payloads++
-	number, parts := svc.payloads, min(truePieces(size), svc.w.res.DeltaPieces)
-	return &payload{
-		number: number, lineage: number, size: size, partBytes: int(max(1, size/int64(parts))), rewritten: make([]int, parts),
-		after: map[program.Edit]*payload{},
-	}
 }
 
 // cut says how many pieces a build has.
@@ -202,36 +176,6 @@ func (w *run) cut(service string, size int64, whole bool) int {
 
 // segmentSlack is room in a segment for a piece's header.
 const segmentSlack = 64
-
-func (svc *service) edited(p payload, e program.Edit) *payload {
-	svc.payloads++
-	p.number, p.rewritten, p.after = svc.payloads, slices.Clone(p.rewritten), map[program.Edit]*payload{}
-	c, random := e.Content, svc.w.Rand("edit", svc.Name, p.lineage, e.Number)
-	if c.Files > 0 {
-		svc.w.note("a rewritten file is simulated as a spot of the mean file's size")
-		c.Spots, c.Percent = c.Files, 100*float64(c.Files)/float64(max(svc.Files, 1))
-	}
-	for part := 0; c.Kind == scenario.Relink && part < len(p.rewritten); part++ {
-		p.rewritten[part] += int(relinkedWordBytes * float64(p.partBytes) / float64(c.EveryBytes))
-	}
-	for range c.Spots {
-		left := int(float64(p.size) * c.Percent / 100 / float64(c.Spots))
-		for part := random.IntN(len(p.rewritten)); left > 0; part, left = (part+1)%len(p.rewritten), left-p.partBytes {
-			p.rewritten[part] += min(left, p.partBytes)
-		}
-	}
-	return &p
-}
-
-func (b *build) delta(base *payload, piece int) int {
-	if b.lineage != base.lineage {
-		return b.ChunkBytes
-	}
-	part := piece * len(b.rewritten) / b.Pieces
-	differs := b.rewritten[part] - base.rewritten[part]
-	share := float64(max(differs, -differs))/float64(b.partBytes) + deltaOverhead
-	return min(b.ChunkBytes, int(share*float64(b.ChunkBytes))+1)
-}
 
 // definition is the order that defines the service, as in a real run. The first build goes out in one wave, with no bake.
 func (svc *service) definition(afterWarmUp bool) *api.Command {
@@ -289,7 +233,7 @@ func (svc *service) ship(b *build, shipper scenario.Shipper, then func(rollout s
 }
 
 func (w *run) shippersRead(b *build, shipper scenario.Shipper) time.Duration {
-	return max(readTime(b.size, w.Fleet.DiskMBPerS), shipper.Read.Duration())
+	return max(hashTime(b.size, w.Fleet.Cores.Builder), readTime(b.size, w.Fleet.DiskMBPerS), shipper.Read.Duration())
 }
 
 // show notes what people can now see of the service.

@@ -14,18 +14,24 @@ const (
 	// uploadRate is the bytes a second that a store takes from a publisher. An idle store has taken 1,200 MB/s
 	// (journal/upload.md), and one that was serving hosts too 730 to 900 (journal/fast-links.md).
 	uploadRate = 1000e6
-	// patchRate is the bytes a second of a build that a store makes from deltas. Writing to one file sets it.
-	patchRate  = 1800e6
-	uploadStep = 10 * ms
+	// An upload goes in batches of about uploadStep, of which uploadWindow are under way, and more over a long distance.
+	uploadStep   = 10 * ms
+	uploadWindow = 3
+	// encodingThreads is the most that one upload uses.
+	encodingThreads = 32
 	// uploadPatience is how often a publisher looks whether its store is still there.
 	uploadPatience = 500 * ms
 )
 
 // A store is the world.StoreDisk of a machine. It never drops a build.
-type store struct{ *machine }
+type store struct {
+	*machine
+	// linkFreeAt is when the uploads so far will have crossed the store's link.
+	linkFreeAt time.Duration
+}
 
 func (w *run) addStore(m *machine) {
-	s := &store{m}
+	s := &store{machine: m}
 	node := w.world.AddStore(m.Process, s)
 	m.gained = func(*build) { s.After(syncTime, node.BuildsChanged) }
 	w.stores = append(w.stores, s)
@@ -52,79 +58,116 @@ func (p *machine) register(b *build, bases []*build, job *world.Job, key string,
 	p.Order(&api.Command{Key: key, Service: b.service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}, then)
 }
 
-// upload puts a build into the first store that answers, and into the next if that one fails. Across regions it goes
-// at the link's rate, but neither waits for other traffic nor is counted with it.
-func (p *machine) upload(b *build, bases []*build, then func()) {
-	var to *store
-	life, done := 0, false
+// upload puts a build into the first store that answers, and into the next if that one fails. It is sent as deltas against
+// base, unless that is nil or the store lacks it.
+func (p *machine) upload(b, base *build, then func()) {
+	var u *upload
+	done := false
 	try := func() bool {
-		if done || to != nil && to.Life() == life && p.Talks(to.Process) {
+		if done || u != nil && u.alive() {
 			return !done
 		}
-		i := slices.IndexFunc(p.w.stores, func(s *store) bool { return p.Talks(s.Process) })
-		if to = nil; i < 0 {
-			return true
+		if i := slices.IndexFunc(p.w.stores, func(s *store) bool { return p.Talks(s.Process) }); i >= 0 {
+			s := p.w.stores[i]
+			u = &upload{from: p, to: s, lives: [2]int{p.Life(), s.Life()}, build: b, done: func() {
+				if !done {
+					done = true
+					then()
+				}
+			}}
+			u.offer(base)
 		}
-		s, own := p.w.stores[i], p.Life()
-		to, life = s, s.Life()
-		p.Send(s.Process, func() {
-			s.receive(p, own, b, s.firstHeld(bases), 0, func() {
-				s.Send(p.Process, func() {
-					if !done {
-						done = true
-						then()
-					}
-				})
-			})
-		})
 		return true
 	}
 	try()
 	p.While(uploadPatience, try)
 }
 
-// firstHeld returns the id of the first of the builds that the store has, or "".
-func (s *store) firstHeld(builds []*build) string {
-	for _, b := range builds {
-		if s.bytes.Holds(b.ID) {
-			return b.ID
-		}
-	}
-	return ""
+// An upload is one attempt to give a build to one store. Across regions it goes at the link's rate, but neither waits for the
+// swarm's traffic nor is counted with it.
+type upload struct {
+	from  *machine
+	to    *store
+	lives [2]int
+	build *build
+	done  func()
+
+	// These belong to the sender's clock. Unsent has the pieces that the store has asked for, and underWay counts batches.
+	base     string
+	unsent   []int
+	underWay int
+	freeAt   time.Duration
+	broken   bool
 }
 
-// receive writes an upload from the piece first onwards, for as long as the given life of the sender lasts. The pieces
-// are deltas against base, unless that is "".
-func (s *store) receive(from *machine, life int, b *build, base string, first int, done func()) {
-	if from.Life() != life || !from.Talks(s.Process) {
-		return
-	}
-	s.bytes.Put(b.Build, 0, 0)
-	for first < b.Pieces && s.bytes.Has(b.Build, first) {
-		first++
-	}
-	if first == b.Pieces {
-		done()
-		return
-	}
-	rate := uploadRate
-	if from.Region != s.Region {
-		rate = min(rate, s.w.Fleet.Link(from.Region, s.Region).Mbit*1e6/8)
-	}
-	end := min(b.Pieces, first+max(1, int(rate*uploadStep.Seconds())/b.ChunkBytes))
-	bytes := (end - first) * b.ChunkBytes
-	sent := bytes
-	if base != "" {
-		s.bytes.ReceivesDeltas(b.Build, base)
-		sent = 0
-		for piece := first; piece < end; piece++ {
-			sent += b.DeltaBytes(base, piece)
+func (u *upload) alive() bool {
+	u.broken = u.broken || u.lives != [2]int{u.from.Life(), u.to.Life()} || !u.from.Talks(u.to.Process)
+	return !u.broken
+}
+
+// offer asks the store which pieces it lacks, and whether it has the base.
+func (u *upload) offer(base *build) {
+	p, s, b := u.from, u.to, u.build
+	p.Send(s.Process, func() {
+		s.bytes.Put(b.Build, 0, 0)
+		var lacks []int
+		for piece := range b.Pieces {
+			if !s.bytes.Has(b.Build, piece) {
+				lacks = append(lacks, piece)
+			}
 		}
+		takesDeltas := base != nil && s.bytes.Holds(base.ID)
+		s.Send(p.Process, func() {
+			if u.unsent = lacks; takesDeltas {
+				u.base = base.ID
+			}
+			u.send()
+		})
+	})
+}
+
+// send encodes and sends batches until the window is full.
+func (u *upload) send() {
+	p, s, b := u.from, u.to, u.build
+	rate := min(uploadRate, p.w.Fleet.StoreMbit*1e6/8)
+	if p.Region != s.Region {
+		rate = min(rate, p.w.Fleet.Link(p.Region, s.Region).Mbit*1e6/8)
 	}
-	seconds := max(float64(sent)/rate, float64(bytes)/patchRate)
-	s.After(max(time.Duration(seconds*float64(time.Second)), s.bytes.Write(bytes)), func() {
-		s.bytes.Put(b.Build, first, end)
-		b.uploadedBytes.Add(int64(sent))
-		s.receive(from, life, b, base, end, done)
+	if len(u.unsent) == 0 && u.underWay == 0 {
+		u.done()
+	}
+	for len(u.unsent) > 0 && u.underWay < uploadWindow+int(2*p.w.latency(p.Region, s.Region)/uploadStep) && u.alive() {
+		var work, took time.Duration
+		count, bytes := 0, 0
+		for ; count < len(u.unsent) && took < uploadStep; count++ {
+			if u.base == "" {
+				bytes += b.ChunkBytes
+			} else {
+				bytes += b.DeltaBytes(u.base, u.unsent[count])
+				work += b.Effort(u.base).Encoding.Of(int64(b.ChunkBytes))
+			}
+			took = max(work/encodingThreads, transferTime(int64(bytes), rate))
+		}
+		batch, base := u.unsent[:count], u.base
+		u.unsent, u.underWay, u.freeAt = u.unsent[count:], u.underWay+1, max(u.freeAt, p.Now())+took
+		p.After(max(u.freeAt-p.Now(), p.cores.Run(p.Now(), work)), func() {
+			p.Send(s.Process, func() { u.receive(batch, base, bytes) })
+		})
+	}
+}
+
+// receive stores a batch, and tells the sender.
+func (u *upload) receive(batch []int, base string, bytes int) {
+	s, b := u.to, u.build
+	s.linkFreeAt = max(s.linkFreeAt, s.Now()) + transferTime(int64(bytes), s.w.Fleet.StoreMbit*1e6/8)
+	s.After(max(s.linkFreeAt-s.Now(), s.bytes.Accept(b.Build, base, len(batch))), func() {
+		for _, piece := range batch {
+			s.bytes.Put(b.Build, piece, piece+1)
+		}
+		b.uploadedBytes.Add(int64(bytes))
+		s.Send(u.from.Process, func() {
+			u.underWay--
+			u.send()
+		})
 	})
 }

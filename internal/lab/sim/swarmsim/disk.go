@@ -6,15 +6,11 @@ import (
 	"time"
 )
 
-// encodeRate is how many bytes per second a store encodes as deltas: eight cores, each as measured in
-// journal/passes.md.
-const encodeRate = 8 * 400e6
-
 // SetDiskRate changes how fast the machine's disk writes. Zero is no limit.
 func (m *Machine) SetDiskRate(mbPerS float64) { m.disk.rate = mbPerS * 1e6 }
 
-// Write queues bytes for the disk, and returns how long it is until they are on it.
-func (m *Machine) Write(bytes int) time.Duration {
+// write queues bytes for the disk, and returns how long it is until they are on it.
+func (m *Machine) write(bytes int) time.Duration {
 	if m.disk.rate == 0 {
 		m.disk.carried += int64(bytes)
 		return max(m.disk.freeAt-m.clock.now, 0)
@@ -65,10 +61,13 @@ func (m *Machine) delta(c *copyOf, piece int, base string) (bytes int, readyAt t
 	key := encoding{base, piece}
 	if c.encodedAt[key] == 0 {
 		if c.encodedAt == nil {
-			c.encodedAt = map[encoding]time.Duration{}
+			c.encodedAt, c.encoders = map[encoding]time.Duration{}, map[string]*Processors{}
 		}
-		_, left := m.encoder.carry(m.clock.now, b.ChunkBytes)
-		c.encodedAt[key] = m.clock.now + left
+		work := b.effort(base).Encoding.Of(int64(b.ChunkBytes))
+		if c.encoders[base] == nil {
+			c.encoders[base] = &Processors{Cores: (m.cores.Cores+1)/2 + 1}
+		}
+		c.encodedAt[key] = m.clock.now + max(m.Compute(work), c.encoders[base].Run(m.clock.now, work))
 	}
 	return b.DeltaBytes(base, piece), c.encodedAt[key]
 }
@@ -76,11 +75,4 @@ func (m *Machine) delta(c *copyOf, piece int, base string) (bytes int, readyAt t
 type encoding struct {
 	base  string
 	piece int
-}
-
-// ReceivesDeltas records that a build is being uploaded as deltas against base, which the machine can then forward.
-func (m *Machine) ReceivesDeltas(b *Build, base string) {
-	if c := m.copies[b.ID]; c != nil {
-		c.deltasAgainst = base
-	}
 }

@@ -1,8 +1,8 @@
 // Package swarmsim runs the real decision code of package swarm over a model of a scenario's network, in virtual time.
 // It is deterministic: the same calls give the same run.
 //
-// A link is a queue that drains at its rate, a connection is a simplified TCP, and a disk is a queue of writes. The
-// only CPU costs are a fixed time for each piece and a store's delta encoding. Connecting takes no time.
+// A link is a queue that drains at its rate, a connection is a simplified TCP, and a disk is a queue of writes. Hashing,
+// encoding, patching and writing take their time on a machine's cores (costs.go). Connecting takes no time.
 package swarmsim
 
 import (
@@ -59,11 +59,13 @@ func New(clock *Clock, spec *scenario.Fleet) *Fleet {
 func (f *Fleet) Add(n scenario.Node) *Machine {
 	m := &Machine{
 		fleet: f, clock: f.ClockOf(n), Node: &api.Node{Name: n.Name, Region: n.Region},
-		copies: map[string]*copyOf{}, bases: map[string]string{}, encoder: wire{rate: encodeRate},
+		copies: map[string]*copyOf{}, bases: map[string]string{},
+		cores: Processors{Cores: f.spec.Cores.Host}, receivers: Processors{Cores: swarmThreads},
 	}
 	m.SetDiskRate(f.spec.DiskMBPerS)
 	if n.Role == scenario.Store {
 		m.Node.Role, m.link = api.Role_ROLE_STORE, newDuplex(m.clock, f.spec.StoreMbit)
+		m.cores.Cores = f.spec.Cores.Store
 		f.Stores = append(f.Stores, m)
 	} else {
 		region, rack := f.spec.Region(n.Region), [2]string{n.Region, n.RackName()}

@@ -9,7 +9,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
 )
 
-// storeTime is how long a piece takes to be checked and written.
+// storeTime is what any answer takes, whatever its size.
 const storeTime = 300 * time.Microsecond
 
 // A link is one end of the connections between two machines.
@@ -136,10 +136,18 @@ func (l *link) sendAnswer(p *payload) {
 
 // arrive is called when the last byte has been received. An answer is delivered only once it has been written to disk.
 func (p *payload) arrive() {
-	if m := p.to; p.kind == answer {
-		m.clock.after(storeTime+m.Write(p.written), p)
-	} else {
+	m, base := p.to, ""
+	switch {
+	case p.kind != answer:
 		p.run()
+	case p.written == 0:
+		m.clock.after(storeTime, p)
+	default:
+		if p.bytes < p.written {
+			base = p.base
+		}
+		took, work := m.accept(p.build, base, 1)
+		m.clock.after(max(storeTime, took, m.receivers.Run(m.clock.now, work)), p)
 	}
 }
 
@@ -170,9 +178,6 @@ func (p *payload) deliver() {
 		if p.outcome == swarm.Stored && p.piece == swarm.Manifest {
 			m.open(p.build)
 		} else if c := m.copyOf(p.build); p.outcome == swarm.Stored && c != nil {
-			if p.bytes < p.written {
-				c.deltasAgainst = p.base
-			}
 			m.set(c, p.piece, true)
 		}
 		m.core.Answered(now, l.peer, p.number, p.outcome, p.bytes)

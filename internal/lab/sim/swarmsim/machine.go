@@ -15,6 +15,8 @@ type Build struct {
 	Pieces, ChunkBytes int
 	// DeltaBytes, if set, is the size of each piece for a machine that holds the base.
 	DeltaBytes func(base string, piece int) int
+	// Effort, if set, is what those deltas cost.
+	Effort func(base string) Effort
 }
 
 // Bytes is the build's plain size.
@@ -26,13 +28,15 @@ type Machine struct {
 	// Lies makes every piece that it sends wrong.
 	Lies bool
 
-	fleet         *Fleet
-	clock         *Clock
-	link          duplex
-	uplink        *duplex
-	disk, encoder wire
-	copies        map[string]*copyOf // its disk
-	bases         map[string]string  // by build: the delta base with which it is wanted
+	fleet  *Fleet
+	clock  *Clock
+	link   duplex
+	uplink *duplex
+	disk   wire
+	// receivers are those of the cores that may work on the swarm's pieces.
+	cores, receivers Processors
+	copies           map[string]*copyOf // its disk
+	bases            map[string]string  // by build: the delta base with which it is wanted
 
 	core     *swarm.Node // nil while it is dead
 	links    []*link
@@ -51,6 +55,9 @@ type copyOf struct {
 	// encoded each of its own.
 	deltasAgainst string
 	encodedAt     map[encoding]time.Duration
+	// encoders has, by base, the half of a store's cores that encodes against it. One core at a time can write to the file.
+	encoders map[string]*Processors
+	file     Processors
 }
 
 func (c *copyOf) has(piece int) bool { return c.have[piece/64]>>(piece%64)&1 == 1 }
@@ -262,7 +269,7 @@ func (m *Machine) isLinkedTo(o *Machine) bool {
 
 func (m *Machine) open(b *Build) {
 	if m.copies[b.ID] == nil {
-		m.copies[b.ID] = &copyOf{Build: b, have: make([]uint64, (b.Pieces+63)/64), lacks: b.Pieces}
+		m.copies[b.ID] = &copyOf{Build: b, have: make([]uint64, (b.Pieces+63)/64), lacks: b.Pieces, file: Processors{Cores: 1}}
 	}
 	base := ""
 	if m.Holds(m.bases[b.ID]) {

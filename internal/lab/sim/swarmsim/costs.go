@@ -1,0 +1,75 @@
+package swarmsim
+
+import (
+	"cmp"
+	"time"
+)
+
+// A Cost is the processor time of one pass over some bytes, in seconds for each GB.
+type Cost float64
+
+// Of returns the processor time for so many bytes.
+func (c Cost) Of(bytes int64) time.Duration { return time.Duration(float64(c) * float64(bytes)) }
+
+// The costs of the product's code. journal/simulator.md says how each was measured.
+const (
+	// Hashing includes reading from the page cache.
+	Hashing Cost = 1.5
+	// Verifying compares the checksums of a build that has been hashed before.
+	Verifying Cost = 0.4
+	// Indexing makes a build usable as a base for the encoder.
+	Indexing Cost = 0.5
+	// writing is into the page cache. Linux lets one thread at a time write to a file.
+	writing Cost = 0.58
+)
+
+// swarmThreads is how many pieces from the swarm a machine works on at once: one in the reader, and the rest in its helpers.
+const swarmThreads = 9
+
+// Effort is what the deltas of one build against one base cost. Decoding includes hashing the result.
+type Effort struct{ Encoding, Decoding Cost }
+
+// Processors is some cores, which take their work in turn and all share in each piece of it.
+type Processors struct {
+	Cores  int
+	freeAt time.Duration
+}
+
+// Run queues processor time, and returns how long it is until that has been served.
+func (p *Processors) Run(now, work time.Duration) time.Duration {
+	p.freeAt = max(p.freeAt, now) + work/time.Duration(p.Cores)
+	return p.freeAt - now
+}
+
+// Compute is Processors.Run on the machine's cores.
+func (m *Machine) Compute(work time.Duration) time.Duration { return m.cores.Run(m.clock.now, work) }
+
+// Accept queues the work on pieces that have arrived, and returns how long it is until they are stored. They are deltas against
+// base, unless that is "".
+func (m *Machine) Accept(b *Build, base string, pieces int) time.Duration {
+	took, _ := m.accept(b, base, pieces)
+	return took
+}
+
+func (m *Machine) accept(b *Build, base string, pieces int) (took, work time.Duration) {
+	bytes, cost := int64(pieces)*int64(b.ChunkBytes), Hashing
+	if base != "" {
+		cost = b.effort(base).Decoding
+	}
+	if m.uplink == nil {
+		cost += Indexing
+	}
+	if c := m.copies[b.ID]; c != nil {
+		c.deltasAgainst = cmp.Or(base, c.deltasAgainst)
+		took = c.file.Run(m.clock.now, writing.Of(bytes))
+	}
+	work = (cost + writing).Of(bytes)
+	return max(took, m.Compute(work), m.write(int(bytes))), work
+}
+
+func (b *Build) effort(base string) Effort {
+	if b.Effort == nil {
+		return Effort{Decoding: Hashing}
+	}
+	return b.Effort(base)
+}
