@@ -15,6 +15,8 @@ import (
 const (
 	// gitTime is how long a fetch or a checkout takes.
 	gitTime = 50 * ms
+	// listEvery is how often a builder asks which bases it should have.
+	listEvery = time.Second
 	// hashingCores is as many as have been seen to speed up the hashing of one build: 4 GB took 0.5 s on 32 (journal/passes.md).
 	hashingCores = 12
 )
@@ -26,8 +28,11 @@ func hashTime(bytes int64, cores int) time.Duration {
 // A builder is the world.Repository of one machine that builds.
 type builder struct {
 	*machine
-	// outputs has each service's latest two builds, newest first, against which the next can be sent as a delta.
-	outputs map[string][]*build
+	// disk takes the writes of the bases, one after another.
+	disk  swarmsim.Processors
+	bases map[string]*bases
+	// life is that of the process to which the bases belong.
+	life int
 }
 
 func (w *run) addBuilder(m *machine) {
@@ -37,7 +42,7 @@ func (w *run) addBuilder(m *machine) {
 			services = append(services, svc.Name)
 		}
 	}
-	w.world.AddBuilder(m.Process, &builder{machine: m, outputs: map[string][]*build{}}, services)
+	w.world.AddBuilder(m.Process, &builder{machine: m, disk: swarmsim.Processors{Cores: 1}}, services)
 }
 
 func (b *builder) Branch(service string) (merged []string) {
@@ -71,6 +76,7 @@ func (b *builder) PushRevert(by *world.Process, service, culprit, tip string, th
 
 func (b *builder) Build(job *world.Job) {
 	svc, done := b.w.service(job.Service), &api.FinishCommitRequest{}
+	b.followBases(job)
 	c, parent := svc.commits[job.Commit], svc.commits[job.Control]
 	finish := func() { b.Order(job.Finish(done), func(state.Result) { job.End() }) }
 	output, outage := c.build, job.Lacks(scenario.OfBuilds)
@@ -107,27 +113,54 @@ func (b *builder) Build(job *world.Job) {
 	}, func() { b.After(svc.Build.Duration(), run) })
 }
 
-// publish reads a job's output, registers it, and uploads it.
+// followBases fetches the service's base and the next one for as long as a job lasts.
+func (b *builder) followBases(job *world.Job) {
+	if b.bases == nil || b.life != b.Life() {
+		b.bases, b.life = map[string]*bases{}, b.Life()
+	}
+	if b.bases[job.Service] == nil {
+		b.bases[job.Service] = &bases{builder: b}
+	}
+	own := b.bases[job.Service]
+	follow := func() bool {
+		b.AskForBases(job.Service, func(wanted []string) {
+			own.wanted = wanted
+			own.fetch(2)
+		})
+		return !job.Over
+	}
+	follow()
+	b.While(listEvery, follow)
+}
+
+// publish hashes a job's output, waits for its base and its turn, registers it, and uploads it.
 func (b *builder) publish(job *world.Job, output *build, then func()) {
 	output.builtAt = cmp.Or(output.builtAt, b.Now())
-	// The output has just been written, and is in the page cache.
-	hashed := max(b.cores.Run(b.Now(), swarmsim.Hashing.Of(output.size)), hashTime(output.size, b.cores.Cores))
-	store := func() {
-		bases := b.outputs[output.service]
-		b.outputs[output.service] = append([]*build{output}, bases[:min(len(bases), 1)]...)
-		b.register(output, bases, job, "", func(r state.Result) {
+	own := b.bases[job.Service]
+	store := func(held []*build) {
+		b.register(output, held, job, "", func(r state.Result) {
 			if r.Err != nil {
 				job.End()
 			} else if !job.Over {
 				b.AskForBase(output.service, output.ID, func(chosen string) {
 					var base *build
-					if i := slices.IndexFunc(bases, func(base *build) bool { return base.ID == chosen }); i >= 0 {
-						base = bases[i]
+					if i := slices.IndexFunc(held, func(base *build) bool { return base.ID == chosen }); i >= 0 {
+						base = held[i]
 					}
 					b.upload(output, base, then)
 				})
 			}
 		})
 	}
-	b.After(hashed, func() { job.AwaitTurn(store) })
+	var awaitBase func()
+	awaitBase = func() {
+		if own.fetch(1) {
+			held := slices.Clone(own.held)
+			job.AwaitTurn(func() { store(held) })
+		} else if !job.Over {
+			b.After(uploadStep, awaitBase)
+		}
+	}
+	// The output has just been written, and is in the page cache.
+	b.After(max(b.cores.Run(b.Now(), swarmsim.Hashing.Of(output.size)), hashTime(output.size, b.cores.Cores)), awaitBase)
 }

@@ -83,6 +83,15 @@ func (p *machine) upload(b, base *build, then func()) {
 	p.While(uploadPatience, try)
 }
 
+// rateTo is the most bytes a second that go between a publisher and a store.
+func (p *machine) rateTo(s *store) float64 {
+	rate := min(uploadRate, p.w.Fleet.StoreMbit*1e6/8)
+	if p.Region != s.Region {
+		rate = min(rate, p.w.Fleet.Link(p.Region, s.Region).Mbit*1e6/8)
+	}
+	return rate
+}
+
 // An upload is one attempt to give a build to one store. Across regions it goes at the link's rate, but neither waits for the
 // swarm's traffic nor is counted with it.
 type upload struct {
@@ -129,10 +138,7 @@ func (u *upload) offer(base *build) {
 // send encodes and sends batches until the window is full.
 func (u *upload) send() {
 	p, s, b := u.from, u.to, u.build
-	rate := min(uploadRate, p.w.Fleet.StoreMbit*1e6/8)
-	if p.Region != s.Region {
-		rate = min(rate, p.w.Fleet.Link(p.Region, s.Region).Mbit*1e6/8)
-	}
+	rate := p.rateTo(s)
 	if len(u.unsent) == 0 && u.underWay == 0 {
 		u.done()
 	}

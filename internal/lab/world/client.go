@@ -83,3 +83,12 @@ func (p *Process) AskForBase(service, build string, then func(base string)) {
 		reply(func() { then(base) })
 	}, nil)
 }
+
+// AskForBases finds out which builds a service's builders should fetch, to make their deltas against.
+func (p *Process) AskForBases(service string, then func(bases []string)) {
+	p.call(func(t *Term, reply func(func())) {
+		record, _ := t.state.Service(service)
+		bases := record.BasesToFetch()
+		reply(func() { then(bases) })
+	}, nil)
+}

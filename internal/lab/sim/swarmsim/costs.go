@@ -19,8 +19,8 @@ const (
 	Verifying Cost = 0.4
 	// Indexing makes a build usable as a base for the encoder.
 	Indexing Cost = 0.5
-	// writing is into the page cache. Linux lets one thread at a time write to a file.
-	writing Cost = 0.58
+	// Writing is into the page cache. Linux lets one thread at a time write to a file.
+	Writing Cost = 0.58
 )
 
 // swarmThreads is how many pieces from the swarm a machine works on at once: one in the reader, and the rest in its helpers.
@@ -61,9 +61,9 @@ func (m *Machine) accept(b *Build, base string, pieces int) (took, work time.Dur
 	}
 	if c := m.copies[b.ID]; c != nil {
 		c.deltasAgainst = cmp.Or(base, c.deltasAgainst)
-		took = c.file.Run(m.clock.now, writing.Of(bytes))
+		took = c.file.Run(m.clock.now, Writing.Of(bytes))
 	}
-	work = (cost + writing).Of(bytes)
+	work = (cost + Writing).Of(bytes)
 	return max(took, m.Compute(work), m.write(int(bytes))), work
 }
 

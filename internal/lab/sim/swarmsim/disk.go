@@ -58,21 +58,53 @@ func (m *Machine) delta(c *copyOf, piece int, base string) (bytes int, readyAt t
 	case m.uplink != nil || !m.Holds(base) || b.DeltaBytes(base, piece) == b.ChunkBytes:
 		return b.ChunkBytes, 0
 	}
-	key := encoding{base, piece}
-	if c.encodedAt[key] == 0 {
-		if c.encodedAt == nil {
-			c.encodedAt, c.encoders = map[encoding]time.Duration{}, map[string]*Processors{}
+	// The first request starts a pass over the whole build, on half the cores. It is queued piece by piece, so that it
+	// shares the cores with other work.
+	pass := c.encodings[base]
+	if pass == nil {
+		pass = &encoding{readyAt: make([]time.Duration, b.Pieces), threads: Processors{Cores: (m.cores.Cores+1)/2 + 1}}
+		if c.encodings == nil {
+			c.encodings = map[string]*encoding{}
 		}
-		work := b.effort(base).Encoding.Of(int64(b.ChunkBytes))
-		if c.encoders[base] == nil {
-			c.encoders[base] = &Processors{Cores: (m.cores.Cores+1)/2 + 1}
-		}
-		c.encodedAt[key] = m.clock.now + max(m.Compute(work), c.encoders[base].Run(m.clock.now, work))
+		c.encodings[base] = pass
+		m.encodeAhead(c, base, 0)
 	}
-	return b.DeltaBytes(base, piece), c.encodedAt[key]
+	return b.DeltaBytes(base, piece), m.encode(c, base, piece)
 }
 
+// An encoding is the making of one build's deltas against one base.
 type encoding struct {
-	base  string
-	piece int
+	readyAt []time.Duration // by piece; zero until it has been queued
+	threads Processors
+}
+
+// encode returns when a piece will have been encoded.
+func (m *Machine) encode(c *copyOf, base string, piece int) time.Duration {
+	pass := c.encodings[base]
+	if pass.readyAt[piece] == 0 {
+		work := c.effort(base).Encoding.Of(int64(c.ChunkBytes))
+		pass.readyAt[piece] = m.clock.now + max(m.Compute(work), pass.threads.Run(m.clock.now, work))
+	}
+	return pass.readyAt[piece]
+}
+
+func (m *Machine) encodeAhead(c *copyOf, base string, piece int) {
+	for piece < c.Pieces && (!c.has(piece) || c.encodings[base].readyAt[piece] != 0) {
+		piece++
+	}
+	if piece < c.Pieces {
+		m.clock.After(m.encode(c, base, piece)-m.clock.now, func() { m.encodeAhead(c, base, piece+1) })
+	}
+}
+
+// Piece returns the size of a piece for somebody who holds base, and how long it is until it can be sent.
+func (m *Machine) Piece(b *Build, piece int, base string) (bytes int, wait time.Duration) {
+	bytes, readyAt := m.delta(m.copies[b.ID], piece, base)
+	return bytes, max(0, readyAt-m.clock.now)
+}
+
+// Transmit queues bytes that are not the swarm's on the machine's link, and returns how long it is until they have left.
+func (m *Machine) Transmit(bytes int) time.Duration {
+	_, left := m.link.out.carry(m.clock.now, bytes)
+	return left
 }

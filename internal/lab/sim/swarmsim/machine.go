@@ -3,7 +3,6 @@ package swarmsim
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
@@ -51,13 +50,11 @@ type copyOf struct {
 	*Build
 	have  []uint64 // a bit for each piece
 	lacks int
-	// deltasAgainst is the base of the deltas that this copy was received as. encodedAt is when a store will have
-	// encoded each of its own.
+	// deltasAgainst is the base of the deltas that this copy was received as, and encodings has a store's own, by base.
 	deltasAgainst string
-	encodedAt     map[encoding]time.Duration
-	// encoders has, by base, the half of a store's cores that encodes against it. One core at a time can write to the file.
-	encoders map[string]*Processors
-	file     Processors
+	encodings     map[string]*encoding
+	// file is the one core at a time that can write to the build's file.
+	file Processors
 }
 
 func (c *copyOf) has(piece int) bool { return c.have[piece/64]>>(piece%64)&1 == 1 }
