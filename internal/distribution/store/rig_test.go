@@ -37,6 +37,7 @@ type rig struct {
 	catalogue   *api.Catalogue
 	inventories map[string][]string
 	withdrawals map[string]int // how often each store's inventory has shrunk
+	links       map[string]int // how many links of each store are still being read
 	changed     wait.Signal
 }
 
@@ -52,7 +53,7 @@ type rigStore struct {
 func newRig(t testing.TB) *rig {
 	r := &rig{
 		t: t, fleet: identitytest.NewFleet(t), catalogue: &api.Catalogue{},
-		inventories: map[string][]string{}, withdrawals: map[string]int{},
+		inventories: map[string][]string{}, withdrawals: map[string]int{}, links: map[string]int{},
 	}
 	id := r.member("controller", api.Role_ROLE_CONTROLLER, "east")
 	server := listen(t, id)
@@ -107,6 +108,8 @@ func (r *rig) lead(conn *wire.Conn) {
 		}
 	}()
 	name := conn.Peer().Name
+	r.countLinks(name, 1)
+	defer r.countLinks(name, -1)
 	for m := new(api.ToLeader); conn.Receive(m, fleet.MaxLeaderLinkBytes) == nil; m = new(api.ToLeader) {
 		r.mu.Lock()
 		if m.Inventory != nil {
@@ -117,6 +120,14 @@ func (r *rig) lead(conn *wire.Conn) {
 		}
 		r.mu.Unlock()
 	}
+}
+
+// countLinks changes the number of a store's links, and returns it.
+func (r *rig) countLinks(store string, change int) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.links[store] += change
+	return r.links[store]
 }
 
 // list replaces the catalogue.
@@ -175,6 +186,8 @@ func scrubOften(s *rigStore) { s.testOptions.scrubGap = 50 * time.Millisecond }
 // start takes a new port each time, and tells the fleet.
 func (s *rigStore) start() {
 	r := s.rig
+	// An inventory that was sent before the restart must not be taken for a new one.
+	await(r.t, "the store's former link to end", func() bool { return r.countLinks(s.cfg.Identity.Node().Name, 0) == 0 })
 	r.mu.Lock()
 	delete(r.inventories, s.cfg.Identity.Node().Name)
 	r.mu.Unlock()
