@@ -1827,7 +1827,9 @@ type CatalogueEntry struct {
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Stage   *Stage                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
 	// No host needs this build yet, but no newer build is ready either, so the next train may take it as soon as it is.
-	Contender     bool `protobuf:"varint,3,opt,name=contender,proto3" json:"contender,omitempty"`
+	Contender bool `protobuf:"varint,3,opt,name=contender,proto3" json:"contender,omitempty"`
+	// Later builds are likely to come as deltas against this one, so a store assembles it. It keeps others as they came.
+	Base          bool `protobuf:"varint,4,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1879,6 +1881,13 @@ func (x *CatalogueEntry) GetStage() *Stage {
 func (x *CatalogueEntry) GetContender() bool {
 	if x != nil {
 		return x.Contender
+	}
+	return false
+}
+
+func (x *CatalogueEntry) GetBase() bool {
+	if x != nil {
+		return x.Base
 	}
 	return false
 }
@@ -2090,11 +2099,12 @@ const file_link_proto_rawDesc = "" +
 	"\x04macs\x18\x03 \x03(\fR\x04macs\"[\n" +
 	"\tCatalogue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
-	"\x06builds\x18\x02 \x03(\v2\x1c.fleetwave.v1.CatalogueEntryR\x06builds\"s\n" +
+	"\x06builds\x18\x02 \x03(\v2\x1c.fleetwave.v1.CatalogueEntryR\x06builds\"\x87\x01\n" +
 	"\x0eCatalogueEntry\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12)\n" +
 	"\x05stage\x18\x02 \x01(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
-	"\tcontender\x18\x03 \x01(\bR\tcontender\"#\n" +
+	"\tcontender\x18\x03 \x01(\bR\tcontender\x12\x12\n" +
+	"\x04base\x18\x04 \x01(\bR\x04base\"#\n" +
 	"\tInventory\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06buildsB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 

@@ -176,13 +176,14 @@ func (s *State) Catalogue() *api.Catalogue {
 		wanted := map[string]bool{}
 		for _, prefetch := range svc.prefetchesInOrder() {
 			wanted[prefetch.Build] = true
+			base := !prefetch.ForGroup
 			if svc.Build(prefetch.Build).GetUploadBase() != "" {
 				// Hosts have deltas against another base, and could send a store only whole chunks.
 				amongStores := prefetch.ForGroup || prefetch.Base != svc.StoreBase(prefetch.Build)
 				prefetch = newPrefetch(prefetch.Build, prefetch.SizeBytes, svc.StoreBase(prefetch.Build))
 				prefetch.ForGroup = amongStores
 			}
-			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: prefetch})
+			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: prefetch, Base: base})
 		}
 		contender := true
 		for _, b := range slices.Backward(svc.Builds) {

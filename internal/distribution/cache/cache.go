@@ -1,27 +1,36 @@
 // Package cache keeps builds on a local disk, for hosts and stores alike. It accepts pieces from anyone, and gives out
 // only what it has verified.
 //
+// What is durable of a build has one of two forms. It is the build's files, assembled on the disk. Or it is a link: a file of
+// the pieces that came, on top of a base that is itself durable. The files of a link are only a cache. A host assembles
+// them in memory, a store does without them, and both can make them again. A link ends by being assembled on the disk.
+//
 // The invariants, from which the order of every write follows:
 //
-//  1. A chunk is held only if this process has seen its bytes match the manifest. Nothing on disk says which chunks
-//     are there, so nothing on disk can be wrong about it: after a restart they are hashed again.
-//  2. A copy is whole only when every chunk is held, every file and folder is synced, and no file is open for
-//     writing, so that it can be run.
+//  1. A chunk is held only if this process has seen the durable form give bytes that match the manifest. Nothing on disk
+//     says which chunks are there, so nothing on disk can be wrong about it: after a restart they are hashed again.
+//  2. A copy is whole only when every chunk is held, every file and folder that it needs is synced, its bases' too, and no
+//     file is open for writing, so that it can be run.
 //  3. Every read is checked. A chunk that has changed on disk is no longer held, and is fetched again.
+//  4. A link holds a chunk only while its base holds all that the chunk is decoded from. So damage travels up a chain.
+//  5. A build is not removed while another rests on it, and a chain's length is bounded (see chain.go).
 //
-// A file that a build has in common with its base is one file on disk, with a hard link in each (see share.go).
+// A file that a build has in common with its base is one file on disk, with a hard link in each (see share.go). That is
+// the only other use of the word "link" here.
 //
-// A build lives in DIR/<build>/, where "record" has its signature and manifest, "tree" its files, and "pieces" the
-// encoded chunks that are being forwarded. In memory it is a Copy, which is made of these parts:
+// A build lives in DIR/<build>/, where "record" has its signature and manifest, "tree" its files, "link" its link, and
+// "pieces" other encoded chunks that are being forwarded. In this process it is a Copy, which is made of these parts:
 //
-//	chunkSet  which chunks are held, and whether the build is whole
-//	tree      how the files are laid out, read and written on disk
-//	writer    the order of writes and syncs, which keeps the chunkSet true of the tree
+//	assembly  the files, on disk or in memory; its tree knows how they are laid out, read and written
+//	link      the pieces on top of a base
+//	chunkSet  which chunks an assembly or a link holds, and whether it is whole
+//	writer    the order of writes and syncs, which keeps a chunkSet true
 //	baseList  which earlier builds the incoming deltas may refer to
 //	encoder   the pieces that go out to peers
 package cache
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -34,6 +43,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
@@ -69,9 +79,13 @@ const (
 
 // Options configure a cache. The zero value suits a host.
 type Options struct {
-	// Seed is set by a store. The cache then uses all cores, and spends memory on the indexes that encoding deltas
-	// needs. A host only forwards the deltas that it received.
+	// Seed is set by a store. The cache then uses all cores, keeps builds as links, and spends memory on the indexes that
+	// encoding deltas needs. A host only forwards the deltas that it received.
 	Seed bool
+	// MemoryDir is a folder on a memory file system, which the cache owns. A host that may assemble MemoryBytes of builds
+	// there keeps them on its disk as links.
+	MemoryDir   string
+	MemoryBytes int64
 	// WriteProtect has Verify take the write permission off a build's files. It is for a host that cannot give programs
 	// a read-only mount.
 	WriteProtect bool
@@ -89,11 +103,18 @@ type Cache struct {
 	workers int
 	indexes indexes
 
-	encoding, decoding, checking buffers
+	encoding, decoding buffers
 
-	cannotClone atomic.Bool // the file system has refused to share blocks between files
+	cannotClone atomic.Bool              // the file system has refused to share blocks between files
+	released    atomic.Bool              // see HasReleased
+	futureBases atomic.Pointer[[]string] // see ExpectBases
 
-	admitting sync.Mutex // held while a build's folder is added or removed
+	closing    context.Context // ends when Close is called
+	stop       func()
+	background sync.WaitGroup
+
+	admitting sync.Mutex // held while a build's folder is added or removed, or a build is given a base or memory
+	replaying sync.Mutex // held while scratch files are in use
 	emptying  sync.Mutex // held while the trash is deleted
 	mu        sync.Mutex
 	copies    map[string]*Copy
@@ -111,7 +132,8 @@ func Open(dir string, o Options) (*Cache, error) {
 	if !o.Seed {
 		d.workers = min(d.workers, maxHostWorkers)
 	}
-	d.encoding, d.decoding, d.checking = newBuffers(d.workers), newBuffers(d.workers+queuedChunks), newBuffers(d.workers)
+	d.encoding, d.decoding = newBuffers(d.workers), newBuffers(d.workers+queuedChunks)
+	d.closing, d.stop = context.WithCancel(context.Background())
 	mode := os.FileMode(0o755) // Whatever the umask, a program's own user must be able to reach its files.
 	if o.Private {
 		mode = 0o700
@@ -129,8 +151,28 @@ func Open(dir string, o Options) (*Cache, error) {
 			d.copies[m.ID()] = newCopy(d, m, signature)
 		}
 	}
+	for _, c := range d.all() {
+		c.findLink()
+		c.findMemory()
+	}
 	d.discardPieces()
 	return d, nil
+}
+
+// Close ends the work that the cache does in the background, so that another can be opened in its folder.
+func (d *Cache) Close() {
+	d.mu.Lock()
+	d.stop()
+	d.mu.Unlock()
+	d.background.Wait()
+}
+
+func (d *Cache) inBackground(work func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.closing.Err() == nil {
+		d.background.Go(work)
+	}
 }
 
 // discardPieces frees disk space by emptying the piece cache of every build.
@@ -191,26 +233,26 @@ func (d *Cache) similarTo(c *Copy, base string) (others []*Copy) {
 	return others
 }
 
-// makeRoom fails unless a new build fits, if need be after emptying the trash and the piece caches.
+// makeRoom fails unless a build's files fit, if need be after emptying the trash and the piece caches.
 func (d *Cache) makeRoom(c *Copy) error {
-	need := c.tree.unallocatedBytes()
-	err := d.checkSpace(need)
+	need := c.files.tree.unallocatedBytes()
+	err := d.checkSpace(need, c)
 	if errors.Is(err, ErrNoSpace) {
 		_ = d.EmptyTrash() // If it fails, the space is still lacking, and that is the error to report.
 		d.discardPieces()
-		err = d.checkSpace(need)
+		err = d.checkSpace(need, c)
 	}
 	return err
 }
 
-// checkSpace fails unless need bytes fit beside the missing chunks of the builds that have been begun.
-func (d *Cache) checkSpace(need int64) error {
+// checkSpace fails unless need bytes fit beside the missing chunks of the other builds that have been begun.
+func (d *Cache) checkSpace(need int64, own *Copy) error {
 	free, err := d.disk.free(d.dir)
 	if err != nil || need == 0 {
 		return err
 	}
 	for _, c := range d.all() {
-		if c.begun.Load() {
+		if c != own && c.begun.Load() {
 			free -= c.missingBytes()
 		}
 	}
@@ -246,7 +288,8 @@ func (d *Cache) List() []string {
 	return slices.Sorted(maps.Keys(d.copies))
 }
 
-// Keep removes every build but these, and anything else in the cache's folder.
+// Keep removes every build but these and those that they rest on, and anything else in the cache's folder. Only these keep
+// their files in memory.
 func (d *Cache) Keep(ids []string) error {
 	return errors.Join(d.TrashAllBut(ids), d.EmptyTrash())
 }
@@ -256,47 +299,75 @@ func (d *Cache) Keep(ids []string) error {
 func (d *Cache) TrashAllBut(ids []string) error {
 	d.admitting.Lock()
 	defer d.admitting.Unlock()
-	for _, id := range d.List() {
-		if !slices.Contains(ids, id) {
-			d.forget(d.peek(id))
-		}
+	wanted, kept := map[string]bool{}, d.withBases(ids)
+	for _, id := range ids {
+		wanted[id] = true
 	}
-	entries, err := os.ReadDir(d.dir)
-	for _, e := range entries {
-		if slices.Contains(ids, e.Name()) || strings.HasPrefix(e.Name(), trashPrefix) {
+	for _, c := range d.all() {
+		if wanted[c.id()] {
+			c.unwanted.Store(nil)
 			continue
 		}
-		path := filepath.Join(d.dir, e.Name())
-		if d.disk.rename(path, filepath.Join(d.dir, trashPrefix+rand.Text())) != nil {
-			// A full disk may have no room for the new name. What a crash leaves of a build is treated as a damaged copy.
-			err = errors.Join(err, d.disk.remove(path))
+		c.unwanted.CompareAndSwap(nil, new(time.Now()))
+		c.begun.Store(false)
+		c.releaseMemory()
+		if !kept[c.id()] {
+			d.forget(c)
 		}
 	}
-	if err != nil {
+	if err := errors.Join(d.trashAllIn(d.dir, kept), d.trashAllIn(d.options.MemoryDir, wanted)); err != nil {
 		return fmt.Errorf("removing old builds: %w", err)
 	}
 	return nil
+}
+
+// HasReleased reports whether a build has ceased to rest on its base since the last call. Keep may then have more to remove.
+func (d *Cache) HasReleased() bool { return d.released.Swap(false) }
+
+func (d *Cache) trashAllIn(dir string, kept map[string]bool) error {
+	return eachEntryOf(dir, func(name, path string) error {
+		if kept[name] || strings.HasPrefix(name, trashPrefix) || d.disk.rename(path, filepath.Join(dir, trashPrefix+rand.Text())) == nil {
+			return nil
+		}
+		// A full disk may have no room for the new name. What a crash leaves of a build is treated as a damaged copy.
+		return d.disk.remove(path)
+	})
 }
 
 // EmptyTrash deletes what TrashAllBut has set aside, in this process or an earlier one.
 func (d *Cache) EmptyTrash() error {
 	d.emptying.Lock()
 	defer d.emptying.Unlock()
-	entries, err := os.ReadDir(d.dir)
-	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), trashPrefix) {
-			err = errors.Join(err, d.disk.remove(filepath.Join(d.dir, e.Name())))
+	remove := func(name, path string) error {
+		if !strings.HasPrefix(name, trashPrefix) {
+			return nil
 		}
+		return d.disk.remove(path)
 	}
-	if err != nil {
+	if err := errors.Join(eachEntryOf(d.options.MemoryDir, remove), eachEntryOf(d.dir, remove)); err != nil {
 		return fmt.Errorf("deleting old builds: %w", err)
 	}
 	return nil
 }
 
+// eachEntryOf calls do for everything in a folder, which may be "", and joins the errors.
+func eachEntryOf(dir string, do func(name, path string) error) error {
+	if dir == "" {
+		return nil
+	}
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		err = errors.Join(err, do(e.Name(), filepath.Join(dir, e.Name())))
+	}
+	return err
+}
+
 // forget closes a copy, and leaves its folder for the caller to remove. The caller holds admitting.
 func (d *Cache) forget(c *Copy) {
-	c.writer.close()
+	c.files.writer.close()
+	if l := c.link.Load(); l != nil {
+		l.close()
+	}
 	c.encoder.pieces.close()
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -133,7 +133,7 @@ func TestDamagedBytesAreNeverServed(t *testing.T) {
 		t.Error("the damaged chunk is still held")
 	}
 
-	flip(t, filepath.Join(c.tree.dir, piecesName), 20)
+	flip(t, filepath.Join(c.files.tree.dir, piecesName), 20)
 	piece, err := c.Piece(3, "", nil)
 	check(t, err)
 	_, err = c.Manifest().Decode(3, piece, nil)
@@ -143,7 +143,7 @@ func TestDamagedBytesAreNeverServed(t *testing.T) {
 func TestDamagedRecordCostsOnlyTheManifest(t *testing.T) {
 	s, dir := sampleTree(t), t.TempDir()
 	c := mustFetch(t, open(t, dir, Options{}), s)
-	flip(t, filepath.Join(c.tree.dir, recordName), 150)
+	flip(t, filepath.Join(c.files.tree.dir, recordName), 150)
 	d := open(t, dir, Options{})
 	if ids := d.List(); len(ids) != 0 {
 		t.Fatalf("lists %v", ids)

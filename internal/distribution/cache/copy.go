@@ -2,13 +2,10 @@ package cache
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sys/unix"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
@@ -16,25 +13,32 @@ import (
 
 // Copy is one build on this disk, whole or not. It is safe for concurrent use. Each of its parts has its own locks.
 type Copy struct {
-	*chunkSet
-	cache   *Cache
-	tree    *tree
-	writer  writer
-	bases   baseList
-	encoder encoder
-	growing growingIndex
+	cache     *Cache
+	manifest  *artifact.Manifest
+	signature *api.Signed
 
-	beginning sync.Mutex // held by begin, so that two callers do not do the same work
-	scanned   sync.Once
-	begun     atomic.Bool                   // Begin has been called, so disk space is reserved for the missing chunks
-	verified  atomic.Pointer[[]fileVersion] // the files' versions at the start of the last Verify that passed
+	files  *assembly                // the files on disk, which are the durable form unless there is a link
+	link   atomic.Pointer[link]     // the durable form, or nil
+	memory atomic.Pointer[assembly] // the files in memory, or nil
+
+	watchers watchers
+	bases    baseList
+	encoder  encoder
+
+	beginning sync.Mutex   // held by begin, so that two callers do not do the same work
+	placing   sync.RWMutex // shared while a chunk is put in the durable form; exclusive while that is changed for another
+
+	scanned, filesScanned sync.Once
+
+	begun    atomic.Bool               // Begin has been called, so disk space is reserved for the missing chunks
+	unwanted atomic.Pointer[time.Time] // since when it has been kept only because another build rests on it
+	runnable atomic.Pointer[assembly]  // the files that last passed Verify
 }
 
 func newCopy(d *Cache, m *artifact.Manifest, signature *api.Signed) *Copy {
-	t := &tree{disk: d.disk, manifest: m, signature: signature, dir: filepath.Join(d.dir, m.ID()), workers: d.workers}
-	c := &Copy{chunkSet: newChunkSet(m), cache: d, tree: t}
-	c.writer = writer{tree: t, chunks: c.chunkSet}
-	c.encoder = encoder{copy: c, pieces: pieceCache{disk: d.disk, path: filepath.Join(t.dir, piecesName), manifest: m}}
+	c := &Copy{cache: d, manifest: m, signature: signature}
+	c.files = c.newAssembly(d.dir)
+	c.encoder = encoder{copy: c, pieces: pieceCache{disk: d.disk, path: filepath.Join(c.files.tree.dir, piecesName), manifest: m}}
 	return c
 }
 
@@ -42,64 +46,121 @@ func newCopy(d *Cache, m *artifact.Manifest, signature *api.Signed) *Copy {
 func (c *Copy) Manifest() *artifact.Manifest { return c.manifest }
 
 // Signature returns the signed api.BuildSignature that came with the manifest.
-func (c *Copy) Signature() *api.Signed { return c.tree.signature }
+func (c *Copy) Signature() *api.Signed { return c.signature }
 
-// Dir returns the folder of the build's files. Call Verify before running anything in it.
-func (c *Copy) Dir() string { return c.tree.root() }
+// Dir returns the folder of the build's files. Call Verify first: that may have to make them, and decides where.
+func (c *Copy) Dir() string {
+	if a := c.runnable.Load(); a != nil {
+		return a.tree.root()
+	}
+	return c.files.tree.root()
+}
 
-// begin lays out the files, and fills in every chunk that this disk already has.
-func (c *Copy) begin(base string) error {
+// durable returns the writer of the form in which the build survives a power cut.
+func (c *Copy) durable() *writer {
+	if l := c.link.Load(); l != nil {
+		return &l.writer
+	}
+	return &c.files.writer
+}
+
+// Has reports whether chunk i is held. It is false for a number that is out of range.
+func (c *Copy) Has(i int) bool { return c.durable().chunks.Has(i) }
+
+// Have returns a snapshot of Has for every chunk.
+func (c *Copy) Have() []bool { return c.durable().chunks.Have() }
+
+// HeldBytes returns the total length of the chunks that are held.
+func (c *Copy) HeldBytes() int64 { return c.durable().chunks.HeldBytes() }
+
+// IsWhole reports whether every chunk is held and synced now.
+func (c *Copy) IsWhole() bool { return c.durable().chunks.IsWhole() }
+
+func (c *Copy) missingBytes() int64 { return c.manifest.Size() - c.HeldBytes() }
+
+func (c *Copy) isClosed() bool { return c.files.isClosed() }
+
+// begin chooses the durable form and lays it out, and fills in every chunk that this disk already has.
+func (c *Copy) begin(baseID string) error {
 	c.begun.Store(true)
-	c.bases.setCurrent(base)
-	c.cache.startIndex(c.cache.peek(base))
+	c.unwanted.Store(nil)
+	c.bases.setCurrent(baseID)
 	c.scan()
 	c.beginning.Lock()
 	defer c.beginning.Unlock()
 	if c.IsWhole() {
 		return nil
 	}
-	if err := c.layOutSharing(c.cache.peek(base)); err != nil {
+	base := c.cache.peek(baseID)
+	if base == c {
+		base = nil
+	}
+	if base != nil {
+		base.scan() // Otherwise the first delta would have to wait for this.
+		base.prepareAsBase()
+	}
+	if err := c.layOut(base); err != nil {
 		return err
 	}
-	for _, other := range c.cache.similarTo(c, base) {
+	c.reserveMemory()
+	for _, other := range c.cache.similarTo(c, baseID) {
 		if err := c.reuseChunksOf(other); err != nil {
 			return err
 		}
 	}
-	if b := c.cache.peek(base); b != nil {
-		b.scan() // Otherwise the first delta would have to wait for this.
-	}
 	return c.settle()
 }
 
-// scan hashes the files that an earlier process left, to find which chunks they hold. It does so once. It can ignore
-// errors, because whatever failed will fail again in Begin, PutPiece or Verify.
+func (c *Copy) layOut(base *Copy) error {
+	c.placing.Lock()
+	defer c.placing.Unlock()
+	c.linkTo(base)
+	if l := c.link.Load(); l != nil {
+		return l.writer.layOut()
+	}
+	return c.layOutSharing(base)
+}
+
+// scan hashes what an earlier process left, to find which chunks are held. It does so once. It can ignore errors,
+// because whatever failed will fail again in Begin, PutPiece or Verify.
 func (c *Copy) scan() {
 	c.scanned.Do(func() {
-		if !c.tree.exists() {
+		c.scanFiles()
+		l := c.link.Load()
+		if l == nil {
 			return
 		}
-		_ = c.writer.layOut()
-		_ = c.manifest.EachChunk(c.cache.workers, func(i int, buf []byte) error {
-			if c.tree.read(buf, c.manifest.ChunkOffset(i)) == nil && c.manifest.Matches(i, buf) {
-				c.add(i, artifact.Sum(buf))
-			}
-			return nil
-		})
-		_ = c.writer.syncIfDue()
+		if !l.scanned.Load() {
+			c.reserveMemory()
+			_ = l.replay(func(i int, plain []byte) error { c.cacheInMemory(i, plain); return nil })
+			l.scanned.Store(true)
+		}
+		if c.files.tree.exists() {
+			_ = c.assembleOnDisk() // The earlier process had begun this.
+		}
 	})
 }
 
-// reuseChunksOf clones or copies every chunk that c lacks and other holds. A chunk was hashed when other got it, and reading it
+// scanFiles is the part of scan that does not involve the base.
+func (c *Copy) scanFiles() {
+	c.filesScanned.Do(func() {
+		c.files.scan()
+		if l := c.link.Load(); l != nil && c.files.IsWhole() {
+			_ = c.unlink(l)
+		}
+		if m := c.memory.Load(); m != nil {
+			m.scan()
+		}
+	})
+}
+
+// reuseChunksOf takes every chunk that c lacks and other holds. A chunk was hashed when other got it, and reading it
 // checks that it has not changed, so it is not hashed again.
 func (c *Copy) reuseChunksOf(other *Copy) error {
-	byHash := make(map[artifact.Hash]int, other.manifest.NumChunks())
-	for j := range other.manifest.NumChunks() {
-		byHash[other.manifest.ChunkHash(j)] = j
-	}
+	same := sameChunks(c.manifest, other.manifest)
 	return c.manifest.EachChunk(c.cache.workers, func(i int, buf []byte) error {
-		j, ok := byHash[c.manifest.ChunkHash(i)]
-		if !ok || c.Has(i) || other.manifest.ChunkLen(j) != len(buf) {
+		j, ok := same[i]
+		if !ok || c.Has(i) {
 			return nil
 		}
 		other.scan()
@@ -107,34 +168,79 @@ func (c *Copy) reuseChunksOf(other *Copy) error {
 		if err != nil {
 			return nil // The chunk will be fetched from a peer.
 		}
-		c.addToIndex(i, plain)
 		if c.cloneChunk(i, other, j, artifact.Sum(plain)) {
 			return nil
 		}
-		return c.store(i, plain)
+		return c.store(i, plain, origin{base: other, needs: []int{j}})
 	})
 }
 
-// store writes a chunk that the caller has verified. The call that stores the last one also syncs the build.
-func (c *Copy) store(i int, plain []byte) error {
-	c.addToIndex(i, plain)
-	sum := artifact.Sum(plain)
-	err := c.writer.write(i, plain, sum)
+// sameChunks maps the chunks of m that other has too to their numbers there.
+func sameChunks(m, other *artifact.Manifest) map[int]int {
+	byHash := make(map[artifact.Hash]int, other.NumChunks())
+	for j := range other.NumChunks() {
+		byHash[other.ChunkHash(j)] = j
+	}
+	same := map[int]int{}
+	for i := range m.NumChunks() {
+		if j, ok := byHash[m.ChunkHash(i)]; ok && other.ChunkLen(j) == m.ChunkLen(i) {
+			same[i] = j
+		}
+	}
+	return same
+}
+
+// An origin says what a chunk was made from, and so how it can be made again.
+type origin struct {
+	piece []byte // nil if the chunk is the same as one of the base's
+	base  *Copy  // nil if the piece needs none
+	needs []int  // the chunks of the base that were read
+}
+
+// store keeps a chunk that the caller has verified. The call that stores the last one also syncs the build.
+func (c *Copy) store(i int, plain []byte, from origin) error {
+	// Cache the piece first: storing the chunk announces it to peers, and their first request follows at once.
+	if l := c.link.Load(); len(from.piece) > 0 && len(from.piece) < len(plain) && (l == nil || !l.canRepeat(from)) {
+		c.encoder.pieces.put(pieceKey{i, from.base.id()}, from.piece)
+	}
+	c.cacheInMemory(i, plain)
+	err := c.place(i, plain, from)
 	if errors.Is(err, ErrNoSpace) {
 		c.cache.discardPieces()
-		err = c.writer.write(i, plain, sum)
+		err = c.place(i, plain, from)
 	}
 	if err != nil {
 		return err
 	}
+	if l := c.link.Load(); l != nil && l.savesLittle() && !l.outgrown.Swap(true) {
+		_ = c.assembleOnDisk() // If it fails, the link still serves.
+	}
 	return c.settle()
+}
+
+// place puts a chunk in the durable form.
+func (c *Copy) place(i int, plain []byte, from origin) error {
+	c.placing.RLock()
+	defer c.placing.RUnlock()
+	if l := c.link.Load(); l != nil {
+		return l.write(i, plain, from)
+	}
+	return c.files.write(i, plain)
+}
+
+// id is the build's hash, or "" if c is nil.
+func (c *Copy) id() string {
+	if c == nil {
+		return ""
+	}
+	return c.manifest.ID()
 }
 
 // settle follows the gain of chunks. If none is missing any more, it makes the build whole.
 func (c *Copy) settle() error {
-	err := c.writer.syncIfDue()
-	if c.IsWhole() {
-		c.cache.startIndex(c) // The newest build is the likeliest base of the next.
+	err := c.durable().syncIfDue()
+	if c.IsWhole() && c.cache.isFutureBase(c) {
+		c.prepareAsBase()
 	}
 	return err
 }
@@ -142,43 +248,56 @@ func (c *Copy) settle() error {
 // ReadChunk returns the plain bytes of chunk i, in buf if that has the capacity. If they have changed on disk it
 // drops the chunk and fails with ErrMissing.
 func (c *Copy) ReadChunk(i int, buf []byte) ([]byte, error) {
-	sum, held := c.checksum(i)
-	if !held {
-		return nil, c.errMissing(i)
+	if m := c.memory.Load(); m != nil && m.Has(i) {
+		if plain, err := m.readChunk(i, buf); err == nil {
+			return plain, nil
+		}
 	}
-	n := c.manifest.ChunkLen(i)
-	buf = slices.Grow(buf[:0], n)[:n]
-	err := c.tree.read(buf, c.manifest.ChunkOffset(i))
-	switch {
-	case err == nil && artifact.Sum(buf) == sum:
-		return buf, nil
-	case errors.Is(err, unix.EMFILE), errors.Is(err, unix.ENFILE), errors.Is(err, unix.ENOMEM):
-		return nil, err // The process is short of resources, which is no evidence against the chunk.
+	if l := c.link.Load(); l != nil {
+		if c.decodings() > maxDecodings {
+			return nil, errNotAssembled
+		}
+		// The build may have been assembled meanwhile, and its base removed.
+		if plain, err := l.readChunk(i, buf, l.base.read); err == nil || c.link.Load() != nil {
+			return plain, err
+		}
 	}
-	c.drop(i, i+1)
-	return nil, errors.Join(c.errMissing(i), err)
+	return c.files.readChunk(i, buf)
 }
 
-func (c *Copy) errMissing(i int) error {
-	return fmt.Errorf("chunk %d of build %.12s is %w", i, c.manifest.ID(), ErrMissing)
+// assembled returns the files that are quickest to read the build from, or nil if it must be decoded.
+func (c *Copy) assembled() *assembly {
+	if m := c.memory.Load(); m != nil && m.HeldBytes() >= c.HeldBytes() && m.HeldBytes() > 0 {
+		return m
+	}
+	if c.link.Load() == nil {
+		return c.files
+	}
+	return nil
 }
 
-// readChecked fills p from an offset in the stream of all the build's files. It fails if a byte is missing or damaged.
+// read fills p from an offset in the stream of all the build's files. It may not check the bytes.
+func (c *Copy) read(p []byte, offset int64) error {
+	if a := c.assembled(); a != nil {
+		return a.tree.read(p, offset)
+	}
+	return c.readChecked(p, offset)
+}
+
+var spareChunks = sync.Pool{New: func() any { return new([]byte) }}
+
+// readChecked is read, and fails if a byte is missing or damaged.
 func (c *Copy) readChecked(p []byte, offset int64) error {
 	m := c.manifest
-	spare := c.cache.checking.take(m.ChunkBytes())
-	defer c.cache.checking.giveBack(spare)
+	spare := spareChunks.Get().(*[]byte)
+	defer spareChunks.Put(spare)
 	for i, end := m.ChunksIn(offset, int64(len(p))); i < end; i++ {
-		skip := max(offset-m.ChunkOffset(i), 0)
-		buf := spare
-		if skip == 0 && len(p) >= m.ChunkLen(i) {
-			buf = p
-		}
-		plain, err := c.ReadChunk(i, buf)
+		plain, err := c.ReadChunk(i, *spare)
 		if err != nil {
 			return err
 		}
-		p = p[copy(p, plain[skip:]):]
+		*spare = plain
+		p = p[copy(p, plain[max(offset-m.ChunkOffset(i), 0):]):]
 	}
 	return nil
 }

@@ -3,8 +3,11 @@ package cache
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
+
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
 // PutPiece decodes a piece of chunk i, checks it, and stores it. It does not keep piece, and ignores a chunk that is
@@ -22,49 +25,55 @@ func (c *Copy) PutPiece(i int, piece []byte) error {
 		if _, err := m.Decode(i, piece, nil); err != nil {
 			return err
 		}
-		return c.store(i, piece)
+		return c.store(i, piece, origin{piece: piece})
 	}
 	buf := c.cache.decoding.take(m.ChunkLen(i))
 	defer c.cache.decoding.giveBack(buf)
-	plain, base, err := c.decode(i, piece, buf)
+	plain, from, err := c.decode(i, piece, buf)
 	if err != nil {
 		return err
 	}
-	// Cache the piece first: storing the chunk announces it to peers, and their first request follows at once.
-	c.encoder.pieces.put(pieceKey{i, base}, piece)
-	return c.store(i, plain)
+	return c.store(i, plain, from)
 }
 
-// decode returns the verified chunk and, if the piece is a delta, the id of its base.
-func (c *Copy) decode(i int, piece, buf []byte) (plain []byte, baseID string, err error) {
+// decode returns the verified chunk, and what it was made from.
+func (c *Copy) decode(i int, piece, buf []byte) (plain []byte, from origin, err error) {
 	m := c.manifest
+	from.piece = piece
 	prefix := m.BaseOf(i, piece)
 	if prefix == "" {
 		plain, err = m.Decode(i, piece, buf)
-		return plain, "", err
+		return plain, from, err
 	}
-	baseID = c.bases.find(prefix)
+	baseID := c.bases.find(prefix)
 	if baseID == "" {
-		return nil, "", fmt.Errorf("%w: chunk %d came as a delta against %s, which was never offered", ErrBadPiece, i, prefix)
-	}
-	plain, err = c.decodeDelta(i, piece, buf, c.cache.peek(baseID))
-	if errors.Is(err, ErrNoBase) {
-		c.bases.markUnusable(i)
-	}
-	return plain, baseID, err
-}
-
-func (c *Copy) decodeDelta(i int, piece, buf []byte, base *Copy) ([]byte, error) {
-	m := c.manifest
-	if base == nil {
-		return nil, fmt.Errorf("chunk %d of build %.12s: %w", i, m.ID(), ErrNoBase)
+		return nil, from, fmt.Errorf("%w: chunk %d came as a delta against %s, which was never offered", ErrBadPiece, i, prefix)
 	}
 	// The base is first read unchecked, since a result with the right hash proves it sound. Only after a failure is it
 	// worth checking the base, to learn whether this disk or the sender is at fault.
-	if plain, err := m.DecodeDelta(i, piece, buf, base.asBase(base.tree.read)); err == nil {
-		return plain, nil
+	from.base = c.cache.peek(baseID)
+	if plain, from.needs, err = decodeDelta(m, i, piece, buf, from.base, from.base.read); err != nil {
+		plain, from.needs, err = decodeDelta(m, i, piece, buf, from.base, from.base.readChecked)
 	}
-	return m.DecodeDelta(i, piece, buf, base.asBase(base.readChecked))
+	if errors.Is(err, ErrNoBase) {
+		c.bases.markUnusable(i)
+	}
+	return plain, from, err
+}
+
+// decodeDelta returns the verified chunk, and which chunks of the base it took. The base may be nil.
+func decodeDelta(m *artifact.Manifest, i int, piece, buf []byte, base *Copy, read readFunc) (plain []byte, needs []int, err error) {
+	if base == nil {
+		return nil, nil, fmt.Errorf("chunk %d of build %.12s: %w", i, m.ID(), ErrNoBase)
+	}
+	plain, err = m.DecodeDelta(i, piece, buf, base.asBase(func(p []byte, offset int64) error {
+		for j, end := base.manifest.ChunksIn(offset, int64(len(p))); j < end; j++ {
+			needs = append(needs, j)
+		}
+		return read(p, offset)
+	}))
+	slices.Sort(needs)
+	return plain, slices.Compact(needs), err
 }
 
 // BaseFor returns the build to offer as a base when asking a peer for chunk i, or "" if this disk has no usable one.

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
@@ -10,7 +11,7 @@ import (
 // buf, if that has the capacity for the chunk. The error is ErrMissing if the chunk is not held, or was damaged.
 func (c *Copy) Piece(i int, base string, buf []byte) ([]byte, error) {
 	if !c.Has(i) {
-		return nil, c.errMissing(i)
+		return nil, errMissing(c.manifest, i)
 	}
 	if base != "" {
 		if piece := c.encoder.delta(i, base, buf); piece != nil {
@@ -28,14 +29,26 @@ func (c *Copy) Piece(i int, base string, buf []byte) ([]byte, error) {
 type encoder struct {
 	copy   *Copy
 	pieces pieceCache
+	// received has the pieces that came, if the build is a link or was one when they did.
+	received atomic.Pointer[link]
 
 	chunkLocks [256]sync.Mutex // indexed by chunk, so that peers who ask at the same time share one encoding
 	ahead      sync.Mutex      // held by the background pass that makes deltas before they are asked for
 }
 
+// known returns a piece that needs no encoding. See pieceCache.get.
+func (e *encoder) known(key pieceKey, buf []byte) (piece []byte, known bool) {
+	if l := e.received.Load(); l != nil {
+		if piece := l.forward(key, buf); piece != nil {
+			return piece, true
+		}
+	}
+	return e.pieces.get(key, buf)
+}
+
 // delta returns chunk i as a delta against base. It returns nil if none is cached and no worthwhile one can be made.
 func (e *encoder) delta(i int, base string, buf []byte) []byte {
-	if piece, known := e.pieces.get(pieceKey{i, base}, buf); known {
+	if piece, known := e.known(pieceKey{i, base}, buf); known {
 		return piece
 	}
 	c := e.copy
@@ -69,13 +82,13 @@ func (e *encoder) delta(i int, base string, buf []byte) []byte {
 // encodeOnce returns the piece for key, and calls encode only if the piece is not cached. If encode makes nothing
 // smaller than the chunk, this call returns what it did make, and later calls return nil.
 func (e *encoder) encodeOnce(key pieceKey, buf []byte, encode func(plain, spare []byte) []byte) ([]byte, error) {
-	if piece, known := e.pieces.get(key, buf); known {
+	if piece, known := e.known(key, buf); known {
 		return piece, nil
 	}
 	lock := &e.chunkLocks[key.chunk%len(e.chunkLocks)]
 	lock.Lock()
 	defer lock.Unlock()
-	if piece, known := e.pieces.get(key, buf); known {
+	if piece, known := e.known(key, buf); known {
 		return piece, nil
 	}
 	plain, err := e.copy.ReadChunk(key.chunk, buf)

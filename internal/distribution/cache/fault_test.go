@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
 // A syncedDisk is a model of a disk. It follows a cache's steps and remembers only what was synced: a file's bytes and a
@@ -187,4 +189,133 @@ func TestFileCutShortWhileItIsVerified(t *testing.T) {
 	c := mustFetch(t, d, sampleTree(t))
 	armed.Store(true)
 	wantError(t, c.Verify(t.Context()), ErrMissing)
+}
+
+// A chainTest takes a cache through the life of a chain: two links are added, the lower is assembled on disk, and its
+// base is removed. The first build is there from the start.
+type chainTest struct {
+	builds  []*artifact.Source
+	options func() Options
+	whole   []*artifact.Source // the builds that have been reported whole, and are still wanted
+}
+
+func eachChainTest(t *testing.T, test func(*testing.T, *chainTest)) {
+	for name, options := range map[string]func() Options{
+		"store": func() Options { return Options{Seed: true} },
+		"host":  func() Options { return withMemory(t) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, &chainTest{builds: relinks(t, 3, 3), options: options})
+		})
+	}
+}
+
+func (ct *chainTest) open(t *testing.T, root string, beforeStep func(Step, string) error) *Cache {
+	options := ct.options()
+	options.BeforeStep = beforeStep
+	return open(t, root+"/builds", options)
+}
+
+// start returns a folder that has the first build, and a model of its disk that has counted no step.
+func (ct *chainTest) start(t *testing.T, cutAt int) (root string, p *syncedDisk) {
+	root, p, ct.whole = t.TempDir(), newSyncedDisk(never), nil
+	mustFetch(t, ct.open(t, root, p.beforeStep), ct.builds[0])
+	p.steps, p.cutAt = 0, cutAt
+	return root, p
+}
+
+// run takes every step that is left, and reports whether none failed.
+func (ct *chainTest) run(d *Cache) bool {
+	defer d.background.Wait()
+	for n := 1; n < 3; n++ {
+		if c, err := fetchOn(d, ct.builds[n], ct.builds[n-1]); err != nil || !c.IsWhole() {
+			return false
+		}
+		ct.whole = append(ct.whole, ct.builds[n])
+	}
+	middle, _ := d.Get(ct.builds[1].Manifest.ID())
+	return middle.assembleOnDisk() == nil && d.Keep(idsOf(ct.builds[1:]...)) == nil
+}
+
+// powerCut checks that every build which was reported whole still is, with no help, and returns what is left of the disk.
+func (ct *chainTest) powerCut(t *testing.T, root string, p *syncedDisk) *Cache {
+	t.Helper()
+	after := t.TempDir()
+	p.restore(t, root, after)
+	d := ct.open(t, after, nil)
+	for _, s := range ct.whole {
+		wantChunks(t, get(t, d, s))
+	}
+	return d
+}
+
+func TestPowerCutAtEveryStepOfAChain(t *testing.T) {
+	eachChainTest(t, func(t *testing.T, ct *chainTest) {
+		for cutAt, finished := 0, false; !finished; cutAt++ {
+			root, p := ct.start(t, cutAt)
+			finished = ct.run(ct.open(t, root, p.beforeStep))
+			if !ct.run(ct.powerCut(t, root, p)) {
+				t.Fatalf("it cannot go on after a power cut at step %d", cutAt)
+			}
+		}
+	})
+}
+
+func TestKillAtEveryStepOfAChainAndThenAPowerCut(t *testing.T) {
+	eachChainTest(t, func(t *testing.T, ct *chainTest) {
+		for cutAt, finished := 0, false; !finished; cutAt++ {
+			root, p := ct.start(t, cutAt)
+			finished, p.cutAt = ct.run(ct.open(t, root, p.beforeStep)), never
+			if !ct.run(ct.open(t, root, p.beforeStep)) {
+				t.Fatalf("it cannot go on after a kill at step %d", cutAt)
+			}
+			ct.powerCut(t, root, p)
+		}
+	})
+}
+
+func TestEveryStepOfAChainMayFailOnce(t *testing.T) {
+	eachChainTest(t, func(t *testing.T, ct *chainTest) {
+		for failAt, failed := int64(1), true; failed; failAt++ {
+			var steps atomic.Int64
+			root, p := ct.start(t, never)
+			d := ct.open(t, root, func(step Step, path string) error {
+				if steps.Add(1) != failAt {
+					return p.beforeStep(step, path)
+				}
+				if info, err := os.Stat(path); step == StepSync && err == nil && !info.IsDir() {
+					// Linux may drop the pages that it could not write.
+					return errors.Join(syscall.EIO, os.Truncate(path, 0), os.Truncate(path, info.Size()))
+				}
+				return syscall.EIO
+			})
+			// A failed read counts as damage, so any of the builds may have to be fetched again.
+			for try := 0; !ct.run(d) || !get(t, d, ct.builds[1]).IsWhole(); try++ {
+				if try == 2 {
+					t.Fatalf("it cannot go on after step %d failed", failAt)
+				}
+			}
+			failed = steps.Load() >= failAt
+			ct.powerCut(t, root, p)
+		}
+	})
+}
+
+// The base has lost a chunk, and has it back but not synced, since it lacks another.
+func TestALinkIsNotWholeBeforeItsBaseIsSynced(t *testing.T) {
+	ct := &chainTest{builds: relinks(t, 2, 16), options: func() Options { return Options{Seed: true} }}
+	root, p := ct.start(t, never)
+	d := ct.open(t, root, p.beforeStep)
+	c := fetchChain(t, d, ct.builds)
+	base, file := c.base(), c.base().Dir()+"/server"
+	flip(t, file, 3*chunk)
+	flip(t, file, 9*chunk)
+	check(t, p.beforeStep(StepSync, file))
+	wantError(t, c.Scrub(t.Context()), ErrMissing)
+	check(t, put(base, ct.builds[0], 3))
+	check(t, putOn(c, ct.builds[1], ct.builds[0]))
+	wantChunks(t, c)
+	ct.whole = ct.builds[1:]
+	ct.powerCut(t, root, p)
 }

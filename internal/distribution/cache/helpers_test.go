@@ -70,6 +70,7 @@ func sampleTree(t testing.TB) *artifact.Source {
 func open(t testing.TB, dir string, o Options) *Cache {
 	d, err := Open(dir, o)
 	check(t, err)
+	t.Cleanup(d.Close)
 	return d
 }
 

@@ -32,43 +32,6 @@ func (c *Copy) asBase(read readFunc) artifact.Base {
 	return artifact.Base{Manifest: c.manifest, Stream: read}
 }
 
-// A growingIndex is the index of a build that a store is still receiving. Any build may be the base of the next.
-type growingIndex struct {
-	mu    sync.Mutex
-	index *artifact.Index // nil until the first chunk
-	taken bool
-}
-
-// addToIndex is called with each chunk that has been verified, while it is still in the processor's cache.
-func (c *Copy) addToIndex(i int, plain []byte) {
-	if !c.cache.options.Seed {
-		return
-	}
-	g := &c.growing
-	g.mu.Lock()
-	if g.index == nil && !g.taken {
-		g.index = artifact.EmptyIndex(c.asBase(c.readChecked))
-	}
-	index := g.index
-	g.mu.Unlock()
-	if index != nil {
-		index.Add(i, plain)
-	}
-}
-
-// takeIndex returns an index with the chunks that have been added so far, and forgets it.
-func (c *Copy) takeIndex() *artifact.Index {
-	g := &c.growing
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	index := g.index
-	g.index, g.taken = nil, true
-	if index == nil {
-		return artifact.EmptyIndex(c.asBase(c.readChecked))
-	}
-	return index
-}
-
 // indexes holds a store's indexes of recent bases. A delta can be encoded only against a base that is indexed.
 type indexes struct {
 	building sync.Mutex // allows one index to be built at a time, since each uses all cores
@@ -110,7 +73,7 @@ func (d *Cache) startIndex(base *Copy) *indexJob {
 	}
 	job := &indexJob{base: base, deadline: time.Now().Add(maxIndexWait), done: make(chan struct{})}
 	x.jobs = slices.Insert(x.jobs, 0, job)
-	go x.build(job)
+	d.inBackground(func() { x.build(job) })
 	return job
 }
 
@@ -119,13 +82,10 @@ func (x *indexes) build(job *indexJob) {
 	base := job.base
 	base.scan()
 	var index *artifact.Index
-	if base.missingBytes() == 0 {
+	if base.missingBytes() == 0 && base.assembleOnDisk() == nil {
 		x.building.Lock()
 		// A delta made from a damaged base would decode wrongly on every host, and they would blame this store.
-		index = base.takeIndex()
-		if index.Complete(base.cache.workers) != nil {
-			index = nil
-		}
+		index, _ = artifact.NewIndex(base.asBase(base.readChecked), base.cache.workers)
 		x.building.Unlock()
 	}
 	x.mu.Lock()

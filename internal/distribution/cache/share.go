@@ -18,27 +18,27 @@ import (
 
 // layOutSharing lays out the copy's files. If there are none yet, it links those that base has too. Base may be nil.
 func (c *Copy) layOutSharing(base *Copy) error {
-	if base == nil || base == c || c.tree.exists() {
-		return c.writer.layOut()
+	a := c.files
+	if base == nil || base.link.Load() != nil || a.tree.exists() {
+		return a.writer.layOut()
 	}
-	base.scan()
 	twins := twinsOf(c.manifest, base.manifest)
 	sums := c.checkTwins(twins, base)
 
-	c.writer.layout.Lock()
-	defer c.writer.layout.Unlock()
+	a.writer.arranging.Lock()
+	defer a.writer.arranging.Unlock()
 	if c.isClosed() {
 		return ErrCollected
 	}
-	if _, err := c.tree.layOutFolders(); err != nil {
+	if _, err := a.tree.layOutFolders(); err != nil {
 		return err
 	}
 	linked := make([]bool, len(c.manifest.Files))
-	_ = c.tree.eachEntry(hasContents, func(file int) error {
+	_ = a.tree.eachEntry(hasContents, func(file int) error {
 		twin, ok := twins.files[file]
 		// A file that cannot be linked is written as usual.
 		linked[file] = ok && sums.cover(c.manifest.ChunksOf(file)) &&
-			c.tree.disk.link(base.tree.path(twin), c.tree.path(file)) == nil
+			a.tree.disk.link(base.files.tree.path(twin), a.tree.path(file)) == nil
 		return nil
 	})
 
@@ -50,16 +50,19 @@ func (c *Copy) layOutSharing(base *Copy) error {
 	}
 	for i, sum := range sums {
 		if !incomplete[i] {
-			c.add(i, *sum)
+			a.add(i, *sum)
 		}
 	}
 	// This comes last because it checks the linked files too, and drops the chunks of any that has been cut short.
-	c.writer.laidOut.Store(false)
-	return c.writer.layOutLocked()
+	a.writer.laidOut.Store(false)
+	return a.writer.layOutLocked()
 }
 
 // twins maps the files of a build that are the same in its base, and the chunks that hold them, to their indexes there.
-type twins struct{ files, chunks map[int]int }
+type twins struct {
+	files, chunks map[int]int
+	bytes         int64 // the files' total size
+}
 
 // twinsOf finds the files that have the same path and attributes in both builds, and lie at the same places in chunks with the
 // same hashes. A manifest has no hash for each file, so a file that shares a chunk with a changed one is not found.
@@ -74,6 +77,7 @@ func twinsOf(m, base *artifact.Manifest) twins {
 			continue
 		}
 		found.files[file] = twin
+		found.bytes += f.Size
 		baseFirst, _ := base.ChunksOf(twin)
 		first, end := m.ChunksOf(file)
 		for i := first; i < end; i++ {
@@ -117,8 +121,7 @@ func (c *Copy) checkTwins(t twins, base *Copy) chunkSums {
 	sums := make(chunkSums, c.manifest.NumChunks())
 	_ = c.manifest.EachChunk(c.cache.workers, func(i int, buf []byte) error {
 		if j, ok := t.chunks[i]; ok {
-			if plain, err := base.ReadChunk(j, buf); err == nil {
-				c.addToIndex(i, plain)
+			if plain, err := base.files.readChunk(j, buf); err == nil {
 				sums[i] = new(artifact.Sum(plain))
 			}
 		}
@@ -134,13 +137,14 @@ func (c *Copy) cloneChunk(i int, other *Copy, j int, sum artifact.Checksum) bool
 	to, from := c.manifest.ChunkStart(i), other.manifest.ChunkStart(j)
 	inOneFile := to.Offset+int64(n) <= c.manifest.Files[to.File].Size &&
 		from.Offset+int64(n) <= other.manifest.Files[from.File].Size
-	if !inOneFile || n%blockBytes != 0 || c.cache.cannotClone.Load() {
+	onDisk := c.assembled() == c.files && other.assembled() == other.files
+	if !onDisk || !inOneFile || n%blockBytes != 0 || c.cache.cannotClone.Load() {
 		return false
 	}
-	err := c.writer.writeOnce(i, sum, func() error {
-		path := c.tree.path(to.File)
-		defer c.writer.dirty.add(path, to.File, 0)
-		return c.tree.disk.clone(other.tree.path(from.File), from.Offset, path, to.Offset, n)
+	err := c.files.writer.writeOnce(i, to.File, sum, func() error {
+		path := c.files.tree.path(to.File)
+		defer c.files.writer.dirty.add(path, to.File, 0)
+		return c.files.tree.disk.clone(other.files.tree.path(from.File), from.Offset, path, to.Offset, n)
 	})
 	if errors.Is(err, unix.EOPNOTSUPP) || errors.Is(err, unix.EXDEV) {
 		c.cache.cannotClone.Store(true)

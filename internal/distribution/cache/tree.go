@@ -21,6 +21,7 @@ import (
 const (
 	recordName = "record" // the signature and the manifest
 	treeName   = "tree"   // the build's files
+	linkName   = "link"   // the pieces of a build that rests on a base
 	piecesName = "pieces" // the pieceCache
 	spareName  = "spare"  // a temporary file, while one of the build's files is being replaced
 )
@@ -69,12 +70,17 @@ func (t *tree) writeChunk(i int, plain []byte, dirty *dirtySet) error {
 	return nil
 }
 
-// addAllPaths adds to dirty every path that must be synced for the build to survive a power cut.
-func (t *tree) addAllPaths(dirty *dirtySet) {
+// addRecordPaths adds to dirty the record, and the folders that lead to it.
+func (t *tree) addRecordPaths(dirty *dirtySet) {
 	cacheDir := filepath.Dir(t.dir)
-	for _, path := range []string{filepath.Dir(cacheDir), cacheDir, t.dir, t.dir + "/" + recordName, t.root()} {
+	for _, path := range []string{filepath.Dir(cacheDir), cacheDir, t.dir, t.dir + "/" + recordName} {
 		dirty.add(path, noChunks, 0)
 	}
+}
+
+func (t *tree) addAllPaths(dirty *dirtySet) {
+	t.addRecordPaths(dirty)
+	dirty.add(t.root(), noChunks, 0)
 	for i, f := range t.manifest.Files {
 		if f.Size > 0 {
 			dirty.add(t.path(i), i, 0)
@@ -92,7 +98,7 @@ func (t *tree) layOut(lost func(first, end int)) (changed bool, err error) {
 	if err != nil {
 		return true, err
 	}
-	rewritten, err := t.putRecord()
+	rewritten, err := t.layOutRecord()
 	if err != nil {
 		return true, err
 	}
@@ -171,8 +177,13 @@ func (t *tree) eachEntry(chosen func(artifact.File) bool, do func(i int) error) 
 	return group.Wait()
 }
 
-// putRecord writes the record unless it is correct. Writing in place is safe, because only a useless record is overwritten.
-func (t *tree) putRecord() (rewritten bool, err error) {
+// layOutRecord writes the record unless it is correct. Writing in place is safe, because only a useless record is overwritten.
+func (t *tree) layOutRecord() (rewritten bool, err error) {
+	if folder := (artifact.File{Kind: artifact.Folder}); !entryMatches(t.dir, folder) {
+		if err := t.putEntry(t.dir, folder); err != nil {
+			return true, err
+		}
+	}
 	path := filepath.Join(t.dir, recordName)
 	want, err := encodeRecord(t.manifest, t.signature)
 	if err != nil {

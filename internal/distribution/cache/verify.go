@@ -10,66 +10,105 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
-// Verify reads the whole build from disk, and returns nil only if it is whole and every byte, mode and link matches the
-// manifest. Call it before each start, because bits can flip at any time and leave no other trace. It repairs modes,
-// links and sizes. It drops damaged chunks so that they are fetched again, and then fails with ErrMissing.
+// Verify reads the build's files, and returns nil only if the build is whole and every byte, mode and link in Dir matches
+// the manifest. Call it before each start, because bits can flip at any time and leave no other trace. It assembles a
+// link first: in memory if that fits, and else on the disk. It repairs modes, links and sizes. It drops damaged chunks so
+// that they are fetched again, and then fails with ErrMissing.
 func (c *Copy) Verify(ctx context.Context) error {
-	err := c.verify(ctx)
-	if err == nil && !c.Untouched() {
-		// A file changed meanwhile, perhaps in a part that had been read already. Repeat only once, or something that
-		// keeps touching a file could keep the build from ever running.
-		err = c.verify(ctx)
-	}
-	if err != nil {
+	a, err := c.verifiedFiles(ctx)
+	if err = cmp.Or(err, c.durable().chunks.errUnlessWhole()); err != nil {
 		return fmt.Errorf("verifying build %.12s: %w", c.manifest.ID(), err)
+	}
+	c.runnable.Store(a)
+	return nil
+}
+
+func (c *Copy) verifiedFiles(ctx context.Context) (*assembly, error) {
+	if m := c.verifyInMemory(ctx); m != nil || ctx.Err() != nil {
+		return m, ctx.Err()
+	}
+	if l := c.link.Load(); l != nil {
+		if l.missingBytes() > 0 {
+			return nil, l.errUnlessWhole()
+		}
+		if err := c.assembleOnDisk(); err != nil {
+			return nil, err
+		}
+	}
+	return c.files, c.files.verify(ctx, c.cache.options.WriteProtect)
+}
+
+// verifyInMemory returns the files in memory if they can be made to match, or else nil.
+func (c *Copy) verifyInMemory(ctx context.Context) *assembly {
+	m := c.reserveMemory()
+	// What the first round finds damaged, the second makes again.
+	for round := 0; m != nil && round < 2 && c.fill(m) == nil; round++ {
+		if m.verify(ctx, c.cache.options.WriteProtect) == nil {
+			_ = c.mendFromMemory() // If it fails, the build is not whole, and that is the error to report.
+			return m
+		}
 	}
 	return nil
 }
 
-func (c *Copy) verify(ctx context.Context) error {
-	if err := c.writer.layOut(); err != nil {
+func (a *assembly) verify(ctx context.Context, writeProtect bool) error {
+	err := a.verifyOnce(ctx, writeProtect)
+	if err == nil && !a.untouched() {
+		// A file changed meanwhile, perhaps in a part that had been read already. Repeat only once, or something that
+		// keeps touching a file could keep the build from ever running.
+		err = a.verifyOnce(ctx, writeProtect)
+	}
+	return err
+}
+
+func (a *assembly) verifyOnce(ctx context.Context, writeProtect bool) error {
+	if err := a.writer.layOut(); err != nil {
 		return err
 	}
-	if c.cache.options.WriteProtect {
-		c.tree.writeProtect()
+	if writeProtect {
+		a.tree.writeProtect()
 	}
-	before := c.tree.versions()
+	before := a.tree.versions()
+	if err := a.dropDamaged(ctx); err != nil {
+		return err
+	}
+	if err := a.writer.syncIfDue(); err != nil {
+		return err
+	}
+	if err := a.errUnlessWhole(); err != nil {
+		return err
+	}
+	a.verified.Store(&before)
+	return nil
+}
+
+// dropDamaged reads every chunk, and drops those that have changed.
+func (a *assembly) dropDamaged(ctx context.Context) error {
 	// Unmapping interrupts every core that the process runs on, so each worker takes a run of chunks at a time.
-	run := max(1, min(maxMappedBytes, int(c.manifest.Size()>>8))/c.manifest.ChunkBytes())
-	err := c.manifest.EachChunk(c.cache.workers, func(first int, buf []byte) error {
+	run := max(1, min(maxMappedBytes, int(a.manifest.Size()>>8))/a.manifest.ChunkBytes())
+	return a.manifest.EachChunk(a.tree.workers, func(first int, buf []byte) error {
 		if first%run != 0 {
 			return nil
 		}
-		return cmp.Or(c.verifyChunks(first, min(first+run, c.manifest.NumChunks()), buf), ctx.Err())
+		return cmp.Or(a.verifyChunks(first, min(first+run, a.manifest.NumChunks()), buf), ctx.Err())
 	})
-	if err != nil {
-		return err
-	}
-	if err := c.writer.syncIfDue(); err != nil {
-		return err
-	}
-	if !c.IsWhole() {
-		return fmt.Errorf("%d of its %d bytes are %w", c.missingBytes(), c.manifest.Size(), ErrMissing)
-	}
-	c.verified.Store(&before)
-	return nil
 }
 
 // maxMappedBytes bounds one mapping, which counts as the process's memory while it lasts.
 const maxMappedBytes = 8 << 20
 
 // verifyChunks drops the damaged chunks from first up to end.
-func (c *Copy) verifyChunks(first, end int, buf []byte) error {
+func (a *assembly) verifyChunks(first, end int, buf []byte) error {
 	sound := make([]bool, end-first)
-	c.tree.viewChunks(first, end, func(i int, plain []byte) {
-		sum, held := c.checksum(i)
+	a.tree.viewChunks(first, end, func(i int, plain []byte) {
+		sum, held := a.checksum(i)
 		sound[i-first] = held && artifact.Sum(plain) == sum
 	})
 	for i := first; i < end; i++ {
 		if sound[i-first] {
 			continue
 		}
-		if _, err := c.ReadChunk(i, buf); err != nil && !errors.Is(err, ErrMissing) {
+		if _, err := a.readChunk(i, buf); err != nil && !errors.Is(err, ErrMissing) {
 			return err
 		}
 	}
@@ -86,13 +125,18 @@ const maxRereadBytes = 32 << 20
 // A file also looks changed when another build gains or loses a link to it. So if only a few files look changed, they
 // are read again, and count as untouched if they match.
 func (c *Copy) Untouched() bool {
-	verified := c.verified.Load()
+	a := c.runnable.Load()
+	return a != nil && a.untouched() && c.IsWhole()
+}
+
+func (a *assembly) untouched() bool {
+	verified := a.verified.Load()
 	if verified == nil {
 		return false
 	}
-	now := c.tree.versions()
+	now := a.tree.versions()
 	if slices.Equal(now, *verified) {
-		return c.IsWhole()
+		return a.IsWhole()
 	}
 	var changed []int
 	for file := range now {
@@ -100,13 +144,13 @@ func (c *Copy) Untouched() bool {
 			changed = append(changed, file)
 		}
 	}
-	return c.filesMatch(changed) && slices.Equal(c.tree.versions(), now) && c.IsWhole()
+	return a.filesMatch(changed) && slices.Equal(a.tree.versions(), now) && a.IsWhole()
 }
 
 // filesMatch reads some files, given in order, and reports whether they match the manifest. It gives up if that takes
 // more than maxRereadBytes.
-func (c *Copy) filesMatch(files []int) bool {
-	m := c.manifest
+func (a *assembly) filesMatch(files []int) bool {
+	m := a.manifest
 	var chunks []int
 	for _, file := range files {
 		for i, end := m.ChunksOf(file); i < end; i++ {
@@ -119,9 +163,9 @@ func (c *Copy) filesMatch(files []int) bool {
 	}
 	buf := make([]byte, m.ChunkBytes())
 	for _, i := range chunks {
-		if _, err := c.ReadChunk(i, buf); err != nil {
+		if _, err := a.readChunk(i, buf); err != nil {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(files, func(file int) bool { return !entryMatches(c.tree.path(file), m.Files[file]) })
+	return !slices.ContainsFunc(files, func(file int) bool { return !entryMatches(a.tree.path(file), m.Files[file]) })
 }

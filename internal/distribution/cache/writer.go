@@ -27,23 +27,35 @@ const (
 
 var errNotLaidOut = errors.New("the build's files are not all in place")
 
-// A writer changes a tree and syncs it, and keeps the chunkSet true of it. Only the writer makes a build whole.
+// A layout is how one form of a build lies on the disk: a tree or a link.
+type layout interface {
+	// layOut creates or repairs everything but the chunks, and calls lost with each range of them that it finds gone.
+	layOut(lost func(first, end int)) (changed bool, err error)
+	// addAllPaths adds to dirty every path that must be synced for the build to survive a power cut.
+	addAllPaths(dirty *dirtySet)
+}
+
+// A writer changes one form of a build and syncs it, and keeps the chunkSet true of it. Only the writer makes it whole.
 type writer struct {
-	tree   *tree
+	disk   disk
+	dir    string // the build's folder
+	layout layout
 	chunks *chunkSet
 	dirty  dirtySet
+	// flushFirst, if set, syncs what the build rests on.
+	flushFirst func() error
 
 	queues [64]writeQueue // indexed by file
 
-	flushing sync.Mutex   // allows one flush at a time; taken before layout
-	layout   sync.RWMutex // shared while a chunk is written; exclusive while files are created, replaced or given up
-	laidOut  atomic.Bool  // every entry was in place when last checked; set with layout held exclusively
+	flushing  sync.Mutex   // allows one flush at a time; taken before arranging
+	arranging sync.RWMutex // shared while a chunk is written; exclusive while files are created, replaced or given up
+	laidOut   atomic.Bool  // every entry was in place when last checked; set with arranging held exclusively
 }
 
-// layOut creates or repairs the tree's entries, and drops the chunks whose bytes are gone.
+// layOut creates or repairs the entries, and drops the chunks whose bytes are gone.
 func (w *writer) layOut() error {
-	w.layout.Lock()
-	defer w.layout.Unlock()
+	w.arranging.Lock()
+	defer w.arranging.Unlock()
 	return w.layOutLocked()
 }
 
@@ -51,7 +63,7 @@ func (w *writer) layOutLocked() error {
 	if w.chunks.isClosed() {
 		return ErrCollected
 	}
-	changed, err := w.tree.layOut(w.chunks.drop)
+	changed, err := w.layout.layOut(w.chunks.drop)
 	// The first check counts as a change, because a killed process can leave everything correct and nothing synced.
 	if changed || !w.laidOut.Load() {
 		w.markAllDirty()
@@ -62,16 +74,14 @@ func (w *writer) layOutLocked() error {
 
 func (w *writer) markAllDirty() {
 	w.chunks.setSynced(false)
-	w.tree.addAllPaths(&w.dirty)
+	w.layout.addAllPaths(&w.dirty)
 }
 
-// write stores a verified chunk. If the tree is in no state to take it, write repairs the tree and tries once more.
-func (w *writer) write(i int, plain []byte, sum artifact.Checksum) error {
-	put := func() error { return w.tree.writeChunk(i, plain, &w.dirty) }
-	err := w.writeOnce(i, sum, put)
+// write has put store a verified chunk, in the given file. If the layout is in no state to take it, write repairs that
+// and tries once more.
+func (w *writer) write(i, file int, sum artifact.Checksum, put func() error) error {
+	err := w.writeOnce(i, file, sum, put)
 	switch {
-	case errors.Is(err, unix.ETXTBSY):
-		err = w.unshareRunning(i, plain)
 	case errors.Is(err, errNotLaidOut), errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission),
 		errors.Is(err, unix.ELOOP), errors.Is(err, unix.EISDIR), errors.Is(err, unix.ENOTDIR):
 		err = w.layOut()
@@ -81,13 +91,13 @@ func (w *writer) write(i int, plain []byte, sum artifact.Checksum) error {
 	if err != nil {
 		return err
 	}
-	return w.writeOnce(i, sum, put)
+	return w.writeOnce(i, file, sum, put)
 }
 
-// writeOnce has put place chunk i in the tree, unless the chunk is held already.
-func (w *writer) writeOnce(i int, sum artifact.Checksum, put func() error) error {
-	w.layout.RLock()
-	defer w.layout.RUnlock()
+// writeOnce calls put, unless the chunk is held already, and then counts the chunk as held.
+func (w *writer) writeOnce(i, file int, sum artifact.Checksum, put func() error) error {
+	w.arranging.RLock()
+	defer w.arranging.RUnlock()
 	switch {
 	case w.chunks.isClosed():
 		return ErrCollected
@@ -96,22 +106,22 @@ func (w *writer) writeOnce(i int, sum artifact.Checksum, put func() error) error
 	case !w.laidOut.Load():
 		return errNotLaidOut
 	}
-	queue := &w.queues[w.tree.manifest.ChunkStart(i).File%len(w.queues)]
-	if err := queue.do(put); err != nil {
+	if err := w.queues[file%len(w.queues)].do(put); err != nil {
 		return err
 	}
 	w.chunks.add(i, sum)
 	return nil
 }
 
-func (w *writer) unshareRunning(i int, plain []byte) error {
-	w.layout.Lock()
-	defer w.layout.Unlock()
+// rearrange calls change while no chunk is being written.
+func (w *writer) rearrange(change func() error) error {
+	w.arranging.Lock()
+	defer w.arranging.Unlock()
 	if w.chunks.isClosed() {
 		return ErrCollected
 	}
 	defer w.markAllDirty()
-	return w.tree.unshareRunning(i, plain)
+	return change()
 }
 
 // syncIfDue must follow every change. If all chunks are held, it syncs them and makes the build whole before it returns.
@@ -149,8 +159,8 @@ func (w *writer) finish() error {
 // declareWhole makes the build whole if it can. It asks for another flush if more was written during the last one.
 func (w *writer) declareWhole() (flushAgain bool) {
 	// The lock waits for any duplicate write of a chunk, whose open file would keep the program from starting.
-	w.layout.Lock()
-	defer w.layout.Unlock()
+	w.arranging.Lock()
+	defer w.arranging.Unlock()
 	if !w.awaitsOnlySync() {
 		return false
 	}
@@ -159,17 +169,30 @@ func (w *writer) declareWhole() (flushAgain bool) {
 	return !synced
 }
 
+// flushNow syncs all that has been written, whether or not chunks are missing.
+func (w *writer) flushNow() error {
+	w.flushing.Lock()
+	defer w.flushing.Unlock()
+	return w.flush()
+}
+
 // flush syncs every dirty path. The caller holds flushing.
 func (w *writer) flush() error {
+	if w.flushFirst != nil {
+		if err := w.flushFirst(); err != nil {
+			w.syncFailed(w.dir, noChunks)
+			return err
+		}
+	}
 	dirty := w.dirty.take()
-	if len(dirty) >= syncAllFrom && w.tree.disk.canSyncAll(w.tree.dir) {
+	if len(dirty) >= syncAllFrom && w.disk.canSyncAll(w.dir) {
 		return w.flushAll(dirty)
 	}
 	var group errgroup.Group
 	group.SetLimit(maxSyncs)
 	for _, path := range slices.Sorted(maps.Keys(dirty)) {
 		group.Go(func() error {
-			err := w.tree.disk.sync(path)
+			err := w.disk.sync(path)
 			if err != nil && w.chunks.isClosed() {
 				return ErrCollected
 			} else if err != nil {
@@ -182,7 +205,7 @@ func (w *writer) flush() error {
 }
 
 func (w *writer) flushAll(dirty map[string]int) error {
-	err := w.tree.disk.syncAll(w.tree.dir)
+	err := w.disk.syncAll(w.dir)
 	if err != nil && w.chunks.isClosed() {
 		return ErrCollected
 	} else if err != nil {
@@ -197,31 +220,37 @@ func (w *writer) flushAll(dirty map[string]int) error {
 // second sync would then succeed, so they must be written again. For a path without chunks it drops chunk 0, so that
 // the arrival of that chunk retries the sync.
 func (w *writer) syncFailed(path string, file int) {
-	w.layout.Lock() // A chunk that is being written now may be among those lost.
-	defer w.layout.Unlock()
+	w.arranging.Lock() // A chunk that is being written now may be among those lost.
+	defer w.arranging.Unlock()
 	w.dirty.add(path, file, 0)
 	w.laidOut.Store(false)
-	if file == noChunks {
-		w.chunks.drop(0, min(1, w.tree.manifest.NumChunks()))
-	} else {
-		w.chunks.drop(w.tree.manifest.ChunksOf(file))
+	switch m := w.chunks.manifest; file {
+	case noChunks:
+		w.chunks.drop(0, min(1, m.NumChunks()))
+	case allChunks:
+		w.chunks.drop(0, m.NumChunks())
+	default:
+		w.chunks.drop(m.ChunksOf(file))
 	}
 }
 
 // close waits for the writes in progress and refuses all later ones, so that the build's folder can be removed.
 func (w *writer) close() {
-	w.layout.Lock()
-	defer w.layout.Unlock()
+	w.arranging.Lock()
+	defer w.arranging.Unlock()
 	w.chunks.close()
 }
 
-// noChunks takes the place of a file's index for a path that holds no chunks, such as a folder or the record.
-const noChunks = -1
+// These take the place of a file's index.
+const (
+	noChunks  = -1 // a path that holds no chunks, such as a folder or the record
+	allChunks = -2 // a link's file
+)
 
 // A dirtySet is the paths that have changed since the last flush began.
 type dirtySet struct {
 	mu    sync.Mutex
-	files map[string]int // by path: the file's index in the manifest, or noChunks
+	files map[string]int // by path: the file's index in the manifest, noChunks or allChunks
 	bytes int64          // how much was written to them
 }
 

@@ -35,6 +35,8 @@ type rig struct {
 
 	mu          sync.Mutex
 	catalogue   *api.Catalogue
+	baseOf      map[string]string // by build
+	nextBase    string            // the build that the catalogue marks as a base
 	inventories map[string][]string
 	withdrawals map[string]int // how often each store's inventory has shrunk
 	links       map[string]int // how many links of each store are still being read
@@ -53,7 +55,7 @@ type rigStore struct {
 func newRig(t testing.TB) *rig {
 	r := &rig{
 		t: t, fleet: identitytest.NewFleet(t), catalogue: &api.Catalogue{},
-		inventories: map[string][]string{}, withdrawals: map[string]int{}, links: map[string]int{},
+		inventories: map[string][]string{}, withdrawals: map[string]int{}, links: map[string]int{}, baseOf: map[string]string{},
 	}
 	id := r.member("controller", api.Role_ROLE_CONTROLLER, "east")
 	server := listen(t, id)
@@ -135,11 +137,17 @@ func (r *rig) list(builds ...string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.catalogue = catalogue(r.catalogue.Version+1, builds...)
+	for _, entry := range r.catalogue.Builds {
+		entry.Stage.Base, entry.Base = r.baseOf[entry.Stage.Build], entry.Stage.Build == r.nextBase
+	}
 	r.changed.Fire()
 }
 
 func (r *rig) RegisterBuild(_ context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
 	r.mu.Lock()
+	if len(req.Bases) > 0 {
+		r.baseOf[req.Build] = req.Bases[0]
+	}
 	builds := []string{req.Build}
 	for _, entry := range r.catalogue.Builds {
 		builds = append(builds, entry.Stage.Build)
@@ -249,9 +257,33 @@ func (s *rigStore) awaitStored(b *build) {
 	t := s.rig.t
 	t.Helper()
 	await(t, s.node.Name+" to list the build", func() bool { return s.lists(b.id) })
-	if found, err := os.ReadFile(s.path(b)); !bytes.Equal(found, b.content) {
+	if found, err := s.readBack(b); !bytes.Equal(found, b.content) {
 		t.Fatalf("%s lists a build that it does not have (%v)", s.node.Name, err)
 	}
+}
+
+// linkPath is where the store keeps the build's pieces, if it rests on a base.
+func (s *rigStore) linkPath(b *build) string { return filepath.Join(s.path(b), "../../link") }
+
+// readBack returns the build's one file. If the store has not assembled it, another cache does, from a copy of its folder.
+func (s *rigStore) readBack(b *build) ([]byte, error) {
+	if _, err := os.Stat(s.linkPath(b)); err != nil {
+		return os.ReadFile(s.path(b))
+	}
+	t := s.rig.t
+	dir := t.TempDir()
+	must(t, os.CopyFS(dir, os.DirFS(filepath.Join(s.path(b), "../../.."))))
+	d, err := cache.Open(dir, cache.Options{})
+	must(t, err)
+	defer d.Close()
+	c, ok := d.Get(b.id)
+	if !ok {
+		return nil, os.ErrNotExist
+	}
+	if err := c.Verify(t.Context()); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(filepath.Join(c.Dir(), "program"))
 }
 
 var await = waittest.Poller(2*time.Millisecond, time.Minute)

@@ -9,7 +9,8 @@
 //  1. A build is in the inventory only while it is whole, verified and synced in the bucket. The controllers know
 //     nothing else of a store, and call a build ready when it is in the inventories of two regions (P7).
 //  2. In a remote bucket a build's chunks are written before its manifest, and removed after it.
-//  3. A build is removed only while a live leader keeps leaving it out of the catalogue (see retention).
+//  3. A build is removed only while a live leader keeps leaving it out of the catalogue (see retention). The cache
+//     keeps it longer if another build rests on it.
 //
 // A store also keeps build logs, and is a witness for the controllers.
 package store
@@ -114,6 +115,7 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 	if err != nil {
 		return err
 	}
+	defer s.cache.Close()
 	for _, build := range s.cache.List() {
 		s.leftover[build] = true
 	}
@@ -197,13 +199,15 @@ func (s *store) onLeaderMessage(ctx context.Context, term uint64, catalogue *api
 		s.fetch(ctx, catalogue)
 	}
 	expired := s.retention.expire()
-	if len(expired) == 0 {
+	if len(expired) == 0 && !s.cache.HasReleased() {
 		return
 	}
 	for _, build := range expired {
 		s.stopWorker(build)
 	}
-	s.log.Info("removing builds that the catalogue no longer lists", "count", len(expired))
+	if len(expired) > 0 {
+		s.log.Info("removing builds that the catalogue no longer lists", "count", len(expired))
+	}
 	if err := s.cache.TrashAllBut(s.retention.kept()); err != nil {
 		s.log.Error("cannot remove old builds", "err", err)
 	}
@@ -218,9 +222,14 @@ func (s *store) emptyTrash() {
 
 // fetch asks the swarm for the builds in the catalogue. Whole builds stay wanted, so that the swarm repairs any damage.
 func (s *store) fetch(ctx context.Context, catalogue *api.Catalogue) {
+	var bases []string
 	for _, entry := range catalogue.Builds {
 		s.startWorker(ctx, entry.GetStage().GetBuild())
+		if entry.Base {
+			bases = append(bases, entry.GetStage().GetBuild())
+		}
 	}
+	s.cache.ExpectBases(bases)
 	wanted := FetchOrder(catalogue, s.swarm.Flow)
 	for service, stages := range wanted {
 		s.swarm.Want(service, stages)

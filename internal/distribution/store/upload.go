@@ -125,16 +125,17 @@ func (s *store) receiveBuild(ctx context.Context, u *upload) error {
 		return rejection{err}
 	}
 	defer s.pin(ctx, m.ID())()
+	repeated := s.holds(m.ID())
 	c, err := s.begin(m, offer)
 	if err != nil {
 		return err
 	}
 	u.copy.Store(c)
 	u.part, u.parts = int(offer.Part), int(max(offer.Parts, 1))
-	if c.IsWhole() && u.part == 0 {
+	if repeated && u.part == 0 {
 		// The publisher may have the only other copy, so look for damage now, while it can be asked for the chunks.
 		// Its other connections do not wait for that, so this one answers for all chunks.
-		_ = c.Verify(ctx)
+		_ = c.Scrub(ctx)
 		u.parts = 1
 	}
 	for rounds := 0; ; {
@@ -148,7 +149,7 @@ func (s *store) receiveBuild(ctx context.Context, u *upload) error {
 				return fmt.Errorf("%d chunks are still missing after asking %d times", len(missing), maxRounds)
 			}
 			// A delta that cannot be decoded is not the publisher's last word: the next round asks for whole chunks.
-			takesDeltas := rounds == 1 && s.holds(offer.Base)
+			takesDeltas := rounds == 1 && offer.Base != "" && (s.holds(offer.Base) || c.BaseFor(-1) == offer.Base)
 			if err := u.receiveChunks(c, missing, takesDeltas); err != nil {
 				return err
 			}

@@ -93,8 +93,8 @@ func (s *store) maintain(ctx context.Context, build string) {
 		if ctx.Err() == nil {
 			s.damaged.Add(1)
 			log.Error("a build is damaged; it is out of the inventory until it is repaired", "err", err)
-			// There may be more damage. Verify drops every bad chunk, so that all are fetched again together.
-			_ = c.Verify(ctx)
+			// There may be more damage. Scrub drops every bad chunk, so that all are fetched again together.
+			_ = c.Scrub(ctx)
 		}
 	}
 }
@@ -144,9 +144,9 @@ func (s *store) awaitStored(ctx context.Context, c *cache.Copy, remoteCopy *mirr
 		case <-c.Whole():
 		case <-time.After(retryAfter):
 			// A failed disk operation is normally retried when the next piece arrives. None will arrive if every chunk
-			// is here or the remote bucket has the rest, so Verify retries it instead.
+			// is here or the remote bucket has the rest, so Scrub retries it instead.
 			if c.HeldBytes() == c.Manifest().Size() || remoteCopy != nil {
-				if err := c.Verify(ctx); err != nil {
+				if err := c.Scrub(ctx); err != nil {
 					return err
 				}
 			}
@@ -169,7 +169,7 @@ func (s *store) awaitDamage(ctx context.Context, c *cache.Copy, remoteCopy *mirr
 			return ctx.Err()
 		case <-next:
 		case <-scrub:
-			err := c.Verify(ctx)
+			err := c.Scrub(ctx)
 			if err == nil && remoteCopy != nil {
 				err = remoteCopy.check(ctx)
 			}

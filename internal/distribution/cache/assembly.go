@@ -1,0 +1,91 @@
+package cache
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+)
+
+// An assembly is a build's files, on the disk or in memory, and what is known of them.
+type assembly struct {
+	*chunkSet
+	tree     *tree
+	writer   writer
+	verified atomic.Pointer[[]fileVersion] // the files' versions at the start of the last verify that passed
+}
+
+// newAssembly describes the files that c has, or will have, under the folder root.
+func (c *Copy) newAssembly(root string) *assembly {
+	d, m := c.cache, c.manifest
+	a := &assembly{chunkSet: c.newChunkSet()}
+	a.tree = &tree{disk: d.disk, manifest: m, signature: c.signature, dir: filepath.Join(root, m.ID()), workers: d.workers}
+	a.writer = writer{disk: d.disk, dir: a.tree.dir, layout: a.tree, chunks: a.chunkSet}
+	return a
+}
+
+// scan hashes the files that an earlier process left, to find which chunks they hold. It can ignore errors, because
+// whatever failed will fail again in Begin, PutPiece or Verify.
+func (a *assembly) scan() {
+	if !a.tree.exists() {
+		return
+	}
+	_ = a.writer.layOut()
+	_ = a.manifest.EachChunk(a.tree.workers, func(i int, buf []byte) error {
+		if a.tree.read(buf, a.manifest.ChunkOffset(i)) == nil && a.manifest.Matches(i, buf) {
+			a.add(i, artifact.Sum(buf))
+		}
+		return nil
+	})
+	_ = a.writer.syncIfDue()
+}
+
+// write stores a verified chunk.
+func (a *assembly) write(i int, plain []byte) error {
+	write := func() error {
+		return a.writer.write(i, a.manifest.ChunkStart(i).File, artifact.Sum(plain), func() error {
+			return a.tree.writeChunk(i, plain, &a.writer.dirty)
+		})
+	}
+	err := write()
+	if !errors.Is(err, unix.ETXTBSY) {
+		return err
+	}
+	if err := a.writer.rearrange(func() error { return a.tree.unshareRunning(i, plain) }); err != nil {
+		return err
+	}
+	return write()
+}
+
+// readChunk is Copy.ReadChunk for these files alone.
+func (a *assembly) readChunk(i int, buf []byte) ([]byte, error) {
+	sum, held := a.checksum(i)
+	if !held {
+		return nil, errMissing(a.manifest, i)
+	}
+	n := a.manifest.ChunkLen(i)
+	buf = slices.Grow(buf[:0], n)[:n]
+	err := a.tree.read(buf, a.manifest.ChunkOffset(i))
+	if err == nil && artifact.Sum(buf) == sum {
+		return buf, nil
+	}
+	return nil, a.readFailed(i, err)
+}
+
+// readFailed drops a chunk that was read wrongly or not at all, and returns the error to report.
+func (s *chunkSet) readFailed(i int, err error) error {
+	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) {
+		return err // The process is short of resources, which is no evidence against the chunk.
+	}
+	s.drop(i, i+1)
+	return errors.Join(errMissing(s.manifest, i), err)
+}
+
+func errMissing(m *artifact.Manifest, i int) error {
+	return fmt.Errorf("chunk %d of build %.12s is %w", i, m.ID(), ErrMissing)
+}
