@@ -116,14 +116,18 @@ func (s *Service) recordCopiesWhenReady(ctx context.Context, rollout string) {
 	}
 }
 
-// copies lists the stores that have an intact copy of a build. It looks in folders whose path contains the build's ID.
+// copies lists the stores that have an intact copy of a build. It looks in folders whose path contains the build's ID, for
+// a link and then for the files, which a store finishes before it gives up the link.
 func (b *Bed) copies(build string) *history.Copies {
 	found := &history.Copies{Build: build}
 	for _, n := range b.Nodes(scenario.Store) {
 		n.Locked(func(*machine.Machine) error {
 			return filepath.WalkDir(n.DataDir, func(path string, entry fs.DirEntry, err error) error {
-				if err == nil && entry.Name() == program.PayloadFile && strings.Contains(path, build) &&
-					program.Check(filepath.Dir(path)) == nil {
+				if err != nil || !strings.Contains(path, build) {
+					return nil
+				}
+				if entry.Name() == build && linkIsIntact(path) ||
+					entry.Name() == program.PayloadFile && program.Check(filepath.Dir(path)) == nil {
 					found.Whole = append(found.Whole, n.Name)
 					return fs.SkipAll
 				}
