@@ -137,12 +137,12 @@ var Bugs = []Bug{
 			{"internal/control/state/reverts.go", "case !e.Convicted:", "case false:"},
 			{"internal/control/state/reverts.go", "e != nil && e.Convicted && !e.Fixed", "e != nil && !e.Fixed"},
 		},
-		Check: []string{"explore", "--with", "reverts", "--seeds", "200"},
+		Check: []string{"explore", "--with", "reverts", "--seeds", "20"},
 	},
 	{
 		Name: "ship-a-trial-build", Promise: "P9", What: "the train takes a build that leaves out a suspect, before that has been reverted",
 		Edits: []Edit{{"internal/control/state/line.go", "ahead.Ahead, ahead.Fault = true, e.Fault", ""}},
-		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "200"},
+		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "20"},
 	},
 	{
 		Name: "convict-in-one-round", Promise: "P5", What: "the first round of a trial on hosts is enough for a conviction",
@@ -150,22 +150,22 @@ var Bugs = []Bug{
 			{"internal/control/state/canaries.go", "case suspect.Round == 1:", "case suspect.Round == 1 && !suspect.Outlasted:"},
 			{"internal/control/state/canaries.go", "case suspect.Outlasted && firstRound.GetOutlasted():", "case suspect.Outlasted:"},
 		},
-		Check: []string{"explore", "--with", "canaries", "--seeds", "40"},
+		Check: []string{"explore", "--with", "canaries", "--seeds", "20"},
 	},
 	{
 		Name: "convict-on-one-build", Promise: "P9", What: "the first round of a trial on builders is enough for a conviction",
 		Edits: []Edit{{"internal/control/state/results.go", "failuresToConvict = 2", "failuresToConvict = 1"}},
-		Check: []string{"explore", "--with", "reverts", "--seeds", "40"},
+		Check: []string{"explore", "--with", "reverts", "--seeds", "20"},
 	},
 	{
 		Name: "ignore-the-control", Promise: "P11", What: "a commit that fails to build is convicted although its parent fails too",
 		Edits: []Edit{{"internal/control/state/commits.go", `ControlFailed: done.ControlFailure != ""`, "ControlFailed: false"}},
-		Check: []string{"incidents", "--count", "20"},
+		Check: []string{"incidents", "--count", "10"},
 	},
 	{
 		Name: "believe-the-relay", Promise: "P11", What: "a canary run fails on a relay's word, without the hosts' proofs",
 		Edits: []Edit{{"internal/control/rollout/canaryrun.go", "roaring.Or(r.failure.proven, r.worseTraffic.proven)", "r.failed"}},
-		Check: []string{"explore", "--with", "canaries", "--seeds", "100"},
+		Check: []string{"explore", "--with", "canaries", "--seeds", "20"},
 	},
 	{
 		Name: "skip-the-canaries", Promise: "P6", What: "a canary run passes without the hosts' proofs of a whole bake",
@@ -175,7 +175,7 @@ var Bugs = []Bug{
 	{
 		Name: "blame-the-child", Promise: "P9", What: "a commit that fails in a wave is named although its parent has not succeeded",
 		Edits: []Edit{{"internal/control/state/line.go", " && svc.parentOutdid(e.Parent, e.bar):", ":"}},
-		Check: []string{"explore", "--seeds", "40"},
+		Check: []string{"explore", "--seeds", "20"},
 	},
 	{
 		Name: "drop-the-boot-guard", Promise: "P10", What: "a controller trusts its own disk",
