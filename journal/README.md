@@ -112,6 +112,7 @@ day and a 10 GB program.
 | [git-as-people-use-it](git-as-people-use-it.md) | Which side of a merge is the branch, what counts as a refusal, reverts in a shared repository, and the commits that Fleetwave makes to build. |
 | [lab-branch](lab-branch.md) | Commits that git can revert, and how the lab times those that sit on a fault. |
 | [lab-outages](lab-outages.md) | Outages and untidy people on real processes, and the eight sound commits that the first judge blamed in a day of incidents. |
+| [lab-incidents](lab-incidents.md) | 1,000 incidents on the product's own code: 2 wrong reverts and 8.5% of culprits missed. What `explore` found in the new judge. |
 | [separate-machines](separate-machines.md) | Running the lab on many machines, with one history at the end. |
 | [checker](checker.md) | A checker that complains only with proof. |
 | [impatient-checker](impatient-checker.md) | Programs that misbehave, a slow link without netem, and rules that do not wait for the healing. |

@@ -22,7 +22,7 @@ The controllers learn of a revert as they learn of any commit, from the lines `T
 counts too, and the webhook is queued by the same log entry that records the commit.
 
 `explore` has seeds in which two builders race, pushes take up to 8 s, and a builder dies after three pushes in ten. The planted
-bug `revert-twice` removes the look at the branch. A stolen relay there claims that sound builds fail, and `revert-without-proof`
+bug `revert-twice` removes the look at the branch. A stolen relay there claims that sound builds fail, and `believe-the-relay`
 shows that only the hosts' own proofs stop it from having them reverted.
 
 ## What goes with the culprit

@@ -158,7 +158,7 @@ var Bugs = []Bug{
 		Check: []string{"explore", "--with", "reverts", "--seeds", "20"},
 	},
 	{
-		Name: "ignore-the-control", Promise: "P11", What: "a commit that fails to build is convicted although its parent fails too",
+		Name: "ignore-the-control", Promise: "P9", What: "a commit that fails to build is convicted although its parent fails too",
 		Edits: []Edit{{"internal/control/state/commits.go", `ControlFailed: done.ControlFailure != ""`, "ControlFailed: false"}},
 		Check: []string{"incidents", "--count", "10"},
 	},
