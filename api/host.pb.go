@@ -1374,8 +1374,10 @@ type Record struct {
 	Fallback Record_Fallback `protobuf:"varint,11,opt,name=fallback,proto3,enum=fleetwave.v1.Record_Fallback" json:"fallback,omitempty"`
 	// The programs that the supervisor had when the host gave up. Any other is a fresh one.
 	EarlierPrograms []uint64 `protobuf:"varint,12,rep,packed,name=earlier_programs,json=earlierPrograms,proto3" json:"earlier_programs,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How often the release has failed again after the host gave up on it, not counting when the fallback was failing too.
+	Relapses      uint32 `protobuf:"varint,13,opt,name=relapses,proto3" json:"relapses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -1490,6 +1492,13 @@ func (x *Record) GetEarlierPrograms() []uint64 {
 		return x.EarlierPrograms
 	}
 	return nil
+}
+
+func (x *Record) GetRelapses() uint32 {
+	if x != nil {
+		return x.Relapses
+	}
+	return 0
 }
 
 var File_host_proto protoreflect.FileDescriptor
@@ -1608,7 +1617,7 @@ const file_host_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x03(\v2\x14.fleetwave.v1.RecordR\arecords\x12\x16\n" +
 	"\x06judged\x18\x04 \x03(\x04R\x06judged\x12\x1f\n" +
 	"\vhas_started\x18\x05 \x01(\bR\n" +
-	"hasStarted\"\xcb\x03\n" +
+	"hasStarted\"\xe7\x03\n" +
 	"\x06Record\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x16\n" +
@@ -1623,7 +1632,8 @@ const file_host_proto_rawDesc = "" +
 	"\aexcuses\x18\n" +
 	" \x01(\rR\aexcuses\x129\n" +
 	"\bfallback\x18\v \x01(\x0e2\x1d.fleetwave.v1.Record.FallbackR\bfallback\x12)\n" +
-	"\x10earlier_programs\x18\f \x03(\x04R\x0fearlierPrograms\"M\n" +
+	"\x10earlier_programs\x18\f \x03(\x04R\x0fearlierPrograms\x12\x1a\n" +
+	"\brelapses\x18\r \x01(\rR\brelapses\"M\n" +
 	"\bFallback\x12\x18\n" +
 	"\x14FALLBACK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fFALLBACK_STARTS\x10\x01\x12\x12\n" +

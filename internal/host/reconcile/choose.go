@@ -73,8 +73,8 @@ func (m *Machine) target() *api.Release {
 			return fallback
 		}
 		return release
-	case exclusive(release, fallback) && m.liveProgram(fallback) != nil:
-		return fallback // the two cannot run side by side, so each new try would be an outage
+	case exclusive(release, fallback) && m.liveProgram(fallback) != nil && m.record(release).Relapses > 0:
+		return fallback // The two cannot run side by side, so each try is an outage. One is needed, in case the cause has passed.
 	case m.reached(m.cooldownEnds(release)) && m.holds(release):
 		return release
 	}

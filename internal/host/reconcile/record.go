@@ -152,6 +152,10 @@ func (m *Machine) strike(r *api.Release, p *api.Program, why string) {
 		record.StartupMs = max(time.Duration(p.ReadyNs-p.StartedNs).Milliseconds(), 1)
 		record.RanMs = time.Duration(p.FaultNs - p.ReadyNs).Milliseconds()
 	}
+	// If the fallback is failing too, something that both need is down, and the release is no worse for it.
+	if record.Strikes >= MaxTries && !m.gaveUp(m.assigned.Fallback) {
+		record.Relapses++
+	}
 	record.Strikes++
 	// The host gives up at once if the start timed out, or if a restart failed while clients were waiting. More tries
 	// would take too long.
@@ -206,7 +210,7 @@ func (m *Machine) noteServing(r *api.Release, p *api.Program) {
 	}
 	if m.reached(wellSince + forgivenAfter) {
 		record = m.edit(r)
-		record.Strikes, record.Excuses = 0, 0
+		record.Strikes, record.Excuses, record.Relapses = 0, 0, 0
 	}
 }
 
@@ -241,7 +245,7 @@ func (m *Machine) coolingDown(r *api.Release) bool {
 // cooldownEnds is when a release that the host gave up on may be tried again. If the failure came before the agent started,
 // it counts from that start, because a reboot resets the boot clock.
 func (m *Machine) cooldownEnds(r *api.Release) time.Duration {
-	return cmp.Or(m.failedAt[r.Rollout], m.startedAt) + doubled(firstCooldown, int(m.record(r).GetStrikes())-MaxTries, maxCooldown)
+	return cmp.Or(m.failedAt[r.Rollout], m.startedAt) + doubled(firstCooldown, int(m.record(r).GetRelapses()), maxCooldown)
 }
 
 // probation is how long a ready program must stay healthy before it gets the traffic.
