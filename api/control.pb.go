@@ -536,8 +536,10 @@ type Secret struct {
 	// The value is not text, so it can be given to a program only as a file.
 	Binary bool `protobuf:"varint,7,opt,name=binary,proto3" json:"binary,omitempty"`
 	// The value, encrypted with a key of this generation of the fleet's keys. The API leaves it out.
-	Ciphertext    []byte `protobuf:"bytes,8,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
-	Generation    uint32 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
+	Ciphertext []byte `protobuf:"bytes,8,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	Generation uint32 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Set once it has been a forge's token: the only site to which it, or any later version, may be sent. No program can have it.
+	ForgeUrl      string `protobuf:"bytes,250,opt,name=forge_url,json=forgeUrl,proto3" json:"forge_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +635,13 @@ func (x *Secret) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Secret) GetForgeUrl() string {
+	if x != nil {
+		return x.ForgeUrl
+	}
+	return ""
 }
 
 type ListSecretsRequest struct {
@@ -2333,7 +2342,9 @@ type GetCommitResponse struct {
 	// If it was reverted because of a culprit: all that the revert took out, as in Notification.
 	LandAgain []*Commit `protobuf:"bytes,14,rep,name=land_again,json=landAgain,proto3" json:"land_again,omitempty"`
 	// For a service with stages: how far the commit has come in each, in order.
-	Stages        []*CommitInStage `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
+	Stages []*CommitInStage `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
+	// As in ServiceStatus.
+	ForgeTrouble  string `protobuf:"bytes,250,opt,name=forge_trouble,json=forgeTrouble,proto3" json:"forge_trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2471,6 +2482,13 @@ func (x *GetCommitResponse) GetStages() []*CommitInStage {
 		return x.Stages
 	}
 	return nil
+}
+
+func (x *GetCommitResponse) GetForgeTrouble() string {
+	if x != nil {
+		return x.ForgeTrouble
+	}
+	return ""
 }
 
 type CommitInStage struct {
@@ -4278,7 +4296,9 @@ type ServiceStatus struct {
 	Traffic string `protobuf:"bytes,70,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// Empty for a service that has no stages. If it has some, stable_build and stable_commit are those of the first. The
 	// counts are then about the running rollout's stage or else about every host, each on the stable build of its own stage.
-	Stages        []*StageStatus `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
+	Stages []*StageStatus `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
+	// Why the forge may lack statuses or pull requests.
+	ForgeTrouble  string `protobuf:"bytes,250,opt,name=forge_trouble,json=forgeTrouble,proto3" json:"forge_trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4486,6 +4506,13 @@ func (x *ServiceStatus) GetStages() []*StageStatus {
 		return x.Stages
 	}
 	return nil
+}
+
+func (x *ServiceStatus) GetForgeTrouble() string {
+	if x != nil {
+		return x.ForgeTrouble
+	}
+	return ""
 }
 
 type StageStatus struct {
@@ -5686,7 +5713,9 @@ type RevertJob struct {
 	ProvedBy []string               `protobuf:"bytes,4,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
 	// The commits that have followed the culprit on the branch, oldest first. Git alone cannot tell which side of a merge was
 	// the branch.
-	Later         []string `protobuf:"bytes,5,rep,name=later,proto3" json:"later,omitempty"`
+	Later []string `protobuf:"bytes,5,rep,name=later,proto3" json:"later,omitempty"`
+	// Set if the revert is to be proposed: the branch for it, and what has been pushed there so far.
+	Proposal      *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5756,13 +5785,22 @@ func (x *RevertJob) GetLater() []string {
 	return nil
 }
 
+func (x *RevertJob) GetProposal() *Proposal {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
 type FinishRevertRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Culprit string                 `protobuf:"bytes,2,opt,name=culprit,proto3" json:"culprit,omitempty"`
 	// Either the commit on the branch that reverts the culprit, or why this builder cannot push one.
-	Commit        string `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
-	Refusal       string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Commit  string `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// In place of either: the revert that is on the proposal's branch.
+	Proposal      *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5823,6 +5861,13 @@ func (x *FinishRevertRequest) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *FinishRevertRequest) GetProposal() *Proposal {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
 }
 
 type ExtendClaimRequest struct {
@@ -6117,7 +6162,7 @@ const file_control_proto_rawDesc = "" +
 	"\broll_out\x18\x05 \x01(\bR\arollOut\"w\n" +
 	"\x11SetSecretResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12H\n" +
-	"\x10pending_settings\x18\x02 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"\xf6\x01\n" +
+	"\x10pending_settings\x18\x02 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\"\x94\x02\n" +
 	"\x06Secret\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -6131,7 +6176,8 @@ const file_control_proto_rawDesc = "" +
 	"ciphertext\x12\x1e\n" +
 	"\n" +
 	"generation\x18\t \x01(\rR\n" +
-	"generation\".\n" +
+	"generation\x12\x1c\n" +
+	"\tforge_url\x18\xfa\x01 \x01(\tR\bforgeUrl\".\n" +
 	"\x12ListSecretsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\"E\n" +
 	"\x13ListSecretsResponse\x12.\n" +
@@ -6258,7 +6304,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\x9a\x04\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xc0\x04\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
@@ -6279,7 +6325,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06others\x18\r \x03(\v2\x1f.fleetwave.v1.GetCommitResponseR\x06others\x123\n" +
 	"\n" +
 	"land_again\x18\x0e \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\x124\n" +
-	"\x06stages\x18\xaa\x01 \x03(\v2\x1b.fleetwave.v1.CommitInStageR\x06stages\"\x97\x01\n" +
+	"\x06stages\x18\xaa\x01 \x03(\v2\x1b.fleetwave.v1.CommitInStageR\x06stages\x12$\n" +
+	"\rforge_trouble\x18\xfa\x01 \x01(\tR\fforgeTrouble\"\x97\x01\n" +
 	"\rCommitInStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +
@@ -6427,7 +6474,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xa3\b\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xc9\b\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -6456,7 +6503,8 @@ const file_control_proto_rawDesc = "" +
 	"\bsuspects\x18f \x03(\v2\x14.fleetwave.v1.CommitR\bsuspects\x122\n" +
 	"\bincident\x18g \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\x12\x18\n" +
 	"\atraffic\x18F \x01(\tR\atraffic\x122\n" +
-	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\"\xcd\x01\n" +
+	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\x12$\n" +
+	"\rforge_trouble\x18\xfa\x01 \x01(\tR\fforgeTrouble\"\xcd\x01\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12!\n" +
@@ -6554,18 +6602,20 @@ const file_control_proto_rawDesc = "" +
 	"\x06Change\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"\x14\n" +
-	"\x12ClaimRevertRequest\"\xb9\x01\n" +
+	"\x12ClaimRevertRequest\"\xee\x01\n" +
 	"\tRevertJob\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12.\n" +
 	"\aculprit\x18\x02 \x01(\v2\x14.fleetwave.v1.ChangeR\aculprit\x12\x18\n" +
 	"\abecause\x18\x03 \x01(\tR\abecause\x12\x1b\n" +
 	"\tproved_by\x18\x04 \x03(\tR\bprovedBy\x12\x14\n" +
-	"\x05later\x18\x05 \x03(\tR\x05later\"{\n" +
+	"\x05later\x18\x05 \x03(\tR\x05later\x123\n" +
+	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\xb0\x01\n" +
 	"\x13FinishRevertRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\aculprit\x18\x02 \x01(\tR\aculprit\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal\"\x98\x01\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\x123\n" +
+	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\x98\x01\n" +
 	"\x12ExtendClaimRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x16\n" +
@@ -6772,13 +6822,14 @@ var file_control_proto_goTypes = []any{
 	(*Limits)(nil),                      // 102: fleetwave.v1.Limits
 	(*Incident)(nil),                    // 103: fleetwave.v1.Incident
 	(*CanaryRun)(nil),                   // 104: fleetwave.v1.CanaryRun
-	(*SetAccessRequest)(nil),            // 105: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 106: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 107: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 108: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 109: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 110: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 111: fleetwave.v1.ListProvidersResponse
+	(*Proposal)(nil),                    // 105: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 106: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 107: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 108: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 109: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 110: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 111: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 112: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
 	92,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
@@ -6851,117 +6902,119 @@ var file_control_proto_depIdxs = []int32{
 	81,  // 67: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
 	92,  // 68: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
 	81,  // 69: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	4,   // 70: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 71: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 72: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 73: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 74: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 75: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 76: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 77: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 78: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 79: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 80: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 81: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 82: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 83: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 84: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 85: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 86: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 87: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 88: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	39,  // 89: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	38,  // 90: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	37,  // 91: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	41,  // 92: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	45,  // 93: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	47,  // 94: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	46,  // 95: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	105, // 96: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	106, // 97: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	49,  // 98: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	50,  // 99: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	56,  // 100: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	58,  // 101: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	57,  // 102: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	57,  // 103: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	53,  // 104: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	55,  // 105: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	59,  // 106: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	61,  // 107: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	62,  // 108: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	62,  // 109: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	73,  // 110: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	107, // 111: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	108, // 112: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	74,  // 113: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	77,  // 114: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 115: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	76,  // 116: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	78,  // 117: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	79,  // 118: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	85,  // 119: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	87,  // 120: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	82,  // 121: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	84,  // 122: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 123: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 124: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 125: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 126: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 127: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 128: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 129: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 130: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 131: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 132: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	109, // 133: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	99,  // 134: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	99,  // 135: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 136: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	99,  // 137: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 138: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	99,  // 139: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	99,  // 140: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 141: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	40,  // 142: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,   // 143: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 144: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	42,  // 145: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	98,  // 146: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	48,  // 147: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 148: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 149: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	110, // 150: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 151: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	51,  // 152: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 153: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	59,  // 154: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 155: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 156: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	54,  // 157: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 158: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	60,  // 159: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 160: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	63,  // 161: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	63,  // 162: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	75,  // 163: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	111, // 164: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	75,  // 165: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	75,  // 166: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	97,  // 167: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 168: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 169: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 170: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	80,  // 171: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	86,  // 172: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 173: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	83,  // 174: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 175: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	123, // [123:176] is the sub-list for method output_type
-	70,  // [70:123] is the sub-list for method input_type
-	70,  // [70:70] is the sub-list for extension type_name
-	70,  // [70:70] is the sub-list for extension extendee
-	0,   // [0:70] is the sub-list for field type_name
+	105, // 70: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	105, // 71: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	4,   // 72: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 73: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 74: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 75: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 76: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 77: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 78: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 79: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 80: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 81: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 82: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 83: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 84: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 85: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 86: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 87: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 88: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 89: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 90: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	39,  // 91: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	38,  // 92: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	37,  // 93: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	41,  // 94: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	45,  // 95: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	47,  // 96: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	46,  // 97: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	106, // 98: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	107, // 99: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	49,  // 100: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	50,  // 101: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	56,  // 102: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	58,  // 103: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	57,  // 104: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	57,  // 105: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	53,  // 106: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	55,  // 107: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	59,  // 108: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	61,  // 109: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	62,  // 110: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	62,  // 111: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	73,  // 112: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	108, // 113: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	109, // 114: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	74,  // 115: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	77,  // 116: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 117: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	76,  // 118: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	78,  // 119: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	79,  // 120: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	85,  // 121: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	87,  // 122: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	82,  // 123: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	84,  // 124: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 125: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 126: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 127: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 128: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 129: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 130: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 131: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 132: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 133: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 134: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	110, // 135: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	99,  // 136: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	99,  // 137: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 138: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	99,  // 139: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 140: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	99,  // 141: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	99,  // 142: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 143: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	40,  // 144: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,   // 145: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 146: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	42,  // 147: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	98,  // 148: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	48,  // 149: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 150: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 151: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	111, // 152: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 153: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	51,  // 154: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 155: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	59,  // 156: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 157: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 158: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	54,  // 159: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 160: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	60,  // 161: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 162: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	63,  // 163: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	63,  // 164: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	75,  // 165: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	112, // 166: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	75,  // 167: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	75,  // 168: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	97,  // 169: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 170: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 171: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 172: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	80,  // 173: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	86,  // 174: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 175: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	83,  // 176: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 177: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	125, // [125:178] is the sub-list for method output_type
+	72,  // [72:125] is the sub-list for method input_type
+	72,  // [72:72] is the sub-list for extension type_name
+	72,  // [72:72] is the sub-list for extension extendee
+	0,   // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

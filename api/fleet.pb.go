@@ -215,6 +215,8 @@ const (
 	Source_ON_CULPRIT_WAIT Source_OnCulprit = 0
 	// A builder pushes a revert to the branch.
 	Source_ON_CULPRIT_REVERT Source_OnCulprit = 1
+	// A builder pushes a revert to a branch of its own, and the leader opens a pull request.
+	Source_ON_CULPRIT_PROPOSE Source_OnCulprit = 2
 )
 
 // Enum value maps for Source_OnCulprit.
@@ -222,10 +224,12 @@ var (
 	Source_OnCulprit_name = map[int32]string{
 		0: "ON_CULPRIT_WAIT",
 		1: "ON_CULPRIT_REVERT",
+		2: "ON_CULPRIT_PROPOSE",
 	}
 	Source_OnCulprit_value = map[string]int32{
-		"ON_CULPRIT_WAIT":   0,
-		"ON_CULPRIT_REVERT": 1,
+		"ON_CULPRIT_WAIT":    0,
+		"ON_CULPRIT_REVERT":  1,
+		"ON_CULPRIT_PROPOSE": 2,
 	}
 )
 
@@ -316,7 +320,7 @@ func (x Run_Front) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Front.Descriptor instead.
 func (Run_Front) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Run_Replace int32
@@ -364,7 +368,7 @@ func (x Run_Replace) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Replace.Descriptor instead.
 func (Run_Replace) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{15, 1}
 }
 
 type Run_Runtime int32
@@ -411,7 +415,7 @@ func (x Run_Runtime) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Runtime.Descriptor instead.
 func (Run_Runtime) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14, 2}
+	return file_fleet_proto_rawDescGZIP(), []int{15, 2}
 }
 
 type CanaryRun_Result int32
@@ -466,7 +470,7 @@ func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CanaryRun_Result.Descriptor instead.
 func (CanaryRun_Result) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{26, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type Incident_Kind int32
@@ -516,7 +520,65 @@ func (x Incident_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Incident_Kind.Descriptor instead.
 func (Incident_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{40, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{41, 0}
+}
+
+type Proposal_State int32
+
+const (
+	// The pull request has yet to be opened.
+	Proposal_STATE_PUSHED Proposal_State = 0
+	Proposal_STATE_OPEN   Proposal_State = 1
+	Proposal_STATE_MERGED Proposal_State = 2
+	// Somebody closed it while it was still wanted.
+	Proposal_STATE_DECLINED Proposal_State = 3
+	// It was no longer wanted, and has been closed.
+	Proposal_STATE_WITHDRAWN Proposal_State = 4
+)
+
+// Enum value maps for Proposal_State.
+var (
+	Proposal_State_name = map[int32]string{
+		0: "STATE_PUSHED",
+		1: "STATE_OPEN",
+		2: "STATE_MERGED",
+		3: "STATE_DECLINED",
+		4: "STATE_WITHDRAWN",
+	}
+	Proposal_State_value = map[string]int32{
+		"STATE_PUSHED":    0,
+		"STATE_OPEN":      1,
+		"STATE_MERGED":    2,
+		"STATE_DECLINED":  3,
+		"STATE_WITHDRAWN": 4,
+	}
+)
+
+func (x Proposal_State) Enum() *Proposal_State {
+	p := new(Proposal_State)
+	*p = x
+	return p
+}
+
+func (x Proposal_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Proposal_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[9].Descriptor()
+}
+
+func (Proposal_State) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[9]
+}
+
+func (x Proposal_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Proposal_State.Descriptor instead.
+func (Proposal_State) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{46, 0}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -1534,13 +1596,15 @@ type Source struct {
 	// Run like build_command once the output has been hashed. The output is published only if this succeeds.
 	VerifyCommand string           `protobuf:"bytes,7,opt,name=verify_command,json=verifyCommand,proto3" json:"verify_command,omitempty"`
 	OnCulprit     Source_OnCulprit `protobuf:"varint,20,opt,name=on_culprit,json=onCulprit,proto3,enum=fleetwave.v1.Source_OnCulprit" json:"on_culprit,omitempty"`
-	// The most culprits that are reverted in any hour. Set only if on_culprit is revert.
+	// The most culprits that are reverted in any hour. Set only if on_culprit is revert or propose.
 	MaxRevertsPerHour uint32 `protobuf:"varint,21,opt,name=max_reverts_per_hour,json=maxRevertsPerHour,proto3" json:"max_reverts_per_hour,omitempty"`
 	// A file on the builders with the token or the SSH key for pushing. If empty, builders push as they fetch.
 	PushCredential string `protobuf:"bytes,22,opt,name=push_credential,json=pushCredential,proto3" json:"push_credential,omitempty"`
 	// Git pathspecs, of which those that start with "!" exclude. If there are any, a commit that changes no matching file
 	// is not built.
-	Paths         []string `protobuf:"bytes,23,rep,name=paths,proto3" json:"paths,omitempty"`
+	Paths []string `protobuf:"bytes,23,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Absent unless commits are to get statuses.
+	Forge         *Forge `protobuf:"bytes,250,opt,name=forge,proto3" json:"forge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1652,6 +1716,113 @@ func (x *Source) GetPaths() []string {
 	return nil
 }
 
+func (x *Source) GetForge() *Forge {
+	if x != nil {
+		return x.Forge
+	}
+	return nil
+}
+
+// A Forge is the site that hosts a repository.
+type Forge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// github, gitlab or gitea.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The site's address, such as https://github.com.
+	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// The repository's path there, such as corvane/search.
+	Project string `protobuf:"bytes,3,opt,name=project,proto3" json:"project,omitempty"`
+	// The name of the secret that has the token.
+	TokenSecret string `protobuf:"bytes,4,opt,name=token_secret,json=tokenSecret,proto3" json:"token_secret,omitempty"`
+	// The address of Fleetwave's dashboard, to which each status links.
+	Dashboard string `protobuf:"bytes,5,opt,name=dashboard,proto3" json:"dashboard,omitempty"`
+	// How a proposed revert is merged once its checks pass: merge, squash or rebase. If it is empty, a person merges it.
+	AutoMerge string `protobuf:"bytes,6,opt,name=auto_merge,json=autoMerge,proto3" json:"auto_merge,omitempty"`
+	// The most calls that are made with the token.
+	CallsPerHour  uint32 `protobuf:"varint,7,opt,name=calls_per_hour,json=callsPerHour,proto3" json:"calls_per_hour,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forge) Reset() {
+	*x = Forge{}
+	mi := &file_fleet_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forge) ProtoMessage() {}
+
+func (x *Forge) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forge.ProtoReflect.Descriptor instead.
+func (*Forge) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Forge) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Forge) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Forge) GetProject() string {
+	if x != nil {
+		return x.Project
+	}
+	return ""
+}
+
+func (x *Forge) GetTokenSecret() string {
+	if x != nil {
+		return x.TokenSecret
+	}
+	return ""
+}
+
+func (x *Forge) GetDashboard() string {
+	if x != nil {
+		return x.Dashboard
+	}
+	return ""
+}
+
+func (x *Forge) GetAutoMerge() string {
+	if x != nil {
+		return x.AutoMerge
+	}
+	return ""
+}
+
+func (x *Forge) GetCallsPerHour() uint32 {
+	if x != nil {
+		return x.CallsPerHour
+	}
+	return 0
+}
+
 // How a host runs a build.
 type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1690,7 +1861,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1873,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1886,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14}
+	return file_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Run) GetCommand() []string {
@@ -1859,7 +2030,7 @@ type Port struct {
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +2042,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +2055,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15}
+	return file_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Port) GetListen() string {
@@ -1922,7 +2093,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2105,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2118,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16}
+	return file_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resources) GetMemoryBytes() int64 {
@@ -1983,7 +2154,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2166,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2179,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17}
+	return file_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Override) GetHosts() *Selector {
@@ -2047,7 +2218,7 @@ type SecretRef struct {
 
 func (x *SecretRef) Reset() {
 	*x = SecretRef{}
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2230,7 @@ func (x *SecretRef) String() string {
 func (*SecretRef) ProtoMessage() {}
 
 func (x *SecretRef) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2243,7 @@ func (x *SecretRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretRef.ProtoReflect.Descriptor instead.
 func (*SecretRef) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{18}
+	return file_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SecretRef) GetName() string {
@@ -2119,7 +2290,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2302,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2315,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19}
+	return file_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Health) GetHttpPath() string {
@@ -2199,7 +2370,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2382,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2395,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Selector) GetLabels() map[string]*Values {
@@ -2243,7 +2414,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2426,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2439,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Values) GetAnyOf() []string {
@@ -2304,7 +2475,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2487,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2500,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Policy) GetWavesPercent() []float64 {
@@ -2420,7 +2591,7 @@ type Amount struct {
 
 func (x *Amount) Reset() {
 	*x = Amount{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2603,7 @@ func (x *Amount) String() string {
 func (*Amount) ProtoMessage() {}
 
 func (x *Amount) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2616,7 @@ func (x *Amount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amount.ProtoReflect.Descriptor instead.
 func (*Amount) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Amount) GetHosts() uint32 {
@@ -2473,7 +2644,7 @@ type IgnoreSilent struct {
 
 func (x *IgnoreSilent) Reset() {
 	*x = IgnoreSilent{}
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2656,7 @@ func (x *IgnoreSilent) String() string {
 func (*IgnoreSilent) ProtoMessage() {}
 
 func (x *IgnoreSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2669,7 @@ func (x *IgnoreSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IgnoreSilent.ProtoReflect.Descriptor instead.
 func (*IgnoreSilent) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{24}
+	return file_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IgnoreSilent) GetAfterMs() int64 {
@@ -2527,7 +2698,7 @@ type Canaries struct {
 
 func (x *Canaries) Reset() {
 	*x = Canaries{}
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2710,7 @@ func (x *Canaries) String() string {
 func (*Canaries) ProtoMessage() {}
 
 func (x *Canaries) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2723,7 @@ func (x *Canaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canaries.ProtoReflect.Descriptor instead.
 func (*Canaries) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{25}
+	return file_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Canaries) GetHosts() *Selector {
@@ -2613,7 +2784,7 @@ type CanaryRun struct {
 
 func (x *CanaryRun) Reset() {
 	*x = CanaryRun{}
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2796,7 @@ func (x *CanaryRun) String() string {
 func (*CanaryRun) ProtoMessage() {}
 
 func (x *CanaryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2809,7 @@ func (x *CanaryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRun.ProtoReflect.Descriptor instead.
 func (*CanaryRun) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{26}
+	return file_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CanaryRun) GetId() string {
@@ -2793,7 +2964,7 @@ type TrafficPolicy struct {
 
 func (x *TrafficPolicy) Reset() {
 	*x = TrafficPolicy{}
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2976,7 @@ func (x *TrafficPolicy) String() string {
 func (*TrafficPolicy) ProtoMessage() {}
 
 func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2989,7 @@ func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficPolicy.ProtoReflect.Descriptor instead.
 func (*TrafficPolicy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{27}
+	return file_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TrafficPolicy) GetObserveOnly() bool {
@@ -2847,7 +3018,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +3030,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3043,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28}
+	return file_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RequestCounts) GetFailed() uint64 {
@@ -2911,7 +3082,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3094,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3107,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{29}
+	return file_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Comparison) GetName() string {
@@ -3020,7 +3191,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3203,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3216,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{30}
+	return file_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Build) GetId() string {
@@ -3129,7 +3300,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3312,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3325,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{31}
+	return file_fleet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Release) GetId() string {
@@ -3246,7 +3417,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3429,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3442,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{32}
+	return file_fleet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Stage) GetBuild() string {
@@ -3345,7 +3516,7 @@ type Goal struct {
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3357,7 +3528,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3370,7 +3541,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{33}
+	return file_fleet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Goal) GetService() string {
@@ -3494,7 +3665,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3677,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3690,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{34}
+	return file_fleet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -3603,7 +3774,7 @@ type GoodReleases struct {
 
 func (x *GoodReleases) Reset() {
 	*x = GoodReleases{}
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3786,7 @@ func (x *GoodReleases) String() string {
 func (*GoodReleases) ProtoMessage() {}
 
 func (x *GoodReleases) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3799,7 @@ func (x *GoodReleases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoodReleases.ProtoReflect.Descriptor instead.
 func (*GoodReleases) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{35}
+	return file_fleet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GoodReleases) GetStable() *Release {
@@ -3656,7 +3827,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3839,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3852,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{36}
+	return file_fleet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -3744,7 +3915,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +3927,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3769,7 +3940,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{37}
+	return file_fleet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Rollout) GetId() string {
@@ -3969,7 +4140,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3981,7 +4152,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3994,7 +4165,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{38}
+	return file_fleet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -4068,7 +4239,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4251,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4264,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{39}
+	return file_fleet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -4178,7 +4349,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4190,7 +4361,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4203,7 +4374,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{40}
+	return file_fleet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Incident) GetKind() Incident_Kind {
@@ -4270,7 +4441,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4453,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4466,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{41}
+	return file_fleet_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Notification) GetType() string {
@@ -4357,7 +4528,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4369,7 +4540,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4382,7 +4553,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{42}
+	return file_fleet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MissingHost) GetName() string {
@@ -4411,7 +4582,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +4594,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +4607,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{43}
+	return file_fleet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -4478,14 +4649,16 @@ type Revert struct {
 	// Why the culprit has not been reverted, and what to do about it.
 	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The builders that could not push it. Any other builder may still try.
-	RefusedOn     []string `protobuf:"bytes,5,rep,name=refused_on,json=refusedOn,proto3" json:"refused_on,omitempty"`
+	RefusedOn []string `protobuf:"bytes,5,rep,name=refused_on,json=refusedOn,proto3" json:"refused_on,omitempty"`
+	// With on_culprit: propose, the pull request. Its message is left out.
+	Proposal      *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4497,7 +4670,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4510,7 +4683,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{44}
+	return file_fleet_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -4548,6 +4721,136 @@ func (x *Revert) GetRefusedOn() []string {
 	return nil
 }
 
+func (x *Revert) GetProposal() *Proposal {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
+// A Proposal is a revert on a branch of its own, and the pull request for it.
+type Proposal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The branch identifies the proposal, in the repository and at the forge.
+	Branch     string `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
+	CulpritSeq uint64 `protobuf:"varint,2,opt,name=culprit_seq,json=culpritSeq,proto3" json:"culprit_seq,omitempty"`
+	// A builder reports these: the revert, its message, and the commits that it takes out.
+	Commit  string   `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Message string   `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	Reverts []string `protobuf:"bytes,5,rep,name=reverts,proto3" json:"reverts,omitempty"`
+	// The newest commit of the service's branch that the revert is known not to conflict with.
+	CheckedAgainst string `protobuf:"bytes,6,opt,name=checked_against,json=checkedAgainst,proto3" json:"checked_against,omitempty"`
+	// The leader reports these.
+	State Proposal_State `protobuf:"varint,7,opt,name=state,proto3,enum=fleetwave.v1.Proposal_State" json:"state,omitempty"`
+	Url   string         `protobuf:"bytes,8,opt,name=url,proto3" json:"url,omitempty"`
+	// The commit that merging it put on the service's branch.
+	MergedAs string `protobuf:"bytes,9,opt,name=merged_as,json=mergedAs,proto3" json:"merged_as,omitempty"`
+	// Why it is no longer wanted. Once set, this stays.
+	ObsoleteBecause string `protobuf:"bytes,10,opt,name=obsolete_because,json=obsoleteBecause,proto3" json:"obsolete_because,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Proposal) Reset() {
+	*x = Proposal{}
+	mi := &file_fleet_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proposal) ProtoMessage() {}
+
+func (x *Proposal) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
+func (*Proposal) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *Proposal) GetBranch() string {
+	if x != nil {
+		return x.Branch
+	}
+	return ""
+}
+
+func (x *Proposal) GetCulpritSeq() uint64 {
+	if x != nil {
+		return x.CulpritSeq
+	}
+	return 0
+}
+
+func (x *Proposal) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *Proposal) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Proposal) GetReverts() []string {
+	if x != nil {
+		return x.Reverts
+	}
+	return nil
+}
+
+func (x *Proposal) GetCheckedAgainst() string {
+	if x != nil {
+		return x.CheckedAgainst
+	}
+	return ""
+}
+
+func (x *Proposal) GetState() Proposal_State {
+	if x != nil {
+		return x.State
+	}
+	return Proposal_STATE_PUSHED
+}
+
+func (x *Proposal) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Proposal) GetMergedAs() string {
+	if x != nil {
+		return x.MergedAs
+	}
+	return ""
+}
+
+func (x *Proposal) GetObsoleteBecause() string {
+	if x != nil {
+		return x.ObsoleteBecause
+	}
+	return ""
+}
+
 // What one attempt to build a commit showed. It has a build, a failure or a conflict.
 type BuildResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4571,7 +4874,7 @@ type BuildResult struct {
 
 func (x *BuildResult) Reset() {
 	*x = BuildResult{}
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4886,7 @@ func (x *BuildResult) String() string {
 func (*BuildResult) ProtoMessage() {}
 
 func (x *BuildResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4899,7 @@ func (x *BuildResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
 func (*BuildResult) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{45}
+	return file_fleet_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BuildResult) GetWithout() []string {
@@ -4728,13 +5031,15 @@ type Commit struct {
 	CulpritProvedBy []string `protobuf:"bytes,101,rep,name=culprit_proved_by,json=culpritProvedBy,proto3" json:"culprit_proved_by,omitempty"`
 	// For a culprit: the commits just before it that have no build, oldest first. The fault may have begun in any of them instead.
 	OtherCandidates []string `protobuf:"bytes,102,rep,name=other_candidates,json=otherCandidates,proto3" json:"other_candidates,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A checksum of the final status that the forge is known to show for it, or zero.
+	ForgeChecksum uint32 `protobuf:"fixed32,250,opt,name=forge_checksum,json=forgeChecksum,proto3" json:"forge_checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[46]
+	mi := &file_fleet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4746,7 +5051,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[46]
+	mi := &file_fleet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4759,7 +5064,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{46}
+	return file_fleet_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Commit) GetId() string {
@@ -4986,6 +5291,13 @@ func (x *Commit) GetOtherCandidates() []string {
 	return nil
 }
 
+func (x *Commit) GetForgeChecksum() uint32 {
+	if x != nil {
+		return x.ForgeChecksum
+	}
+	return 0
+}
+
 var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
@@ -5083,7 +5395,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\vfrom_minute\x18\x02 \x01(\rR\n" +
 	"fromMinute\x12\x1b\n" +
 	"\tto_minute\x18\x03 \x01(\rR\btoMinute\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xcf\x03\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\x93\x04\n" +
 	"\x06Source\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -5098,10 +5410,21 @@ const file_fleet_proto_rawDesc = "" +
 	"on_culprit\x18\x14 \x01(\x0e2\x1e.fleetwave.v1.Source.OnCulpritR\tonCulprit\x12/\n" +
 	"\x14max_reverts_per_hour\x18\x15 \x01(\rR\x11maxRevertsPerHour\x12'\n" +
 	"\x0fpush_credential\x18\x16 \x01(\tR\x0epushCredential\x12\x14\n" +
-	"\x05paths\x18\x17 \x03(\tR\x05paths\"7\n" +
+	"\x05paths\x18\x17 \x03(\tR\x05paths\x12*\n" +
+	"\x05forge\x18\xfa\x01 \x01(\v2\x13.fleetwave.v1.ForgeR\x05forge\"O\n" +
 	"\tOnCulprit\x12\x13\n" +
 	"\x0fON_CULPRIT_WAIT\x10\x00\x12\x15\n" +
-	"\x11ON_CULPRIT_REVERT\x10\x01\"\xfd\b\n" +
+	"\x11ON_CULPRIT_REVERT\x10\x01\x12\x16\n" +
+	"\x12ON_CULPRIT_PROPOSE\x10\x02\"\xcd\x01\n" +
+	"\x05Forge\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
+	"\aproject\x18\x03 \x01(\tR\aproject\x12!\n" +
+	"\ftoken_secret\x18\x04 \x01(\tR\vtokenSecret\x12\x1c\n" +
+	"\tdashboard\x18\x05 \x01(\tR\tdashboard\x12\x1d\n" +
+	"\n" +
+	"auto_merge\x18\x06 \x01(\tR\tautoMerge\x12$\n" +
+	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xfd\b\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x128\n" +
@@ -5416,14 +5739,35 @@ const file_fleet_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\tcommitted\x12\x1d\n" +
 	"\n" +
 	"ordered_by\x18\x03 \x01(\tR\torderedBy\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xa5\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xda\x01\n" +
 	"\x06Revert\x12-\n" +
 	"\adecided\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\adecided\x12\x1b\n" +
 	"\tproved_by\x18\x02 \x03(\tR\bprovedBy\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x1d\n" +
 	"\n" +
-	"refused_on\x18\x05 \x03(\tR\trefusedOn\"\xb3\x02\n" +
+	"refused_on\x18\x05 \x03(\tR\trefusedOn\x123\n" +
+	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\xac\x03\n" +
+	"\bProposal\x12\x16\n" +
+	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\x1f\n" +
+	"\vculprit_seq\x18\x02 \x01(\x04R\n" +
+	"culpritSeq\x12\x16\n" +
+	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\x12\x18\n" +
+	"\areverts\x18\x05 \x03(\tR\areverts\x12'\n" +
+	"\x0fchecked_against\x18\x06 \x01(\tR\x0echeckedAgainst\x122\n" +
+	"\x05state\x18\a \x01(\x0e2\x1c.fleetwave.v1.Proposal.StateR\x05state\x12\x10\n" +
+	"\x03url\x18\b \x01(\tR\x03url\x12\x1b\n" +
+	"\tmerged_as\x18\t \x01(\tR\bmergedAs\x12)\n" +
+	"\x10obsolete_because\x18\n" +
+	" \x01(\tR\x0fobsoleteBecause\"d\n" +
+	"\x05State\x12\x10\n" +
+	"\fSTATE_PUSHED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"STATE_OPEN\x10\x01\x12\x10\n" +
+	"\fSTATE_MERGED\x10\x02\x12\x12\n" +
+	"\x0eSTATE_DECLINED\x10\x03\x12\x13\n" +
+	"\x0fSTATE_WITHDRAWN\x10\x04\"\xb3\x02\n" +
 	"\vBuildResult\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12\x18\n" +
 	"\abuilder\x18\x02 \x01(\tR\abuilder\x12)\n" +
@@ -5436,7 +5780,7 @@ const file_fleet_proto_rawDesc = "" +
 	"built_from\x18\b \x01(\tR\tbuiltFrom\x12\x18\n" +
 	"\acontrol\x18\t \x01(\tR\acontrol\x12%\n" +
 	"\x0econtrol_failed\x18\n" +
-	" \x01(\bR\rcontrolFailed\"\xee\b\n" +
+	" \x01(\bR\rcontrolFailed\"\x96\t\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -5472,7 +5816,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\brebuilds\x18\x13 \x01(\rR\brebuilds\x12/\n" +
 	"\x06canary\x18d \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\x12*\n" +
 	"\x11culprit_proved_by\x18e \x03(\tR\x0fculpritProvedBy\x12)\n" +
-	"\x10other_candidates\x18f \x03(\tR\x0fotherCandidates*\xa2\x01\n" +
+	"\x10other_candidates\x18f \x03(\tR\x0fotherCandidates\x12&\n" +
+	"\x0eforge_checksum\x18\xfa\x01 \x01(\aR\rforgeChecksum*\xa2\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROLE_CONTROLLER\x10\x01\x12\x0e\n" +
@@ -5512,8 +5857,8 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -5524,170 +5869,176 @@ var file_fleet_proto_goTypes = []any{
 	(Run_Runtime)(0),      // 6: fleetwave.v1.Run.Runtime
 	(CanaryRun_Result)(0), // 7: fleetwave.v1.CanaryRun.Result
 	(Incident_Kind)(0),    // 8: fleetwave.v1.Incident.Kind
-	(*Signed)(nil),        // 9: fleetwave.v1.Signed
-	(*Stamp)(nil),         // 10: fleetwave.v1.Stamp
-	(*Node)(nil),          // 11: fleetwave.v1.Node
-	(*Scope)(nil),         // 12: fleetwave.v1.Scope
-	(*Session)(nil),       // 13: fleetwave.v1.Session
-	(*MemberList)(nil),    // 14: fleetwave.v1.MemberList
-	(*Keys)(nil),          // 15: fleetwave.v1.Keys
-	(*Envelope)(nil),      // 16: fleetwave.v1.Envelope
-	(*Limits)(nil),        // 17: fleetwave.v1.Limits
-	(*WanLimit)(nil),      // 18: fleetwave.v1.WanLimit
-	(*Service)(nil),       // 19: fleetwave.v1.Service
-	(*RolloutStage)(nil),  // 20: fleetwave.v1.RolloutStage
-	(*Window)(nil),        // 21: fleetwave.v1.Window
-	(*Source)(nil),        // 22: fleetwave.v1.Source
-	(*Run)(nil),           // 23: fleetwave.v1.Run
-	(*Port)(nil),          // 24: fleetwave.v1.Port
-	(*Resources)(nil),     // 25: fleetwave.v1.Resources
-	(*Override)(nil),      // 26: fleetwave.v1.Override
-	(*SecretRef)(nil),     // 27: fleetwave.v1.SecretRef
-	(*Health)(nil),        // 28: fleetwave.v1.Health
-	(*Selector)(nil),      // 29: fleetwave.v1.Selector
-	(*Values)(nil),        // 30: fleetwave.v1.Values
-	(*Policy)(nil),        // 31: fleetwave.v1.Policy
-	(*Amount)(nil),        // 32: fleetwave.v1.Amount
-	(*IgnoreSilent)(nil),  // 33: fleetwave.v1.IgnoreSilent
-	(*Canaries)(nil),      // 34: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 35: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 36: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 37: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 38: fleetwave.v1.Comparison
-	(*Build)(nil),         // 39: fleetwave.v1.Build
-	(*Release)(nil),       // 40: fleetwave.v1.Release
-	(*Stage)(nil),         // 41: fleetwave.v1.Stage
-	(*Goal)(nil),          // 42: fleetwave.v1.Goal
-	(*Assignment)(nil),    // 43: fleetwave.v1.Assignment
-	(*GoodReleases)(nil),  // 44: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),   // 45: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 46: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 47: fleetwave.v1.Wave
-	(*Ending)(nil),        // 48: fleetwave.v1.Ending
-	(*Incident)(nil),      // 49: fleetwave.v1.Incident
-	(*Notification)(nil),  // 50: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 51: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 52: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 53: fleetwave.v1.Revert
-	(*BuildResult)(nil),   // 54: fleetwave.v1.BuildResult
-	(*Commit)(nil),        // 55: fleetwave.v1.Commit
-	nil,                   // 56: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 57: fleetwave.v1.Scope.ServicesEntry
-	nil,                   // 58: fleetwave.v1.Run.EnvEntry
-	nil,                   // 59: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 60: fleetwave.v1.Run.PortsEntry
-	nil,                   // 61: fleetwave.v1.Override.EnvEntry
-	nil,                   // 62: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 63: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 64: fleetwave.v1.Goal.UnchangedSinceEntry
+	(Proposal_State)(0),   // 9: fleetwave.v1.Proposal.State
+	(*Signed)(nil),        // 10: fleetwave.v1.Signed
+	(*Stamp)(nil),         // 11: fleetwave.v1.Stamp
+	(*Node)(nil),          // 12: fleetwave.v1.Node
+	(*Scope)(nil),         // 13: fleetwave.v1.Scope
+	(*Session)(nil),       // 14: fleetwave.v1.Session
+	(*MemberList)(nil),    // 15: fleetwave.v1.MemberList
+	(*Keys)(nil),          // 16: fleetwave.v1.Keys
+	(*Envelope)(nil),      // 17: fleetwave.v1.Envelope
+	(*Limits)(nil),        // 18: fleetwave.v1.Limits
+	(*WanLimit)(nil),      // 19: fleetwave.v1.WanLimit
+	(*Service)(nil),       // 20: fleetwave.v1.Service
+	(*RolloutStage)(nil),  // 21: fleetwave.v1.RolloutStage
+	(*Window)(nil),        // 22: fleetwave.v1.Window
+	(*Source)(nil),        // 23: fleetwave.v1.Source
+	(*Forge)(nil),         // 24: fleetwave.v1.Forge
+	(*Run)(nil),           // 25: fleetwave.v1.Run
+	(*Port)(nil),          // 26: fleetwave.v1.Port
+	(*Resources)(nil),     // 27: fleetwave.v1.Resources
+	(*Override)(nil),      // 28: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 29: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 30: fleetwave.v1.Health
+	(*Selector)(nil),      // 31: fleetwave.v1.Selector
+	(*Values)(nil),        // 32: fleetwave.v1.Values
+	(*Policy)(nil),        // 33: fleetwave.v1.Policy
+	(*Amount)(nil),        // 34: fleetwave.v1.Amount
+	(*IgnoreSilent)(nil),  // 35: fleetwave.v1.IgnoreSilent
+	(*Canaries)(nil),      // 36: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 37: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 38: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 39: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 40: fleetwave.v1.Comparison
+	(*Build)(nil),         // 41: fleetwave.v1.Build
+	(*Release)(nil),       // 42: fleetwave.v1.Release
+	(*Stage)(nil),         // 43: fleetwave.v1.Stage
+	(*Goal)(nil),          // 44: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 45: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),  // 46: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),   // 47: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 48: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 49: fleetwave.v1.Wave
+	(*Ending)(nil),        // 50: fleetwave.v1.Ending
+	(*Incident)(nil),      // 51: fleetwave.v1.Incident
+	(*Notification)(nil),  // 52: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 53: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 54: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 55: fleetwave.v1.Revert
+	(*Proposal)(nil),      // 56: fleetwave.v1.Proposal
+	(*BuildResult)(nil),   // 57: fleetwave.v1.BuildResult
+	(*Commit)(nil),        // 58: fleetwave.v1.Commit
+	nil,                   // 59: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 60: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 61: fleetwave.v1.Run.EnvEntry
+	nil,                   // 62: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 63: fleetwave.v1.Run.PortsEntry
+	nil,                   // 64: fleetwave.v1.Override.EnvEntry
+	nil,                   // 65: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 66: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 67: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	56,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	12,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
-	13,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
+	59,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	13,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
+	14,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
 	0,   // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	57,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
-	11,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	17,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	15,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	10,  // 9: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	16,  // 10: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	18,  // 11: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	22,  // 12: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	23,  // 13: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	29,  // 14: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	31,  // 15: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	20,  // 16: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	29,  // 17: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	21,  // 18: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	60,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	12,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	18,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	16,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	11,  // 9: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	17,  // 10: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	19,  // 11: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	23,  // 12: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	25,  // 13: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	31,  // 14: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	33,  // 15: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	21,  // 16: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	31,  // 17: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	22,  // 18: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
 	3,   // 19: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	58,  // 20: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	59,  // 21: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	26,  // 22: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	4,   // 23: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	28,  // 24: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	5,   // 25: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	25,  // 26: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	6,   // 27: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	60,  // 28: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	29,  // 29: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	61,  // 30: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	62,  // 31: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	63,  // 32: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	38,  // 33: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	36,  // 34: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	34,  // 35: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	32,  // 36: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	32,  // 37: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	33,  // 38: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	32,  // 39: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	29,  // 40: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	10,  // 41: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	10,  // 42: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	10,  // 43: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	7,   // 44: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	10,  // 45: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	10,  // 46: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	23,  // 47: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	29,  // 48: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	43,  // 49: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	40,  // 50: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	40,  // 51: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	64,  // 52: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	41,  // 53: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	23,  // 54: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	36,  // 55: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	40,  // 56: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	40,  // 57: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	41,  // 58: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	44,  // 59: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	40,  // 60: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	40,  // 61: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	40,  // 62: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	40,  // 63: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	31,  // 64: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	10,  // 65: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	47,  // 66: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	48,  // 67: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	52,  // 68: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	10,  // 69: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	10,  // 70: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 71: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 72: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	10,  // 73: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	10,  // 74: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	51,  // 75: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	8,   // 76: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	10,  // 77: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	10,  // 78: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	46,  // 79: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	35,  // 80: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	55,  // 81: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	55,  // 82: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	49,  // 83: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	10,  // 84: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	10,  // 85: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	10,  // 86: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	10,  // 87: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	10,  // 88: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	10,  // 89: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	10,  // 90: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	53,  // 91: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	54,  // 92: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	55,  // 93: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	10,  // 94: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	35,  // 95: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	0,   // 96: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	27,  // 97: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	24,  // 98: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	27,  // 99: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	30,  // 100: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	101, // [101:101] is the sub-list for method output_type
-	101, // [101:101] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	24,  // 20: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	61,  // 21: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	62,  // 22: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	28,  // 23: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	4,   // 24: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	30,  // 25: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	5,   // 26: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	27,  // 27: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	6,   // 28: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	63,  // 29: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	31,  // 30: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	64,  // 31: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	65,  // 32: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	66,  // 33: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	40,  // 34: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	38,  // 35: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	36,  // 36: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	34,  // 37: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	34,  // 38: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	35,  // 39: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	34,  // 40: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	31,  // 41: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	11,  // 42: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	11,  // 43: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	11,  // 44: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	7,   // 45: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	11,  // 46: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	11,  // 47: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	25,  // 48: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	31,  // 49: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	45,  // 50: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	42,  // 51: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	42,  // 52: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	67,  // 53: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	43,  // 54: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	25,  // 55: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	38,  // 56: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	42,  // 57: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	42,  // 58: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	43,  // 59: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	46,  // 60: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	42,  // 61: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	42,  // 62: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	42,  // 63: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	42,  // 64: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	33,  // 65: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	11,  // 66: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	49,  // 67: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	50,  // 68: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	54,  // 69: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	11,  // 70: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	11,  // 71: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 72: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 73: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	11,  // 74: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	11,  // 75: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	53,  // 76: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	8,   // 77: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	11,  // 78: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	11,  // 79: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	48,  // 80: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	37,  // 81: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	58,  // 82: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	58,  // 83: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	51,  // 84: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	11,  // 85: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	11,  // 86: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	11,  // 87: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	56,  // 88: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	9,   // 89: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	11,  // 90: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	11,  // 91: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	11,  // 92: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	11,  // 93: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	55,  // 94: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	57,  // 95: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	58,  // 96: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	11,  // 97: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	37,  // 98: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	0,   // 99: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	29,  // 100: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	26,  // 101: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	29,  // 102: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	32,  // 103: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -5695,14 +6046,14 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
-	file_fleet_proto_msgTypes[29].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      9,
-			NumMessages:   56,
+			NumEnums:      10,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -124,6 +124,7 @@ type Command struct {
 	//	*Command_Rebuild
 	//	*Command_Publish
 	//	*Command_FinishRevert
+	//	*Command_ForgeReport
 	//	*Command_StartRollout
 	//	*Command_OpenWave
 	//	*Command_ReachWave
@@ -510,6 +511,15 @@ func (x *Command) GetFinishRevert() *FinishRevertRequest {
 	return nil
 }
 
+func (x *Command) GetForgeReport() *ForgeReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ForgeReport); ok {
+			return x.ForgeReport
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetStartRollout() *StartRolloutRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_StartRollout); ok {
@@ -813,6 +823,10 @@ type Command_FinishRevert struct {
 	FinishRevert *FinishRevertRequest `protobuf:"bytes,136,opt,name=finish_revert,json=finishRevert,proto3,oneof"`
 }
 
+type Command_ForgeReport struct {
+	ForgeReport *ForgeReport `protobuf:"bytes,250,opt,name=forge_report,json=forgeReport,proto3,oneof"`
+}
+
 type Command_StartRollout struct {
 	StartRollout *StartRolloutRequest `protobuf:"bytes,40,opt,name=start_rollout,json=startRollout,proto3,oneof"`
 }
@@ -957,6 +971,8 @@ func (*Command_Rebuild) isCommand_Kind() {}
 func (*Command_Publish) isCommand_Kind() {}
 
 func (*Command_FinishRevert) isCommand_Kind() {}
+
+func (*Command_ForgeReport) isCommand_Kind() {}
 
 func (*Command_StartRollout) isCommand_Kind() {}
 
@@ -2306,7 +2322,9 @@ type ServiceRecord struct {
 	// One for each of the service's stages, and a single one if its file names none. Commits ship in the first.
 	Stages []*StageRecord `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The sequence of the newest release.
-	LastSequence  uint64 `protobuf:"varint,171,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	LastSequence uint64 `protobuf:"varint,171,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// Absent unless the service has a forge.
+	Forge         *ForgeRecord `protobuf:"bytes,250,opt,name=forge,proto3" json:"forge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2544,6 +2562,157 @@ func (x *ServiceRecord) GetLastSequence() uint64 {
 	return 0
 }
 
+func (x *ServiceRecord) GetForge() *ForgeRecord {
+	if x != nil {
+		return x.Forge
+	}
+	return nil
+}
+
+// A ForgeRecord is what a new leader needs to know about a service's forge, besides each commit's forge_checksum.
+type ForgeRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entry that gave the service this forge and project.
+	SinceIndex uint64 `protobuf:"varint,1,opt,name=since_index,json=sinceIndex,proto3" json:"since_index,omitempty"`
+	// The first commit that gets a status. Those that had shipped before get none.
+	FirstSeq uint64 `protobuf:"varint,2,opt,name=first_seq,json=firstSeq,proto3" json:"first_seq,omitempty"`
+	// Oldest first.
+	Proposals     []*Proposal `protobuf:"bytes,3,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	Trouble       string      `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgeRecord) Reset() {
+	*x = ForgeRecord{}
+	mi := &file_log_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgeRecord) ProtoMessage() {}
+
+func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgeRecord.ProtoReflect.Descriptor instead.
+func (*ForgeRecord) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ForgeRecord) GetSinceIndex() uint64 {
+	if x != nil {
+		return x.SinceIndex
+	}
+	return 0
+}
+
+func (x *ForgeRecord) GetFirstSeq() uint64 {
+	if x != nil {
+		return x.FirstSeq
+	}
+	return 0
+}
+
+func (x *ForgeRecord) GetProposals() []*Proposal {
+	if x != nil {
+		return x.Proposals
+	}
+	return nil
+}
+
+func (x *ForgeRecord) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+// A ForgeReport is what the leader has done at a service's forge, or found there.
+type ForgeReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ForgeRecord. A report about an earlier forge changes nothing.
+	SinceIndex uint64 `protobuf:"varint,1,opt,name=since_index,json=sinceIndex,proto3" json:"since_index,omitempty"`
+	// New values of forge_checksum, by the commit's seq.
+	Checksums map[uint64]uint32 `protobuf:"bytes,2,rep,name=checksums,proto3" json:"checksums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
+	// The branch, state, url and merged_as of a proposal.
+	Proposal      *Proposal `protobuf:"bytes,3,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	Trouble       string    `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgeReport) Reset() {
+	*x = ForgeReport{}
+	mi := &file_log_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgeReport) ProtoMessage() {}
+
+func (x *ForgeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgeReport.ProtoReflect.Descriptor instead.
+func (*ForgeReport) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ForgeReport) GetSinceIndex() uint64 {
+	if x != nil {
+		return x.SinceIndex
+	}
+	return 0
+}
+
+func (x *ForgeReport) GetChecksums() map[uint64]uint32 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *ForgeReport) GetProposal() *Proposal {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
+func (x *ForgeReport) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
 type StageRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hosts []byte                 `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
@@ -2557,7 +2726,7 @@ type StageRecord struct {
 
 func (x *StageRecord) Reset() {
 	*x = StageRecord{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2738,7 @@ func (x *StageRecord) String() string {
 func (*StageRecord) ProtoMessage() {}
 
 func (x *StageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2751,7 @@ func (x *StageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRecord.ProtoReflect.Descriptor instead.
 func (*StageRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StageRecord) GetHosts() []byte {
@@ -2620,7 +2789,7 @@ type WaitingRelease struct {
 
 func (x *WaitingRelease) Reset() {
 	*x = WaitingRelease{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2801,7 @@ func (x *WaitingRelease) String() string {
 func (*WaitingRelease) ProtoMessage() {}
 
 func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2814,7 @@ func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRelease.ProtoReflect.Descriptor instead.
 func (*WaitingRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WaitingRelease) GetRelease() *Release {
@@ -2687,7 +2856,7 @@ type EnterStage struct {
 
 func (x *EnterStage) Reset() {
 	*x = EnterStage{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2868,7 @@ func (x *EnterStage) String() string {
 func (*EnterStage) ProtoMessage() {}
 
 func (x *EnterStage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2881,7 @@ func (x *EnterStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterStage.ProtoReflect.Descriptor instead.
 func (*EnterStage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EnterStage) GetStage() uint32 {
@@ -2745,7 +2914,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2926,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2939,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Turns) GetWaiting() []byte {
@@ -2825,7 +2994,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +3006,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +3019,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Recall) GetRollout() string {
@@ -2904,7 +3073,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3085,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3098,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Notice) GetId() string {
@@ -3002,7 +3171,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3183,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3196,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Bar) GetBuild() string {
@@ -3106,7 +3275,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3287,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3300,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -3181,7 +3350,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3362,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3413,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3425,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3489,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3501,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3549,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xce\x18\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x8f\x19\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -3427,7 +3596,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06depart\x18# \x01(\v2\x12.fleetwave.v1.PickH\x00R\x06depart\x128\n" +
 	"\arebuild\x18$ \x01(\v2\x1c.fleetwave.v1.RebuildRequestH\x00R\arebuild\x129\n" +
 	"\apublish\x18\xe6\x01 \x01(\v2\x1c.fleetwave.v1.PublishRequestH\x00R\apublish\x12I\n" +
-	"\rfinish_revert\x18\x88\x01 \x01(\v2!.fleetwave.v1.FinishRevertRequestH\x00R\ffinishRevert\x12H\n" +
+	"\rfinish_revert\x18\x88\x01 \x01(\v2!.fleetwave.v1.FinishRevertRequestH\x00R\ffinishRevert\x12?\n" +
+	"\fforge_report\x18\xfa\x01 \x01(\v2\x19.fleetwave.v1.ForgeReportH\x00R\vforgeReport\x12H\n" +
 	"\rstart_rollout\x18( \x01(\v2!.fleetwave.v1.StartRolloutRequestH\x00R\fstartRollout\x125\n" +
 	"\topen_wave\x18) \x01(\v2\x16.fleetwave.v1.OpenWaveH\x00R\bopenWave\x128\n" +
 	"\n" +
@@ -3575,7 +3745,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12.\n" +
 	"\asecrets\x18Z \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\x12,\n" +
 	"\x06access\x18\x0e \x01(\v2\x14.fleetwave.v1.AccessR\x06access\x12,\n" +
-	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\xdd\t\n" +
+	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\x8f\n" +
+	"\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -3611,7 +3782,23 @@ const file_log_proto_rawDesc = "" +
 	"\x05turns\x18\xa0\x01 \x01(\v2\x13.fleetwave.v1.TurnsR\x05turns\x12$\n" +
 	"\rignored_hosts\x18\xa1\x01 \x01(\fR\fignoredHosts\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageRecordR\x06stages\x12$\n" +
-	"\rlast_sequence\x18\xab\x01 \x01(\x04R\flastSequence\"\x86\x01\n" +
+	"\rlast_sequence\x18\xab\x01 \x01(\x04R\flastSequence\x120\n" +
+	"\x05forge\x18\xfa\x01 \x01(\v2\x19.fleetwave.v1.ForgeRecordR\x05forge\"\x9b\x01\n" +
+	"\vForgeRecord\x12\x1f\n" +
+	"\vsince_index\x18\x01 \x01(\x04R\n" +
+	"sinceIndex\x12\x1b\n" +
+	"\tfirst_seq\x18\x02 \x01(\x04R\bfirstSeq\x124\n" +
+	"\tproposals\x18\x03 \x03(\v2\x16.fleetwave.v1.ProposalR\tproposals\x12\x18\n" +
+	"\atrouble\x18\x04 \x01(\tR\atrouble\"\x82\x02\n" +
+	"\vForgeReport\x12\x1f\n" +
+	"\vsince_index\x18\x01 \x01(\x04R\n" +
+	"sinceIndex\x12F\n" +
+	"\tchecksums\x18\x02 \x03(\v2(.fleetwave.v1.ForgeReport.ChecksumsEntryR\tchecksums\x122\n" +
+	"\bproposal\x18\x03 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\x12\x18\n" +
+	"\atrouble\x18\x04 \x01(\tR\atrouble\x1a<\n" +
+	"\x0eChecksumsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\"\x86\x01\n" +
 	"\vStageRecord\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12)\n" +
 	"\x04good\x18\x02 \x03(\v2\x15.fleetwave.v1.ReleaseR\x04good\x126\n" +
@@ -3681,7 +3868,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -3703,166 +3890,175 @@ var file_log_proto_goTypes = []any{
 	(*SettingsChange)(nil),          // 17: fleetwave.v1.SettingsChange
 	(*Snapshot)(nil),                // 18: fleetwave.v1.Snapshot
 	(*ServiceRecord)(nil),           // 19: fleetwave.v1.ServiceRecord
-	(*StageRecord)(nil),             // 20: fleetwave.v1.StageRecord
-	(*WaitingRelease)(nil),          // 21: fleetwave.v1.WaitingRelease
-	(*EnterStage)(nil),              // 22: fleetwave.v1.EnterStage
-	(*Turns)(nil),                   // 23: fleetwave.v1.Turns
-	(*Recall)(nil),                  // 24: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 25: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 26: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 27: fleetwave.v1.OrderReceipt
-	nil,                             // 28: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 29: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 30: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 31: fleetwave.v1.CanaryRound.Side
-	(*Stamp)(nil),                   // 32: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 33: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 34: fleetwave.v1.Node
-	(*ChangeNodeRequest)(nil),       // 35: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 36: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 37: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 38: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 39: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 40: fleetwave.v1.Keys
-	(*Service)(nil),                 // 41: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 42: fleetwave.v1.ServiceOrder
-	(*Secret)(nil),                  // 43: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 44: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 45: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil),   // 46: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 47: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 48: fleetwave.v1.RebuildRequest
-	(*PublishRequest)(nil),          // 49: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 50: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 51: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 52: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 53: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 54: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 55: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 56: fleetwave.v1.Done
-	(*MemberList)(nil),              // 57: fleetwave.v1.MemberList
-	(Role)(0),                       // 58: fleetwave.v1.Role
-	(*Selector)(nil),                // 59: fleetwave.v1.Selector
-	(Cause)(0),                      // 60: fleetwave.v1.Cause
-	(*Run)(nil),                     // 61: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 62: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 63: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 64: fleetwave.v1.Access
-	(*Goal)(nil),                    // 65: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 66: fleetwave.v1.Rollout
-	(*Build)(nil),                   // 67: fleetwave.v1.Build
-	(*Commit)(nil),                  // 68: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 69: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 70: fleetwave.v1.Incident
-	(*Release)(nil),                 // 71: fleetwave.v1.Release
-	(CanaryRun_Result)(0),           // 72: fleetwave.v1.CanaryRun.Result
+	(*ForgeRecord)(nil),             // 20: fleetwave.v1.ForgeRecord
+	(*ForgeReport)(nil),             // 21: fleetwave.v1.ForgeReport
+	(*StageRecord)(nil),             // 22: fleetwave.v1.StageRecord
+	(*WaitingRelease)(nil),          // 23: fleetwave.v1.WaitingRelease
+	(*EnterStage)(nil),              // 24: fleetwave.v1.EnterStage
+	(*Turns)(nil),                   // 25: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 26: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 27: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 28: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 29: fleetwave.v1.OrderReceipt
+	nil,                             // 30: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 31: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 32: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 33: fleetwave.v1.CanaryRound.Side
+	nil,                             // 34: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 35: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 36: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 37: fleetwave.v1.Node
+	(*ChangeNodeRequest)(nil),       // 38: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 39: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 40: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 41: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 42: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 43: fleetwave.v1.Keys
+	(*Service)(nil),                 // 44: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 45: fleetwave.v1.ServiceOrder
+	(*Secret)(nil),                  // 46: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 47: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 48: fleetwave.v1.RegisterBuildRequest
+	(*ObserveCommitsRequest)(nil),   // 49: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 50: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 51: fleetwave.v1.RebuildRequest
+	(*PublishRequest)(nil),          // 52: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 53: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 54: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 55: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 56: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 57: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 58: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 59: fleetwave.v1.Done
+	(*MemberList)(nil),              // 60: fleetwave.v1.MemberList
+	(Role)(0),                       // 61: fleetwave.v1.Role
+	(*Selector)(nil),                // 62: fleetwave.v1.Selector
+	(Cause)(0),                      // 63: fleetwave.v1.Cause
+	(*Run)(nil),                     // 64: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 65: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 66: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 67: fleetwave.v1.Access
+	(*Goal)(nil),                    // 68: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 69: fleetwave.v1.Rollout
+	(*Build)(nil),                   // 70: fleetwave.v1.Build
+	(*Commit)(nil),                  // 71: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 72: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 73: fleetwave.v1.Incident
+	(*Proposal)(nil),                // 74: fleetwave.v1.Proposal
+	(*Release)(nil),                 // 75: fleetwave.v1.Release
+	(CanaryRun_Result)(0),           // 76: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	32,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	32,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	33,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	34,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	35,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	35,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	36,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	37,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	2,   // 4: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
 	3,   // 5: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	34,  // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	34,  // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	35,  // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	37,  // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	37,  // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	38,  // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 9: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	36,  // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	37,  // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	38,  // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	39,  // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	40,  // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	41,  // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	42,  // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	42,  // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	42,  // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	43,  // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	44,  // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	45,  // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	39,  // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	40,  // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	41,  // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	42,  // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	43,  // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	44,  // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	45,  // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	45,  // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	45,  // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	46,  // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	47,  // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	48,  // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 22: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	46,  // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	47,  // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	49,  // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	50,  // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	7,   // 25: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	7,   // 26: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	48,  // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	49,  // 28: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	50,  // 29: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	51,  // 30: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	8,   // 31: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	9,   // 32: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	10,  // 33: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	11,  // 34: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	52,  // 35: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	53,  // 36: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	54,  // 37: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	12,  // 38: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	13,  // 39: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	14,  // 40: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	34,  // 41: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	55,  // 42: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	22,  // 43: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	56,  // 44: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	34,  // 45: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	57,  // 46: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 47: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	34,  // 48: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	58,  // 49: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	32,  // 50: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	59,  // 51: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	32,  // 52: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	28,  // 53: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	60,  // 54: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	29,  // 55: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	30,  // 56: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	13,  // 57: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	31,  // 58: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	32,  // 59: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	32,  // 60: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	61,  // 61: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	62,  // 62: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 63: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	32,  // 64: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	34,  // 65: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 66: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	57,  // 67: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	19,  // 68: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	27,  // 69: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	63,  // 70: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	43,  // 71: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	64,  // 72: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	41,  // 73: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	65,  // 74: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	66,  // 75: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	67,  // 76: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	26,  // 77: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	68,  // 78: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	7,   // 79: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	25,  // 80: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	17,  // 81: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	24,  // 82: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	16,  // 83: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	69,  // 84: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	15,  // 85: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	70,  // 86: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	23,  // 87: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	20,  // 88: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	71,  // 89: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	21,  // 90: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	71,  // 91: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	32,  // 92: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	69,  // 93: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	70,  // 94: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	60,  // 95: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	32,  // 96: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	72,  // 97: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	69,  // 98: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	71,  // 99: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	100, // [100:100] is the sub-list for method output_type
-	100, // [100:100] is the sub-list for method input_type
-	100, // [100:100] is the sub-list for extension type_name
-	100, // [100:100] is the sub-list for extension extendee
-	0,   // [0:100] is the sub-list for field type_name
+	51,  // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	52,  // 28: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	53,  // 29: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	21,  // 30: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	54,  // 31: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	8,   // 32: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	9,   // 33: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	10,  // 34: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	11,  // 35: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	55,  // 36: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	56,  // 37: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	57,  // 38: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	12,  // 39: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	13,  // 40: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	14,  // 41: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	37,  // 42: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	58,  // 43: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	24,  // 44: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	59,  // 45: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	37,  // 46: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	60,  // 47: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 48: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	37,  // 49: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	61,  // 50: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	35,  // 51: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	62,  // 52: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	35,  // 53: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	30,  // 54: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	63,  // 55: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	31,  // 56: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	32,  // 57: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	13,  // 58: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	33,  // 59: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	35,  // 60: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	35,  // 61: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	64,  // 62: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	65,  // 63: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 64: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	35,  // 65: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	37,  // 66: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 67: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	60,  // 68: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	19,  // 69: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	29,  // 70: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	66,  // 71: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	46,  // 72: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	67,  // 73: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	44,  // 74: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	68,  // 75: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	69,  // 76: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	70,  // 77: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	28,  // 78: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	71,  // 79: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	7,   // 80: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	27,  // 81: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	17,  // 82: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	26,  // 83: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	16,  // 84: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	72,  // 85: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	15,  // 86: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	73,  // 87: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	25,  // 88: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	22,  // 89: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	20,  // 90: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	74,  // 91: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	34,  // 92: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	74,  // 93: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	75,  // 94: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	23,  // 95: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	75,  // 96: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	35,  // 97: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	72,  // 98: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	73,  // 99: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	63,  // 100: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	35,  // 101: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	76,  // 102: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	72,  // 103: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	75,  // 104: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -3903,6 +4099,7 @@ func file_log_proto_init() {
 		(*Command_Rebuild)(nil),
 		(*Command_Publish)(nil),
 		(*Command_FinishRevert)(nil),
+		(*Command_ForgeReport)(nil),
 		(*Command_StartRollout)(nil),
 		(*Command_OpenWave)(nil),
 		(*Command_ReachWave)(nil),
@@ -3930,7 +4127,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

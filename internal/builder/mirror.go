@@ -51,11 +51,17 @@ func (m *mirror) git(ctx context.Context, args ...string) (string, error) {
 
 // remoteTip asks the remote where the branch is, which costs it far less than a fetch.
 func remoteTip(ctx context.Context, dir string, src *api.Source) (string, error) {
-	ref := "refs/heads/" + src.Branch
-	refs, err := remoteRefs(ctx, dir, src, "--heads", ref)
-	if err == nil && refs[ref] == "" {
+	tip, err := remoteBranch(ctx, dir, src, src.Branch)
+	if err == nil && tip == "" {
 		err = fmt.Errorf("the repository has no branch %q: push it, or correct source.branch", src.Branch)
 	}
+	return tip, err
+}
+
+// remoteBranch returns the tip of any branch of the remote, or "" if it has no such branch.
+func remoteBranch(ctx context.Context, dir string, src *api.Source, branch string) (string, error) {
+	ref := "refs/heads/" + branch
+	refs, err := remoteRefs(ctx, dir, src, "--heads", ref)
 	return refs[ref], err
 }
 

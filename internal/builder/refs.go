@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -24,12 +25,12 @@ const (
 )
 
 // mayPush reports whether a service has let Fleetwave write to its repository.
-func mayPush(src *api.Source) bool { return src.GetOnCulprit() == api.Source_ON_CULPRIT_REVERT }
+func mayPush(src *api.Source) bool { return fleet.RevertsCulprits(src) }
 
 // pushOwnCommits gives each commit a ref in the repository.
 func (b *builder) pushOwnCommits(ctx context.Context, m *mirror, src *api.Source, commits ...string) error {
 	if !mayPush(src) {
-		return errors.New("source.on_culprit is not revert")
+		return errors.New("source.on_culprit is wait")
 	}
 	var refspecs []string
 	for _, id := range commits {

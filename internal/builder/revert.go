@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,10 +76,13 @@ func (b *builder) runRevert(ctx context.Context, job *api.RevertJob) error {
 	defer release()
 	log := b.log.With("service", job.Service.Name, "culprit", fleet.Short(job.Culprit.Commit))
 	result := &api.FinishRevertRequest{Service: job.Service.Name, Culprit: job.Culprit.Commit}
-	for refusals := 0; result.Commit == "" && result.Refusal == ""; {
-		revert, err := b.tryRevert(ctx, space.mirror, job)
+	for refusals := 0; result.Commit == "" && result.Proposal == nil && result.Refusal == ""; {
+		revert, proposal, err := b.tryRevert(ctx, space.mirror, job)
 		_, refused := errors.AsType[refusal](err)
 		switch {
+		case err == nil && proposal != nil:
+			log.Info("the culprit's revert is ready to be merged", "branch", proposal.Branch, "revert", fleet.Short(proposal.Commit))
+			result.Proposal = proposal
 		case err == nil:
 			log.Info("the culprit is reverted", "revert", fleet.Short(revert))
 			result.Commit = revert
@@ -106,24 +110,32 @@ func (b *builder) runRevert(ctx context.Context, job *api.RevertJob) error {
 	return err
 }
 
-// tryRevert returns the commit that reverts a culprit, which it makes and pushes unless the branch has one already.
-func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) (string, error) {
+// tryRevert returns the commit that reverts a culprit, which it makes and pushes unless the branch has one already. If
+// the revert is only to be proposed, it returns the proposal instead.
+func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) (string, *api.Proposal, error) {
 	src := job.Service.Source
 	// A fetch from a server that hangs takes far longer to fail than this does.
 	if _, err := remoteTip(ctx, b.dir, src); err != nil {
-		return "", err
+		return "", nil, err
 	}
 	tip, err := m.fetch(ctx, src)
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	later, err := m.commitsAfter(ctx, job, tip)
 	if existing := FindRevert(records(later), job.Culprit.Commit); err != nil || existing != "" {
-		return existing, err
+		return existing, nil, err
 	}
 	tree, undone, err := m.undoCulprit(ctx, job.Culprit, later, tip)
 	if err != nil {
-		return "", err
+		return "", nil, err
+	}
+	target := pushTarget{src.Branch, tip}
+	if job.Proposal != nil {
+		var existing *api.Proposal
+		if target, existing, err = m.findProposal(ctx, job, tip, tree); err != nil || existing != nil {
+			return "", existing, err
+		}
 	}
 
 	// A fix may have passed since the job was handed out. If the controllers do not answer, nothing is pushed.
@@ -133,13 +145,17 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 	}
 	revert, cannotRevert := m.commitRevert(ctx, job, undone, tip, tree)
 	if answer, err := call(ctx, b.controllers.ExtendClaim, claim); err != nil || answer.Lost {
-		return "", errors.Join(errClaimLost, err)
+		return "", nil, errors.Join(errClaimLost, err)
 	} else if answer.Wait {
-		return "", errMustWait
+		return "", nil, errMustWait
 	} else if cannotRevert != nil { // Only now is it worth calling a person.
-		return "", cannotRevert
+		return "", nil, cannotRevert
 	}
-	return revert, b.pushRevert(ctx, m, job, tip, revert)
+	if err := b.pushRevert(ctx, m, job, target, revert); err != nil || job.Proposal == nil {
+		return revert, nil, err
+	}
+	proposal, err := m.describeProposal(ctx, job, tip, revert)
+	return "", proposal, err
 }
 
 // commitRevert makes the commit that takes the branch from its tip to a tree without some changes.
@@ -183,8 +199,12 @@ func (m *mirror) checkPaths(ctx context.Context, service *api.Service, undone []
 		"those files agree, a revert: git revert %s", service.Name, strings.Join(examples, ", "), strings.Join(newestFirst, " "))
 }
 
-// pushRevert pushes a revert that is a child of tip. If that fails, it works out whether the repository has refused.
-func (b *builder) pushRevert(ctx context.Context, m *mirror, job *api.RevertJob, tip, revert string) error {
+// A pushTarget is a branch of the repository, and the commit that it was at when the builder looked. That is empty if the
+// branch did not exist.
+type pushTarget struct{ branch, tip string }
+
+// pushRevert pushes a revert. If that fails, it works out whether the repository has refused.
+func (b *builder) pushRevert(ctx context.Context, m *mirror, job *api.RevertJob, to pushTarget, revert string) error {
 	src := job.Service.Source
 	address, login, err := b.pushLogin(src)
 	if err != nil {
@@ -192,20 +212,23 @@ func (b *builder) pushRevert(ctx context.Context, m *mirror, job *api.RevertJob,
 	}
 	pushing, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
-	if err = m.push(pushing, address, login, src.Branch, tip, revert); err == nil {
+	if err = m.push(pushing, address, login, to, revert, to.branch != src.Branch); err == nil {
 		return nil
 	}
 	_, exited := errors.AsType[*exec.ExitError](err)
 	unanswered := !exited || pushing.Err() != nil || signsOfAnOutage.MatchString(serverMessage.ReplaceAllString(err.Error(), ""))
-	switch now, pollErr := remoteTip(ctx, b.dir, src); {
-	case pollErr == nil && now != tip:
+	switch now, pollErr := remoteBranch(ctx, b.dir, src, to.branch); {
+	case pollErr == nil && now != to.tip:
 		return errBranchMoved
 	case pollErr != nil || unanswered:
 		return err
 	}
-	return refuse("the repository did not accept the push to %s. If the branch is protected, let Fleetwave's account "+
-		"push to it; if a login is missing, set source.push_credential. `fleetwave rebuild %s` tries again.\n%w",
-		src.Branch, fleet.Short(job.Culprit.Commit), err)
+	advice := "If the branch is protected, set source.on_culprit to propose"
+	if job.Proposal != nil {
+		advice = "Let Fleetwave's account push to branches under fleetwave/"
+	}
+	return refuse("the repository did not accept the push to %s. %s; if a login is missing, set source.push_credential. "+
+		"`fleetwave rebuild %s` tries again.\n%w", to.branch, advice, fleet.Short(job.Culprit.Commit), err)
 }
 
 // FindRevert returns the id of the commit in a list that reverts the given one, or "". A builder that finds one on the branch
@@ -227,14 +250,20 @@ while read -r _ _ _ remote; do
 done
 `
 
-// push moves the remote branch from tip to its child. It never uses force.
-func (m *mirror) push(ctx context.Context, address string, login []string, branch, tip, child string) error {
+// push moves a remote branch from the tip that the builder saw to a commit. That must be its child, unless the branch is
+// Fleetwave's own.
+func (m *mirror) push(ctx context.Context, address string, login []string, to pushTarget, commit string, own bool) error {
 	hooks := filepath.Join(m.dir, "hooks")
 	err := errors.Join(os.MkdirAll(hooks, 0o755), os.WriteFile(filepath.Join(hooks, "pre-push"), []byte(prePushHook), 0o755))
 	if err != nil {
 		return err
 	}
+	refspec := commit + ":refs/heads/" + to.branch
+	if own {
+		refspec = "+" + refspec
+	}
+	tip := cmp.Or(to.tip, strings.Repeat("0", len(commit)))                      // This is git's id for a branch that does not exist.
 	account := m.account().with(login...).with("FLEETWAVE_TIP="+tip, "LC_ALL=C") // signsOfAnOutage are in English.
-	_, err = account.git(ctx, m.dir, "push", "--quiet", "--no-follow-tags", "--", address, child+":refs/heads/"+branch)
+	_, err = account.git(ctx, m.dir, "push", "--quiet", "--no-follow-tags", "--", address, refspec)
 	return err
 }

@@ -125,6 +125,11 @@ func (m *mirror) applyChange(ctx context.Context, tree, from, to string) (string
 	if err != nil {
 		return "", err
 	}
+	return m.merge(ctx, ours, theirs)
+}
+
+// merge returns the tree that merging two commits gives.
+func (m *mirror) merge(ctx context.Context, ours, theirs string) (string, error) {
 	merged, err := m.git(ctx, "merge-tree", "--write-tree", ours, theirs)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
 		return "", errConflict

@@ -53,9 +53,10 @@ func FillDefaults(s *api.Service) {
 		orDefault(&src.Branch, "main")
 		orDefault(&src.BuildTimeoutMs, (20 * time.Minute).Milliseconds())
 		orDefault(&src.PollMs, 1000)
-		if src.OnCulprit == api.Source_ON_CULPRIT_REVERT {
+		if RevertsCulprits(src) {
 			orDefault(&src.MaxRevertsPerHour, defaultRevertsPerHour)
 		}
+		fillForge(src)
 	}
 
 	orDefault(&s.Run, &api.Run{})
@@ -126,7 +127,8 @@ func CheckService(s *api.Service) error {
 			"source.build is missing: give the command that builds the program or, if your own CI builds it, leave out output and verify too")
 		need(src.BuildCommand == "" || filepath.IsLocal(src.Output), "source.output %q must be a path inside the checkout", src.Output)
 		need(src.BuildTimeoutMs > 0 && src.PollMs > 0, "source.timeout and source.poll must be positive")
-		need(api.Source_OnCulprit_name[int32(src.OnCulprit)] != "", "source.on_culprit must be wait or revert")
+		need(api.Source_OnCulprit_name[int32(src.OnCulprit)] != "", "source.on_culprit must be wait, revert or propose")
+		problems = append(problems, checkForge(src))
 		need(src.PushCredential == "" || filepath.IsAbs(src.PushCredential),
 			"source.push_credential must be the absolute path of a file on the builders, and not the secret itself")
 		for _, path := range src.Paths {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -21,7 +23,9 @@ func (q *Queue) ClaimRevert(at *api.Stamp, builder string) *api.RevertJob {
 		if claim := q.reverting[svc.Name()]; claim != nil && claim.Builder != builder && claim.expires > now {
 			continue
 		}
-		i := slices.IndexFunc(svc.Queue(), func(c *api.Commit) bool { return mayRevert(svc, c, builder) && !svc.MayBeFixed(now, c, nil) })
+		i := slices.IndexFunc(svc.Queue(), func(c *api.Commit) bool {
+			return mayRevert(svc, c, builder) && !svc.ProposalIsCurrent(c) && !svc.MayBeFixed(now, c, nil)
+		})
 		if i < 0 {
 			delete(q.reverting, svc.Name())
 			continue
@@ -30,6 +34,7 @@ func (q *Queue) ClaimRevert(at *api.Stamp, builder string) *api.RevertJob {
 		q.reverting[svc.Name()] = &Claim{Builder: builder, Since: now, expires: now + claimLife}
 		return &api.RevertJob{
 			Service: svc.Spec, Culprit: svc.Change(c), Because: c.CulpritBecause, ProvedBy: slices.Clone(c.Revert.ProvedBy),
+			Proposal: proto.CloneOf(svc.Proposal(c)),
 		}
 	}
 	return nil

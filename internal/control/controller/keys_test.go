@@ -12,8 +12,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// forge creates an admin's credentials, as a thief with a controller's identity folder could.
-func forge(t *testing.T, fleet devtest.Fleet, name string) *identity.Identity {
+// forgeIdentity creates an admin's credentials, as a thief with a controller's identity folder could.
+func forgeIdentity(t *testing.T, fleet devtest.Fleet, name string) *identity.Identity {
 	stolen := load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_CONTROLLER)[0].Name))
 	id, err := stolen.Authority().NewIdentity(&api.Node{Name: name, Role: api.Role_ROLE_ADMIN}, stolen.SignedMemberList())
 	if err != nil {
@@ -37,7 +37,7 @@ func auditOf(t *testing.T, admin *client.Client) (lines []string) {
 // Retirement voids only the tokens from before the rotation.
 func TestAThiefsOrderCannotSlipInBehindARotation(t *testing.T) {
 	fleet := devtest.Start(t)
-	admin, thief := client.New(load(t, fleet.Admin())), client.New(forge(t, fleet, "thief"))
+	admin, thief := client.New(load(t, fleet.Admin())), client.New(forgeIdentity(t, fleet, "thief"))
 	var begun, thieves sync.WaitGroup
 	for range 16 {
 		begun.Add(1)
@@ -63,7 +63,7 @@ func TestAThiefsOrderCannotSlipInBehindARotation(t *testing.T) {
 
 func TestAThiefsKeyGetsIntoTheLogOnlyOnRecord(t *testing.T) {
 	fleet := devtest.Start(t)
-	admin, thief := client.New(load(t, fleet.Admin())), client.New(forge(t, fleet, "thief"))
+	admin, thief := client.New(load(t, fleet.Admin())), client.New(forgeIdentity(t, fleet, "thief"))
 	// A rotation that reuses the idempotency key of a refused order does nothing, and adds no audit record.
 	if _, err := thief.Freeze(t.Context(), &api.ServiceOrder{Key: "k", Service: "none"}); err == nil {
 		t.Fatal("there is no such service")

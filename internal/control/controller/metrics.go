@@ -139,6 +139,7 @@ func (t *term) measureService(p *metrics.Scrape, svc *state.Service, s *api.Serv
 			n.endings[cause], of("ending", ending)...)
 	}
 	p.Add(n.mergeToLive)
+	t.forges[name].measure(p, name)
 
 	var running, waiting int64
 	if s.Rollout != nil && s.Rollout.Ending == nil {

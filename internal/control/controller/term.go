@@ -53,6 +53,7 @@ type term struct {
 	majorityAt, proposedAt time.Time
 
 	totals map[string]*totals
+	forges map[string]*forgeWorker // by service
 }
 
 func newTerm(c *controller, elected *consensus.Term) *term {
@@ -66,7 +67,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	t := &term{
 		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.state,
 		step: make(chan struct{}, 1), enrolments: make(chan *enrolment), statuses: newStatuses(),
-		moves: map[string]*rate.Limiter{}, totals: startTotals(c.machine.state),
+		moves: map[string]*rate.Limiter{}, totals: startTotals(c.machine.state), forges: map[string]*forgeWorker{},
 	}
 	t.driver = leaderdriver.New(environment{t}, elected.Number, t.state,
 		rollout.Config{Begin: begin, Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader})
@@ -78,6 +79,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 func (t *term) run() {
 	t.work.Go(t.keepEnrolling)
 	t.work.Go(t.keepNotifying)
+	t.work.Go(t.keepForgesInformed)
 	tick := time.NewTicker(rollout.StepEvery)
 	defer tick.Stop()
 	for t.ctx.Err() == nil {

@@ -60,7 +60,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		Flow: s.reports.flow(svc.Name(), subject.GetBuild(), ""), Traffic: live.traffic(svc).describe(),
 
 		PendingSettings: svc.PendingSettings(), Overdue: live.rollbacks.overdueHosts(), LacksHosts: live.train.hostShortage(svc),
-		Canaries: live.canaries.status(svc), Stages: s.Stages(svc),
+		Canaries: live.canaries.status(svc), Stages: s.Stages(svc), ForgeTrouble: svc.Forge.GetTrouble(),
 		Incident: proto.CloneOf(cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), svc.Incident(api.Incident_KIND_BUILDS))),
 	}
 	if status.Rollout != nil {

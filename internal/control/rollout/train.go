@@ -191,6 +191,9 @@ func whyNotReady(svc *state.Service, e *state.Entry, gated bool) wait {
 		fault = e
 	}
 	switch {
+	case fault != nil && svc.RevertPending(fault.Commit) && fault.Revert.Proposal != nil:
+		return waitf("the revert of commit %s (%s) to be merged: %s", fleet.Short(fault.Id), fault.Subject,
+			cmp.Or(fault.Revert.Proposal.Url, "its pull request has yet to be opened"))
 	case fault != nil && svc.RevertPending(fault.Commit):
 		return waitf("a builder to revert commit %s (%s)", fleet.Short(fault.Id), fault.Subject)
 	case e.Status == state.BuildFailed && svc.Incident(api.Incident_KIND_BUILDS) != nil:

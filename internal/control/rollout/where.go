@@ -81,24 +81,37 @@ func stageRank(where *api.GetCommitResponse) int {
 
 // Where says how far a commit has come, and where its time went. The caller may keep the answer.
 func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *api.GetCommitResponse {
+	where := s.Stage(now, svc, c)
+	c = where.Commit
+	where.Commit, where.ForgeTrouble = proto.CloneOf(c), svc.Forge.GetTrouble()
+	where.HostCount, where.LiveHosts = uint32(count(s.state.Members(svc))), uint32(count(s.hostsRunning(svc, c)))
+	carrier := runningCarrier(svc, c)
+	if c.ShippedIn != "" {
+		_, carrier, _ = s.state.FindRollout(c.ShippedIn)
+	}
+	s.fillInTimes(where, svc, c, carrier)
+	return where
+}
+
+// Stage is the part of Where that is cheap: it leaves out hosts and times. The commit in the answer is not a copy.
+func (s statusReader) Stage(now *api.Stamp, svc *state.Service, c *api.Commit) *api.GetCommitResponse {
 	s.stamp = now
 	if c.Dropped {
 		c = cmp.Or(shippedRecord(svc, c.Id), c)
 	}
-	where := &api.GetCommitResponse{Service: svc.Name(), Commit: proto.CloneOf(c), HostCount: uint32(count(s.state.Members(svc)))}
-
-	var carrier *api.Rollout
-	if c.ShippedIn != "" {
-		_, carrier, _ = s.state.FindRollout(c.ShippedIn)
-	} else if r := svc.Running(); r.GetToSeq() >= c.Seq && !state.Skipped(c) {
-		carrier = r
-	}
-	where.Rollout = cmp.Or(carrier.GetId(), c.ShippedIn)
-	where.LiveHosts = uint32(count(s.hostsRunning(svc, c)))
+	carrier := runningCarrier(svc, c)
+	where := &api.GetCommitResponse{Service: svc.Name(), Commit: c, Rollout: cmp.Or(c.ShippedIn, carrier.GetId())}
 	where.Stage, where.Explanation = s.stageOf(svc, c, carrier)
 	s.followThroughStages(where, svc, c)
-	s.fillInTimes(where, svc, c, carrier)
 	return where
+}
+
+// runningCarrier returns the rollout that is shipping a commit, or nil.
+func runningCarrier(svc *state.Service, c *api.Commit) *api.Rollout {
+	if r := svc.Running(); c.ShippedIn == "" && r.GetToSeq() >= c.Seq && !state.Skipped(c) {
+		return r
+	}
+	return nil
 }
 
 // shippedRecord returns the newest record under which a commit shipped, or nil. A commit has several records if a force
@@ -126,7 +139,7 @@ func (s statusReader) hostsRunning(svc *state.Service, c *api.Commit) *roaring.B
 	return hosts
 }
 
-// stageOf names a commit's stage and explains it. The carrier is the rollout that shipped it or is shipping it, or nil.
+// stageOf names a commit's stage and explains it. The carrier is the rollout that is shipping it, or nil.
 func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Rollout) (stage, explanation string) {
 	waiting := s.service(svc.Name()).waiting.what
 	e, claim, latest := svc.Line().Entry(c), s.builds.ClaimOn(s.now(), svc, c), svc.Latest()
@@ -209,6 +222,9 @@ func explainFailure(svc *state.Service, e *state.Entry) (stage, explanation stri
 		stage, detail, kind = "canary", ": "+cmp.Or(svc.Barred(e.Build).GetReason(), e.Canary.GetReason()), api.Incident_KIND_PROGRAMS
 	}
 	switch incident, fault := svc.Incident(kind), e.Fault; {
+	case svc.RevertPending(e.Commit) && e.Revert.Proposal.GetState() == api.Proposal_STATE_OPEN:
+		return "failed", fmt.Sprintf("it is the culprit, and is reverted once %s is merged: %s", e.Revert.Proposal.Url, e.CulpritBecause) +
+			buildOutput(e.Commit)
 	case svc.RevertPending(e.Commit):
 		return "failed", "it is the culprit, and is being reverted: " + e.CulpritBecause + buildOutput(e.Commit)
 	case e.Revert.GetRefusal() != "":

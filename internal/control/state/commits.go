@@ -119,6 +119,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 			})
 		}
 		svc.Head = c.Id
+		svc.recogniseProposals(svc.Commit(seq))
 		s.noteReverts(svc, svc.Commit(seq))
 	}
 	return nil

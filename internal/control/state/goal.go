@@ -21,6 +21,7 @@ func (s *State) refresh(svc *Service) {
 	svc.deriveLine()
 	svc.showLine()
 	s.showReverts(svc)
+	svc.showProposals()
 	if !svc.MayPrefetch(svc.Commit(svc.Next.GetSeq())) {
 		svc.Next = nil
 	}
@@ -125,7 +126,7 @@ func Bookkeeping(cmd *api.Command) bool {
 	switch cmd.Kind.(type) {
 	case *api.Command_RegisterBuild, *api.Command_BuildStored, *api.Command_ObserveCommits, *api.Command_FinishCommit,
 		*api.Command_Rebuild, *api.Command_Publish, *api.Command_PrefetchNext, *api.Command_Freeze, *api.Command_Thaw, *api.Command_LiftBar,
-		*api.Command_Notified, *api.Command_Approve, *api.Command_FinishRevert:
+		*api.Command_Notified, *api.Command_Approve, *api.Command_FinishRevert, *api.Command_ForgeReport:
 		return true
 	}
 	return false

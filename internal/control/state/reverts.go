@@ -14,16 +14,14 @@ import (
 //
 // The branch is the only record of whether a revert has been pushed. A builder looks for one there, and otherwise pushes
 // its own on top of the very commit that it looked at. So a pending revert may be handed to any number of builders, by any
-// number of leaders, and is still made once.
+// number of leaders, and is still made once. A revert that is proposed goes to a branch of its own instead: see proposals.go.
 
 // Skipped reports whether a commit is left out of building, blaming and shipping.
 func Skipped(c *api.Commit) bool {
 	return c.GetDropped() || c.GetIgnored() || c.GetRevertedWith() != ""
 }
 
-func (svc *Service) revertsCulprits() bool {
-	return svc.Spec.Source.GetOnCulprit() == api.Source_ON_CULPRIT_REVERT
-}
+func (svc *Service) revertsCulprits() bool { return fleet.RevertsCulprits(svc.Spec.Source) }
 
 // showReverts says of each culprit that it is to be reverted, or why it is not. Only a builder's refusal is remembered.
 func (s *State) showReverts(svc *Service) {
@@ -49,7 +47,9 @@ func (s *State) whyNotRevert(svc *Service, e *Entry) string {
 			recent++
 		}
 	}
-	switch {
+	switch proposal := svc.Proposal(e.Commit); {
+	case proposal.GetState() >= api.Proposal_STATE_DECLINED:
+		return fmt.Sprintf("%s was closed without being merged. `fleetwave rebuild %s` proposes it again", proposal.Url, fleet.Short(e.Id))
 	case len(e.Skips) > 0 && e.Status != BuildFailed:
 		return "an earlier commit that has no build may be at fault instead: revert whichever is"
 	case !e.Convicted:
@@ -126,9 +126,12 @@ func (svc *Service) notifyOfRevert(culprit *api.Commit, event string) {
 }
 
 // finishRevert takes a builder's report. That comes after the builder has reported the commits on the branch, so only a refusal
-// is news.
+// or a proposal is news.
 func (s *State) finishRevert(svc *Service, builder string, done *api.FinishRevertRequest) error {
 	c := svc.CommitByID(done.Culprit)
+	if done.Proposal != nil {
+		return svc.takeProposal(c, done.Proposal)
+	}
 	if (done.Commit == "") == (done.Refusal == "") {
 		return reject(Invalid, "give either the revert's commit or the refusal")
 	}

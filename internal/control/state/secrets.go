@@ -34,7 +34,8 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 		return reject(Conflict, "the fleet's secrets take %d MiB, which is the limit: delete some", maxSecretStoreBytes>>20)
 	}
 	secret = proto.CloneOf(secret)
-	secret.Version = fleet.NewestSecret(s.data.Secrets, secret.Service, secret.Name).GetVersion() + 1
+	previous := fleet.NewestSecret(s.data.Secrets, secret.Service, secret.Name)
+	secret.Version, secret.ForgeUrl = previous.GetVersion()+1, previous.GetForgeUrl()
 	secret.Set, secret.SetBy = s.data.Now, cmd.By
 	secrets := append(slices.Clone(s.data.Secrets), secret)
 
@@ -48,7 +49,9 @@ func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
 			svc.Spec, svc.SettingsRevision = spec, svc.SettingsRevision+1
 		}
 		// It is queued even if the newest settings do not use the secret, since a rollback may bring back some that do.
-		s.enqueue(svc, cmd, &api.SettingsChange{Secret: &api.SecretRef{Name: secret.Name, Version: secret.Version, Id: secret.Id}})
+		if secret.ForgeUrl == "" {
+			s.enqueue(svc, cmd, &api.SettingsChange{Secret: &api.SecretRef{Name: secret.Name, Version: secret.Version, Id: secret.Id}})
+		}
 		s.refresh(svc)
 	}
 	s.data.Secrets = secrets
@@ -68,6 +71,9 @@ func (s *State) deleteSecret(by string, req *api.DeleteSecretRequest) error {
 	if slices.ContainsFunc(s.data.Secrets, func(secret *api.Secret) bool { return named(secret) && svc.usesSecret(secret) }) {
 		return reject(Conflict, "secret %s is used by the settings of %s, or by one of the %d releases that a rollback could return to",
 			req.Name, req.Service, keptGoodReleases)
+	}
+	if svc != nil && svc.Spec.Source.GetForge().GetTokenSecret() == req.Name {
+		return reject(Conflict, "secret %s is the token in source.forge of %s", req.Name, req.Service)
 	}
 	s.dropSecrets(named)
 	if svc != nil {

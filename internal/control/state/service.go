@@ -117,7 +117,9 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	}
 
 	svc := s.services[spec.Name]
-	switch {
+	switch token := s.ForgeToken(spec); {
+	case token != nil && svc.usesSecretCalled(token.Name):
+		return nil, reject(Invalid, "programs of %s have been given secret %s: put the forge's token in a secret of its own", spec.Name, token.Name)
 	case (svc == nil || svc.Deleted) && len(slices.DeleteFunc(s.Services(), (*Service).GetDeleted)) >= maxServices:
 		return nil, reject(Conflict, "the fleet has %d services, which is the limit", maxServices)
 	case svc == nil:
@@ -137,9 +139,10 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 		}
 		svc.setStages(spec.Stages)
 	}
-	if !proto.Equal(svc.Spec.Source, spec.Source) {
+	if !proto.Equal(withoutForge(svc.Spec.Source), withoutForge(spec.Source)) {
 		svc.sourceChanged(spec.Source)
 	}
+	s.applyForge(svc, spec)
 	s.applySettings(svc, cmd, spec.Run)
 	svc.Spec, svc.Deleted = spec, false
 	svc.forgetMembers()
@@ -160,7 +163,7 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 		stage.Good = nil
 	}
 	svc.Deleted, svc.Builds, svc.FrozenBecause = true, nil, ""
-	svc.Commits, svc.Head, svc.Next = nil, "", nil
+	svc.Commits, svc.Head, svc.Next, svc.Forge = nil, "", nil, nil
 	svc.ShippedSeq, svc.ThawedSeq = 0, 0
 	svc.CanaryGroups, svc.CanaryRounds, svc.DoubtedHosts, svc.Incidents = nil, nil, nil, nil
 	svc.setCanaryRuns(nil)

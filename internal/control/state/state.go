@@ -238,6 +238,9 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.finishRevert(svc, cmd.By, kind.FinishRevert)
 	case *api.Command_Publish:
 		return nil, s.publish(svc, cmd.By, kind.Publish)
+	case *api.Command_ForgeReport:
+		s.takeForgeReport(svc, kind.ForgeReport)
+		return nil, nil
 	case *api.Command_Rebuild:
 		return nil, s.rebuild(svc, cmd.By, kind.Rebuild)
 	case *api.Command_PrefetchNext:

@@ -34,12 +34,30 @@ func sourceFields(s *api.Source) fields {
 		"poll":       positiveMillis(&s.PollMs),
 		"paths":      func(v value) { s.Paths = v.texts() },
 		"on_culprit": func(v value) {
-			if v.oneOf("wait", "revert") == "revert" {
-				s.OnCulprit = api.Source_ON_CULPRIT_REVERT
-			}
+			name := v.oneOf("wait", "revert", "propose")
+			s.OnCulprit = api.Source_OnCulprit(api.Source_OnCulprit_value["ON_CULPRIT_"+strings.ToUpper(name)])
 		},
 		"max_reverts_per_hour": func(v value) { s.MaxRevertsPerHour = v.count() },
 		"push_credential":      text(&s.PushCredential),
+		"forge":                section(&s.Forge, forgeFields),
+	}
+}
+
+func forgeFields(f *api.Forge) fields {
+	return fields{
+		"kind":    func(v value) { f.Kind = v.oneOf("github", "gitlab", "gitea") },
+		"url":     text(&f.Url),
+		"project": text(&f.Project),
+		"token": func(v value) {
+			if v.isSection() {
+				v.fields(fields{"secret": text(&f.TokenSecret)})
+			} else {
+				v.complain("must be {secret: NAME}, and not the token itself")
+			}
+		},
+		"dashboard":      text(&f.Dashboard),
+		"auto_merge":     func(v value) { f.AutoMerge = v.oneOf("merge", "squash", "rebase") },
+		"calls_per_hour": func(v value) { f.CallsPerHour = v.count() },
 	}
 }
 

@@ -50,6 +50,15 @@ func (a *Authority) EncryptSecret(secret *api.Secret, value []byte) {
 
 // SecretFor returns a secret's value, encrypted to a host's own key. The keys are those of the present member list.
 func (a *Authority) SecretFor(host *api.Node, secret *api.Secret, keys *api.Keys) ([]byte, error) {
+	value, err := a.DecryptSecret(secret, keys)
+	if err != nil {
+		return nil, err
+	}
+	return encryptTo(host.PublicKey, secretLabel(secret.Service, secret.Id), value)
+}
+
+// DecryptSecret undoes EncryptSecret.
+func (a *Authority) DecryptSecret(secret *api.Secret, keys *api.Keys) ([]byte, error) {
 	all, err := a.secretKeys(keys)
 	if err != nil {
 		return nil, err
@@ -63,7 +72,7 @@ func (a *Authority) SecretFor(host *api.Node, secret *api.Secret, keys *api.Keys
 	if err != nil {
 		return nil, fmt.Errorf("decrypting secret %s: %w", secret.Name, err)
 	}
-	return encryptTo(host.PublicKey, label, value)
+	return value, nil
 }
 
 // OpenSecret decrypts what SecretFor made for this host.

@@ -1,0 +1,102 @@
+package forge
+
+import (
+	"fmt"
+	"hash/crc32"
+	"net/url"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// maxDescriptionBytes keeps within the 140 characters that GitHub accepts.
+const maxDescriptionBytes = 140
+
+// A state is the colour of a status.
+type state int
+
+const (
+	// noStatus is for a commit that is none of the service's business.
+	noStatus state = iota
+	queued
+	running
+	succeeded
+	failed
+	cancelled
+)
+
+// final reports whether the commit has got to where it stays, unless somebody does something about it.
+func (s state) final() bool { return s >= succeeded }
+
+// A status is what a forge shows for one service on one commit.
+type status struct {
+	state                   state
+	name, description, link string
+}
+
+// checksum is never zero. It leaves out the link, since a new address for the dashboard is not worth a call for every old commit.
+func (s status) checksum() uint32 {
+	return max(1, crc32.ChecksumIEEE(fmt.Append(nil, s.state, s.description)))
+}
+
+// statusOf derives the status that a commit should have. Each change to it costs a call, so it leaves out whatever changes
+// often, such as waves and counts of hosts. The link leads to those.
+func statusOf(where *api.GetCommitResponse, dashboard string) status {
+	s := status{name: "fleetwave/" + where.Service, link: dashboardLink(dashboard, where.Service, where.Commit.Id)}
+	if s.state, s.description = describe(where); len(s.description) > maxDescriptionBytes {
+		s.description = fleet.Clip(s.description, maxDescriptionBytes-len("...")) + "..."
+	}
+	return s
+}
+
+// dashboardLink is empty if the dashboard's address is.
+func dashboardLink(dashboard, service, commit string) string {
+	if dashboard == "" {
+		return ""
+	}
+	return strings.TrimRight(dashboard, "/") + "/?" + url.Values{"service": {service}, "commit": {commit}}.Encode()
+}
+
+func describe(where *api.GetCommitResponse) (state, string) {
+	// The later lines are a build's output, which is not for everybody who can read the repository.
+	explanation, _, _ := strings.Cut(where.Explanation, "\n")
+	c := where.Commit
+	switch where.Stage {
+	case "ignored":
+		return noStatus, ""
+	case "waiting", "building":
+		return queued, "Building"
+	case "built", "staged":
+		return running, "Built, and waiting for its turn"
+	case "canary":
+		return running, "On canaries"
+	case "rolling_out":
+		return running, "Rolling out" + firstStageBehind(where, " in stage ")
+	case "at_gate":
+		return running, "At the gate" + firstStageBehind(where, " of stage ")
+	case "held":
+		return running, "Held: " + explanation
+	case "live":
+		return succeeded, "Live"
+	case "reverted":
+		if because, _, _ := strings.Cut(c.CulpritBecause, "\n"); because != "" {
+			return failed, fmt.Sprintf("Reverted by %s: %s", fleet.Short(c.RevertedBy), because)
+		}
+		return failed, "Reverted: " + explanation
+	case "failed":
+		return failed, "Failed: " + explanation
+	case "dropped":
+		return cancelled, "Dropped: " + explanation
+	}
+	return running, explanation
+}
+
+func firstStageBehind(where *api.GetCommitResponse, prefix string) string {
+	for _, stage := range where.Stages {
+		if stage.State != "live" {
+			return prefix + stage.Name
+		}
+	}
+	return ""
+}
