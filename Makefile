@@ -2,7 +2,7 @@ export CGO_ENABLED ?= 0
 # With one set of flags for the package, the tests and the programs that tests build, everything is compiled only once.
 export GOFLAGS := $(shell go env GOFLAGS) -trimpath
 
-.PHONY: build deb demo test test-all race planted lint generate clean
+.PHONY: build deb demo test test-gitea test-all race planted lint generate clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -34,13 +34,27 @@ test-all: build
 race:
 	CGO_ENABLED=1 $(TEST) -race $$(go list ./... | grep -vE '/cmd/fleetwave-lab|/control/rollout|/lab/explore')
 
+# Tests against a real Gitea. The first run builds one from its Go module, which takes some minutes.
+GITEA_VERSION = v1.27.3
+GITEA ?= $(CURDIR)/bin/gitea-$(GITEA_VERSION)
+test-gitea: $(GITEA)/gitea
+	GITEA=$(GITEA) go test -tags gitea -count=1 -timeout 30m -run Gitea $(TESTFLAGS) ./cmd/fleetwave
+
+# `go install` refuses a module that has replace directives, so it is built in a copy. Gitea also reads its templates there.
+$(GITEA)/gitea:
+	rm -rf $(GITEA) && mkdir -p $(dir $(GITEA))
+	cd / && go mod download code.gitea.io/gitea@$(GITEA_VERSION)
+	cp -r "$$(go env GOMODCACHE)/code.gitea.io/gitea@$(GITEA_VERSION)" $(GITEA)
+	chmod -R u+w $(GITEA)
+	cd $(GITEA) && go build -buildvcs=false -o gitea .
+
 # Needs root. Each planted bug is built apart from bin/, and must be caught.
 planted: build
 	bin/fleetwave-lab planted $(PLANTED)
 
 lint:
 	@test -z "$$(gofmt -l .)" || { echo "run gofmt -w on:"; gofmt -l .; exit 1; }
-	go vet ./...
+	go vet -tags gitea ./...
 	go tool staticcheck ./...
 
 # Needs protoc. Its output is committed, so building does not.

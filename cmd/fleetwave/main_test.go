@@ -43,6 +43,8 @@ func TestScripts(t *testing.T) {
 			// These are in app_test.go.
 			"app": startApp, "configure": configure, "commit": commit, "land": land, "serves": serves,
 			"blamed": blamed, "reverted": reverted, "occupy": occupy,
+			// This is in forge_test.go.
+			"forge": startForge,
 		},
 	})
 }

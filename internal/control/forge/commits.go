@@ -29,6 +29,8 @@ type commit struct {
 	id   string
 	seq  uint64
 	want status
+	// wanted is the checksum of want.
+	wanted uint32
 	// examined is the service's changed_index when want was derived.
 	examined uint64
 	// shown is the checksum of the status that was sent last, or zero if that is unknown.
@@ -42,7 +44,7 @@ type commit struct {
 	retry    retry
 }
 
-func (c *commit) behind() bool { return c.want.state != noStatus && c.shown != c.want.checksum() }
+func (c *commit) behind() bool { return c.want.state != noStatus && c.shown != c.wanted }
 
 func (c *commit) settled() bool {
 	return c.want.state.final() && !c.behind() && !c.sentAt.Before(c.doubtUntil)
@@ -77,6 +79,7 @@ func (all *commits) look(svc *api.ServiceRecord, derive func(*api.Commit) status
 		// A final status follows from the service's record alone.
 		if c := all.follow(svc, record); c != nil && (!c.want.state.final() || c.examined != svc.ChangedIndex) {
 			c.want, c.examined = derive(record), svc.ChangedIndex
+			c.wanted = c.want.checksum()
 		}
 	}
 	all.turn -= commitsPerLook
@@ -172,7 +175,7 @@ func (r *Reporter) sendStatus(ctx context.Context, c *commit) error {
 	err := r.client.setStatus(ctx, c.id, c.want)
 	switch resultOf(err) {
 	case OK:
-		c.shown = c.want.checksum()
+		c.shown = c.wanted
 	case Failed:
 		c.shown, c.doubtUntil = 0, time.Now().Add(lateCall)
 	default:

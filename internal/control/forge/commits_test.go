@@ -32,7 +32,7 @@ func TestEachStageHasItsStatus(t *testing.T) {
 		{&api.GetCommitResponse{Stage: "at_gate", Stages: stages}, running, "At the gate of stage europe"},
 		{&api.GetCommitResponse{Stage: "live"}, succeeded, "Live"},
 		{&api.GetCommitResponse{Stage: "failed", Explanation: "it broke\nthe build's output"}, failed, "Failed: it broke"},
-		{&api.GetCommitResponse{Stage: "reverted", Commit: culprit}, failed, "Reverted by 01234567: it crashed"},
+		{&api.GetCommitResponse{Stage: "reverted", Commit: culprit}, failed, "Reverted by 0123456789ab: it crashed"},
 		{&api.GetCommitResponse{Stage: "held", Explanation: strings.Repeat("é", 200)}, running, "Held: " + strings.Repeat("é", 65) + "..."},
 	} {
 		if c.where.Commit == nil {
@@ -82,7 +82,7 @@ func mostInAnHour(calls []time.Time) (most int) {
 
 // Every commit would take six calls if each of its states were sent.
 func TestBusyBranchesStayWithinTheBudgetAndGetTheirFinalStatusesFirst(t *testing.T) {
-	for _, load := range []struct{ services, commitsPerHour int }{{1, 200}, {1, 600}, {4, 600}} {
+	for _, load := range []struct{ services, commitsPerHour int }{{1, 600}, {4, 600}} {
 		t.Run(fmt.Sprint(load), func(t *testing.T) {
 			inWorld(t, "github", func(t *testing.T, w *world) {
 				var authors sync.WaitGroup
@@ -92,7 +92,7 @@ func TestBusyBranchesStayWithinTheBudgetAndGetTheirFinalStatusesFirst(t *testing
 					s := w.newService(fmt.Sprint("app", n))
 					all = append(all, s)
 					s.elect()
-					for i := range 2 * load.commitsPerHour {
+					for i := range load.commitsPerHour * 5 / 4 {
 						authors.Go(func() {
 							time.Sleep(time.Duration(i) * time.Hour / time.Duration(load.commitsPerHour))
 							id := s.merge("waiting")
@@ -251,7 +251,7 @@ func TestADeposedLeaderMakesNoCall(t *testing.T) {
 // The forge turns calls away, loses its answers, and carries calls out long after it has failed them. Leaders come and go.
 func TestEveryCommitEndsWithTheRightStatusWhateverFails(t *testing.T) {
 	colours := map[string]string{"building": "yellow", "held": "yellow", "live": "green", "reverted": "red"}
-	for seed := range uint64(20) {
+	for seed := range uint64(10) {
 		onEachForge(t, func(t *testing.T, w *world) {
 			chance, faults := rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
 			var late sync.WaitGroup

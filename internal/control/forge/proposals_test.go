@@ -52,7 +52,7 @@ func TestOnePullRequestIsOpenedAlthoughAnswersAreLostAndLeadersFail(t *testing.T
 		w.meddleBy(nil)
 		s.after(2*time.Minute, func(pr *forgetest.PullRequest) {
 			if p.State != api.Proposal_STATE_OPEN || !strings.HasSuffix(p.Url, "/1") || pr.AutoMerge != "squash" || pr.Base != "main" ||
-				pr.Title != "Revert 00000001: A change" || !strings.Contains(pr.Body, "\n    It crashed.\n    /merge /merge\n    Ann @everybody\n") {
+				pr.Title != "Revert 00000001app: A change" || !strings.Contains(pr.Body, "\n    It crashed.\n    /merge /merge\n    Ann @everybody\n") {
 				t.Errorf("the proposal is %v, and the pull request is %+v", p, pr)
 			}
 		})

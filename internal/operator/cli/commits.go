@@ -111,6 +111,9 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	if found.Rollout != "" {
 		t.add("Rollout", found.Rollout)
 	}
+	if found.ForgeTrouble != "" {
+		t.add("Forge", found.ForgeTrouble)
+	}
 	t.addf("Live on", "%d of %s", found.LiveHosts, count(found.HostCount, "host"))
 	t.addf("Time", "%s queued, %s building, %s transferring, %s starting, %s baking",
 		millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
@@ -195,6 +198,8 @@ func commitState(c *api.Commit, barredBecause string) string {
 		return "ignored: it changes nothing under source.paths"
 	case c.CulpritBecause != "" && c.Revert.GetRefusal() != "":
 		return "culprit, not reverted (`fleetwave where` says why): " + c.CulpritBecause
+	case c.CulpritBecause != "" && c.Revert.GetProposal().GetUrl() != "":
+		return fmt.Sprintf("culprit, revert proposed in %s: %s", c.Revert.Proposal.Url, c.CulpritBecause)
 	case c.CulpritBecause != "":
 		return "culprit: " + c.CulpritBecause
 	case c.ShippedIn != "":

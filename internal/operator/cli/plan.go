@@ -34,8 +34,11 @@ type plan struct {
 	DeadlineMs int64 `json:"deadline_ms"`
 	StopFirst  bool  `json:"stop_first"`
 	// RevertsPerHour is zero unless culprits are reverted.
-	RevertsPerHour uint32   `json:"reverts_per_hour,omitempty"`
-	Paths          []string `json:"paths,omitempty"`
+	RevertsPerHour  uint32 `json:"reverts_per_hour,omitempty"`
+	ProposesReverts bool   `json:"proposes_reverts,omitempty"`
+	// Forge is the address of the project whose commits get statuses.
+	Forge string   `json:"forge,omitempty"`
+	Paths []string `json:"paths,omitempty"`
 	// Traffic is judge or observe, or is absent if builds are not compared by their requests.
 	Traffic string `json:"traffic,omitempty"`
 	// Canaries are not among Hosts.
@@ -109,8 +112,11 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		p.Traffic = "judge"
 	}
 	p.Paths = next.Source.GetPaths()
-	if next.Source.GetOnCulprit() == api.Source_ON_CULPRIT_REVERT {
-		p.RevertsPerHour = next.Source.MaxRevertsPerHour
+	if fleet.RevertsCulprits(next.Source) {
+		p.RevertsPerHour, p.ProposesReverts = next.Source.MaxRevertsPerHour, next.Source.OnCulprit == api.Source_ON_CULPRIT_PROPOSE
+	}
+	if forge := next.Source.GetForge(); forge != nil {
+		p.Forge = forge.Url + "/" + forge.Project
 	}
 	if now := current.GetService(); now != nil {
 		p.Changes = servicefile.ChangedSections(now, next)
@@ -231,8 +237,15 @@ func (a *app) printPlan(p *plan) {
 	if len(p.Paths) > 0 {
 		t.add("Commits", "only those that change "+strings.Join(p.Paths, ", ")+" are built")
 	}
+	if p.Forge != "" {
+		t.add("Statuses", "each commit gets one at "+p.Forge)
+	}
 	if p.RevertsPerHour > 0 {
-		t.addf("Culprits", "builders push a revert of each to the branch, up to %d an hour", p.RevertsPerHour)
+		how := "builders push a revert of each to the branch"
+		if p.ProposesReverts {
+			how = "each gets a pull request that reverts it"
+		}
+		t.addf("Culprits", "%s, up to %d an hour", how, p.RevertsPerHour)
 		if p.Canaries == 0 {
 			t.add("", "without canaries, "+namedNotReverted)
 		}

@@ -86,7 +86,7 @@ func (a *app) secretDeleteCommand() *cobra.Command {
 
 // pinSecrets fills in the versions of a service's secrets as the controllers would, so that a plan can compare them.
 func (a *app) pinSecrets(ctx context.Context, service *api.Service) error {
-	if len(fleet.SecretRefs(service.Run)) == 0 {
+	if len(fleet.SecretRefs(service.Run)) == 0 && service.Source.GetForge() == nil {
 		return nil
 	}
 	list, err := a.client.ListSecrets(ctx, &api.ListSecretsRequest{Service: service.Name})

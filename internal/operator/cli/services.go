@@ -91,7 +91,7 @@ const namedNotReverted = "a commit that fails on hosts is named as the likely cu
 
 // namesOnly reports whether a service asks for reverts, but lacks the canaries on which a program's trial is held.
 func namesOnly(service *api.Service) bool {
-	return service.Source.GetOnCulprit() == api.Source_ON_CULPRIT_REVERT && service.Policy.GetCanary() == nil
+	return fleet.RevertsCulprits(service.Source) && service.Policy.GetCanary() == nil
 }
 
 // maxBuildsShown bounds the list that apply prints. With --json the list is complete.

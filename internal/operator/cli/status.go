@@ -78,6 +78,9 @@ func serviceState(s *api.ServiceStatus) string {
 	if s.SourceTrouble != "" {
 		parts = append(parts, s.SourceTrouble)
 	}
+	if s.ForgeTrouble != "" {
+		parts = append(parts, s.ForgeTrouble)
+	}
 	if s.PendingSettings != nil {
 		parts = append(parts, describePending(s.PendingSettings))
 	}
