@@ -110,7 +110,7 @@ func TestAProposalIsRecognisedHoweverItIsMerged(t *testing.T) {
 		reportOfForge(l, &api.ForgeReport{Proposal: &api.Proposal{Branch: p.Branch, State: api.Proposal_STATE_MERGED, MergedAs: "merge"}})
 	}
 	for name, merge := range map[string]func(*Log, *api.Proposal){
-		"with its message": func(l *Log, p *api.Proposal) { observe(l, &api.Commit{Id: "merge", Reverts: p.Reverts}) },
+		"with its message": func(l *Log, p *api.Proposal) { observe(l, &api.Commit{Id: "merge", Reverts: p.Reverts, Ignored: true}) },
 		"with its title":   func(l *Log, _ *api.Proposal) { observe(l, &api.Commit{Id: "merge", Subject: "Revert bad: Oops (#1)"}) },
 		"squashed, then merged": func(l *Log, _ *api.Proposal) {
 			observe(l, &api.Commit{Id: "merge", MergedCommits: []*api.Commit{{Id: "squash", Subject: "Revert bad: Oops"}}})
@@ -126,7 +126,7 @@ func TestAProposalIsRecognisedHoweverItIsMerged(t *testing.T) {
 			}
 			merge(l, p)
 			if bad := l.Svc().CommitByID("bad"); bad.Revert.GetCommit() != "merge" || len(l.Svc().RevertedWith("bad")) != 2 ||
-				notices(l, "commit.reverted") != 1 || p.ObsoleteBecause == "" {
+				notices(l, "commit.reverted") != 1 || p.ObsoleteBecause == "" || l.Svc().CommitByID("merge").Ignored {
 				t.Errorf("the culprit is %v, and the proposal is %v", bad, p)
 			}
 		})

@@ -90,12 +90,17 @@ func (s *State) followPullRequest(svc *Service, found *api.Proposal) {
 func (svc *Service) recogniseProposals(c *api.Commit) {
 	for _, p := range svc.Forge.GetProposals() {
 		culprit := svc.Commit(p.CulpritSeq)
-		if culprit == nil || culprit.RevertedBy != "" || slices.Contains(c.Reverts, culprit.Id) {
+		if culprit == nil || culprit.RevertedBy != "" {
 			continue
 		}
 		titled := func(c *api.Commit) bool { return strings.HasPrefix(c.Subject, fleet.ProposalTitle(culprit.Id)) }
-		if c.Id == p.MergedAs || p.ObsoleteBecause == "" && (titled(c) || slices.ContainsFunc(c.MergedCommits, titled)) {
+		merges := c.Id == p.MergedAs || p.ObsoleteBecause == "" && (titled(c) || slices.ContainsFunc(c.MergedCommits, titled))
+		if merges && !slices.Contains(c.Reverts, culprit.Id) {
 			c.Reverts = slices.Concat(c.Reverts, p.Reverts)
+		}
+		// Even a revert that changes nothing is built, since the commits before it are waiting to ship with it.
+		if slices.Contains(c.Reverts, culprit.Id) && c.Seq > svc.ShippedSeq {
+			c.Ignored = false
 		}
 	}
 }

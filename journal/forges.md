@@ -1,0 +1,3 @@
+# Statuses and pull requests at the forge
+
+To be written.
