@@ -9,10 +9,27 @@ import (
 )
 
 func deltaCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "delta OLD NEW",
+	var relinkMB int64
+	var distances []int
+	cmd := &cobra.Command{
+		Use:   "delta {OLD... NEW | --relink-mb SIZE}",
 		Short: "Measure how much of a real program must be sent to a fleet that holds an earlier one",
-		Args:  cobra.ExactArgs(2),
-		RunE:  func(_ *cobra.Command, args []string) error { return delta.Report(os.Stdout, args[0], args[1]) },
+		Long: "Measure how much of a real program must be sent to a fleet that holds an earlier one, and what that costs in\n" +
+			"processor time. Every piece is decoded and compared.",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if relinkMB > 0 {
+				return cobra.NoArgs(cmd, args)
+			}
+			return cobra.MinimumNArgs(2)(cmd, args)
+		},
+		RunE: func(_ *cobra.Command, args []string) error {
+			if relinkMB > 0 {
+				return delta.ReportRelinks(os.Stdout, relinkMB*1e6, distances)
+			}
+			return delta.Report(os.Stdout, args[:len(args)-1], args[len(args)-1])
+		},
 	}
+	cmd.Flags().Int64Var(&relinkMB, "relink-mb", 0, "measure the lab's own relinks of this size, and not real programs")
+	cmd.Flags().IntSliceVar(&distances, "distances", []int{1, 7, 15, 25, 40}, "with --relink-mb, how many commits old the base is")
+	return cmd
 }

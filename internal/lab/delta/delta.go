@@ -5,40 +5,95 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
-// Result is what Compare found. Times are summed over all cores.
+// Result is what Compare found. Times are processor time, summed over all cores.
 type Result struct {
 	Size, Sent, ZstdOnly      int64 // Sent and ZstdOnly include the manifest
-	Chunks, ChunkBytes        int
+	Chunks                    int
 	Reused, Deltas            int // the other chunks go as zstd or plain
 	Index, Encoding, Decoding time.Duration
 	Warnings                  []string
 }
 
-// Report is the command `fleetwave-lab delta OLD NEW`.
-func Report(w io.Writer, oldPath, newPath string) error {
+const heading = "      MB   sent %  zstd alone %  CPU s/GB: index  encode  decode and hash  against\n"
+
+// Report is the command `fleetwave-lab delta OLD... NEW`. It prints a row for each old program.
+func Report(w io.Writer, oldPaths []string, newPath string) error {
+	fmt.Fprint(w, heading)
+	for _, oldPath := range oldPaths {
+		if err := reportRow(w, filepath.Base(oldPath), oldPath, newPath); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReportRelinks is Report for the everyday commits of the lab's scenarios. It prints a row for each distance between a build
+// and its base, in commits, and needs room for two builds in the folder for temporary files.
+func ReportRelinks(w io.Writer, sizeBytes int64, distances []int) error {
+	dir, err := os.MkdirTemp("", "relinks")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	commit := scenario.Content{Kind: scenario.Relink, Percent: 0.5, Spots: 20, EveryBytes: 256, Shifts: true}
+	recipe := program.Recipe{Payload: program.NewPayload(sizeBytes, 1)}
+	oldPath, newPath, cache := filepath.Join(dir, "old"), filepath.Join(dir, "new"), filepath.Join(dir, "cache")
+	if _, err := recipe.Make(oldPath, cache); err != nil {
+		return err
+	}
+	fmt.Fprint(w, heading)
+	for _, distance := range slices.Sorted(slices.Values(distances)) {
+		for len(recipe.Payload.AllEdits()) < distance {
+			recipe.Payload = recipe.Payload.Next(commit)
+		}
+		if _, err := recipe.Make(newPath, cache); err != nil {
+			return err
+		}
+		if err := reportRow(w, fmt.Sprintf("a base at distance %d", distance), oldPath, newPath); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func reportRow(w io.Writer, name, oldPath, newPath string) error {
 	r, err := Compare(oldPath, newPath)
 	if err != nil {
 		return err
 	}
-	percent := func(n int64) float64 { return 100 * float64(n) / float64(max(r.Size, 1)) }
-	rate := func(d time.Duration) float64 { return float64(r.Size) / 1e6 / d.Seconds() }
-	fmt.Fprintf(w, "%.1f MB in %d chunks of %d KiB: %d reused, %d as deltas, %d as zstd or plain\n",
-		float64(r.Size)/1e6, r.Chunks, r.ChunkBytes>>10, r.Reused, r.Deltas, r.Chunks-r.Reused-r.Deltas)
-	fmt.Fprintf(w, "MB/s per core: index %.0f, encode %.0f, decode and hash %.0f\n",
-		rate(r.Index), rate(r.Encoding), rate(r.Decoding))
+	size := float64(max(r.Size, 1))
+	perGB := func(d time.Duration) float64 { return d.Seconds() / (size / 1e9) }
+	_, err = fmt.Fprintf(w, "%8.1f %8.3f %13.1f %16.2f %7.2f %16.2f  %s\n", size/1e6, 100*float64(r.Sent)/size,
+		100*float64(r.ZstdOnly)/size, perGB(r.Index), perGB(r.Encoding), perGB(r.Decoding), name)
 	for _, warning := range r.Warnings {
 		fmt.Fprintln(w, "warning:", warning)
 	}
-	_, err = fmt.Fprintf(w, "sent %.2f%% (%d bytes; %.2f%% without the base); every piece was decoded and compared\n",
-		percent(r.Sent), r.Sent, percent(r.ZstdOnly))
 	return err
+}
+
+// cpuTime runs f, and returns the processor time that it took, which depends little on what else the machine is doing.
+func cpuTime(f func()) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var before, after unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &before) // Linux always has this clock.
+	f()
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &after)
+	return time.Duration(after.Nano() - before.Nano())
 }
 
 // Compare encodes the file or tree at newPath against the one at oldPath, as a store would. It decodes every piece
@@ -53,14 +108,20 @@ func Compare(oldPath, newPath string) (Result, error) {
 		return Result{}, err
 	}
 	base, m := artifact.Base{Manifest: old.Manifest, Stream: old}, next.Manifest
-	began := time.Now()
-	index, err := artifact.NewIndex(base, 1)
+	index, buf := artifact.EmptyIndex(base), make([]byte, old.Manifest.ChunkBytes())
+	indexing := cpuTime(func() {
+		for i := 0; i < old.Manifest.NumChunks() && err == nil; i++ {
+			if buf, err = old.ReadChunk(i, buf); err == nil {
+				index.Add(i, buf)
+			}
+		}
+	})
 	if err != nil {
 		return Result{}, err
 	}
 	r := Result{
 		Size: m.Size(), Sent: int64(len(m.Bytes())), ZstdOnly: int64(len(m.Bytes())),
-		Chunks: m.NumChunks(), ChunkBytes: m.ChunkBytes(), Index: time.Since(began), Warnings: next.Warnings(),
+		Chunks: m.NumChunks(), Index: indexing, Warnings: next.Warnings(),
 	}
 	held := map[artifact.Hash]bool{}
 	for i := range old.Manifest.NumChunks() {
@@ -99,19 +160,22 @@ type trip struct {
 }
 
 func send(m *artifact.Manifest, i int, plain []byte, index *artifact.Index, base artifact.Base) (t trip, err error) {
-	decoded := bytes.Repeat([]byte{0xa5}, len(plain))
-	began := time.Now()
-	piece := index.Delta(plain, m.ChunkOffset(i), nil)
-	if t.delta = piece != nil; !t.delta {
-		piece = artifact.Encode(plain, nil)
-	}
-	t.length, t.encoding = len(piece), time.Since(began)
-	if t.delta {
-		decoded, err = m.DecodeDelta(i, piece, decoded, base)
-	} else {
-		decoded, err = m.Decode(i, piece, decoded)
-	}
-	t.decoding = time.Since(began) - t.encoding
+	piece, decoded := bytes.Repeat([]byte{0xa5}, len(plain)), bytes.Repeat([]byte{0xa5}, len(plain))
+	t.encoding = cpuTime(func() {
+		if delta := index.Delta(plain, m.ChunkOffset(i), piece); delta != nil {
+			piece, t.delta = delta, true
+		} else {
+			piece = artifact.Encode(plain, piece)
+		}
+	})
+	t.length = len(piece)
+	t.decoding = cpuTime(func() {
+		if t.delta {
+			decoded, err = m.DecodeDelta(i, piece, decoded, base)
+		} else {
+			decoded, err = m.Decode(i, piece, decoded)
+		}
+	})
 	if err == nil && !bytes.Equal(decoded, plain) {
 		err = fmt.Errorf("chunk %d decoded to other bytes", i)
 	}
