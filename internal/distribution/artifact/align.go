@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
 )
@@ -8,15 +9,28 @@ import (
 const (
 	lookahead  = 64 // how many bytes are compared to score an alignment
 	goodEnough = 52 // the score from which no other alignment is looked for
-	switchGain = 10 // how much more another alignment must score to be worth a new copy
-	gramStep   = 4  // the distance between the positions of the old bytes that the gramTable holds
+	plausible  = 32 // the score below which an alignment may be chance
+	maxDoubts  = 16 // after this many searches in vain for a better alignment than a plausible one, a lower score will do
+	switchGain = 8  // how much more another alignment must score to be worth a new copy
 	candidates = 4  // how many matches from the gramTable are tried on each side of the expected position
-	equalScore = 4  // what an equal byte adds to a copy's score, from which a different byte subtracts 1
+
+	// The distance between the positions of the old bytes that the gramTable holds. Bytes that look random are compressed or
+	// encrypted. They have no short matches, and a sparse table finds the long ones.
+	gramStep       = 4
+	randomGramStep = 32
+
+	equalScore = 4   // what an equal byte adds to a copy's score, from which a different byte subtracts 1
+	maxDrop    = 128 // how far below its best a copy's score may fall before the copy is extended no further
+	maxOverlap = 256 // how much of what is certain of one copy the next may take over
+	maxLapse   = 128 // how many bytes may match poorly inside one copy
 	minCopy    = 16
 )
 
 // copyOp is a part of a chunk that is nearly the same as a part of the old bytes.
 type copyOp struct{ at, from, length int }
+
+func (c copyOp) shift() int { return c.from - c.at }
+func (c copyOp) end() int   { return c.at + c.length }
 
 // aligner finds the copies that make up a chunk. An alignment is a shift between the chunk and the old bytes. Like
 // bsdiff, the aligner follows one alignment across any number of changed bytes, until another is clearly better. Unlike
@@ -24,6 +38,7 @@ type copyOp struct{ at, from, length int }
 // search for 8-byte strings (grams) in the old bytes.
 type aligner struct {
 	plain, old []byte
+	random     bool     // whether plain looks random
 	hints      []copyOp // in the chunk's order
 	copies     []copyOp
 	grams      gramTable
@@ -31,10 +46,21 @@ type aligner struct {
 
 func (a *aligner) align() {
 	a.copies, a.grams.built = a.copies[:0], false
-	hints, misses := a.hints, 0
-	current := copyOp{} // its length is not known until the next one is found
+	hints, misses, doubts := a.hints, 0, 0
+	current := copyOp{} // its length is what is certain so far
 	for at := 0; at+8 <= len(a.plain); {
-		shift := current.from - current.at
+		// Against an old base, even the right alignment scores poorly. So the bar is lowered while nothing better turns up.
+		shift, enough := current.shift(), max(goodEnough-doubts/maxDoubts, plausible)
+		score := a.likeness(at, at+shift)
+		if score >= enough {
+			if at-current.end() > maxLapse {
+				current = a.switchCopy(current, copyOp{at: at, from: at + shift})
+			}
+			at = a.follow(at, shift, lookahead, enough)
+			current.length = max(current.length, at-current.at)
+			at, misses = at+lookahead/2, 0
+			continue
+		}
 		if same := a.exact(at, at+shift); same > 0 {
 			at += same
 			if same >= 8 {
@@ -42,11 +68,9 @@ func (a *aligner) align() {
 			}
 			continue
 		}
-		score := a.likeness(at, at+shift)
 		// In the chunk's last bytes no score can be good enough, and a search is not worth the gramTable.
-		if score >= goodEnough || len(a.plain)-at < lookahead && !a.grams.built && current.at < at-lookahead {
-			at++
-			continue
+		if len(a.plain)-at < lookahead && !a.grams.built && current.at < at-lookahead {
+			break
 		}
 		for len(hints) > 1 && hints[0].at < at {
 			hints = hints[1:]
@@ -55,14 +79,22 @@ func (a *aligner) align() {
 		if best < score+switchGain {
 			// Take longer steps the longer nothing matches. The step is odd so that it still meets the positions in the
 			// gramTable.
-			misses++
-			at += 1 + misses/256*2
+			misses, doubts = misses+1, doubts+btoi(score >= plausible)
+			at += 3 + misses/32*2
 			continue
 		}
 		current = a.switchCopy(current, copyOp{at: at, from: from})
-		at, misses = at+max(1, a.exact(at, from)), 0
+		at, misses, doubts = at+max(1, a.exact(at, from)), 0, 0
 	}
 	a.switchCopy(current, copyOp{at: len(a.plain)})
+}
+
+// follow scores an alignment at every step'th position after at, and returns the last one before the score is not enough.
+func (a *aligner) follow(at, shift, step, enough int) int {
+	for a.likeness(at+step, at+step+shift) >= enough {
+		at += step
+	}
+	return at
 }
 
 // search finds the place in the old bytes that is most like the chunk at this position, preferring those near expected.
@@ -73,20 +105,26 @@ func (a *aligner) search(at, expected int, hints []copyOp) (from, best int) {
 		}
 	}
 	if len(hints) > 0 {
-		try(hints[0].from - hints[0].at + at)
+		try(hints[0].shift() + at)
 		if best >= goodEnough {
 			return from, best
-		} else if best < lookahead/2 {
-			best = 0 // Such a score is no better than chance.
+		} else if best < plausible {
+			best = 0
 		}
 	}
-	places := a.grams.find(a.old, load(a.plain, at))
+	if !a.grams.built && a.random {
+		a.grams.build(a.old, randomGramStep)
+	} else if !a.grams.built {
+		a.grams.build(a.old, gramStep)
+	}
+	gram := load(a.plain, at)
+	places := a.grams.find(gram)
 	i, _ := slices.BinarySearch(places, int32(expected))
 	for d := range candidates {
-		if i+d < len(places) && load(a.old, int(places[i+d])) == load(a.plain, at) {
+		if i+d < len(places) && load(a.old, int(places[i+d])) == gram {
 			try(int(places[i+d]))
 		}
-		if i-d > 0 && load(a.old, int(places[i-d-1])) == load(a.plain, at) {
+		if i-d > 0 && load(a.old, int(places[i-d-1])) == gram {
 			try(int(places[i-d-1]))
 		}
 	}
@@ -94,11 +132,13 @@ func (a *aligner) search(at, expected int, hints []copyOp) (from, best int) {
 }
 
 // switchCopy ends the last copy and starts the next. The last is extended forwards and the next backwards for as long
-// as their scores grow, and if they overlap they are split at the best point. It returns next with its new start.
+// as their scores grow, and if they overlap they are split at the best point. It returns next with its new start, or
+// last if the two turn out to be one.
 func (a *aligner) switchCopy(last, next copyOp) copyOp {
 	room := next.at - last.at
-	last.length = a.reach(last.at, last.from, min(room, len(a.old)-last.from), +1)
-	back := a.reach(next.at-1, next.from-1, min(room, next.from), -1)
+	sure := min(last.length, room)
+	last.length = sure + a.reach(last.at+sure, last.from+sure, min(room, len(a.old)-last.from)-sure, +1)
+	back := a.reach(next.at-1, next.from-1, min(room, room-sure+maxOverlap, next.from), -1)
 	if overlap := last.length + back - room; overlap > 0 {
 		keep, lead, best := 0, 0, 0
 		for i := range overlap {
@@ -110,6 +150,10 @@ func (a *aligner) switchCopy(last, next copyOp) copyOp {
 		}
 		last.length, back = last.length-overlap+keep, back-keep
 	}
+	if last.shift() == next.shift() && last.length+back == room && next.at < len(a.plain) {
+		last.length = room
+		return last
+	}
 	if last.length >= minCopy {
 		a.copies = append(a.copies, last)
 	}
@@ -119,7 +163,7 @@ func (a *aligner) switchCopy(last, next copyOp) copyOp {
 // reach returns the length, up to limit and in the direction of step, at which a copy has its highest score.
 func (a *aligner) reach(at, from, limit, step int) (length int) {
 	score, best := 0, 0
-	for n := 0; n < limit; {
+	for n := 0; n < limit && score > best-maxDrop; {
 		switch {
 		case a.plain[at+n*step] != a.old[from+n*step]:
 			n, score = n+1, score-1
@@ -175,48 +219,62 @@ func (a *aligner) likeness(at, from int) (equal int) {
 	if from < 0 {
 		return 0
 	}
-	const low = 0x7f7f7f7f7f7f7f7f
-	limit := min(lookahead, len(a.plain)-at, len(a.old)-from)
+	limit := min(len(a.plain)-at, len(a.old)-from)
+	if limit >= lookahead {
+		x, y := (*[lookahead]byte)(a.plain[at:])[:], (*[lookahead]byte)(a.old[from:])[:]
+		return lookahead - bits.OnesCount64(unequal(x, y, 0)|unequal(x, y, 8)>>1|unequal(x, y, 16)>>2|unequal(x, y, 24)>>3|
+			unequal(x, y, 32)>>4|unequal(x, y, 40)>>5|unequal(x, y, 48)>>6|unequal(x, y, 56)>>7)
+	}
 	for n := 0; n+8 <= limit; n += 8 {
-		x := load(a.plain, at+n) ^ load(a.old, from+n)
-		equal += bits.OnesCount64(^(x&low + low | x | low))
+		equal += 8 - bits.OnesCount64(unequal(a.plain[at:], a.old[from:], n))
 	}
 	return equal
 }
 
-// gramTable finds where 8 bytes occur in the old bytes, among every gramStep'th position.
+// unequal compares the 8 bytes of a and b from at, and sets the top bit of each byte in which they differ.
+func unequal(a, b []byte, at int) uint64 {
+	return nonzero(binary.LittleEndian.Uint64(a[at:]) ^ binary.LittleEndian.Uint64(b[at:]))
+}
+
+// nonzero sets the top bit of each byte of x that is not zero, and clears the other bits.
+func nonzero(x uint64) uint64 {
+	const low = 0x7f7f7f7f7f7f7f7f
+	return (x&low + low | x) &^ low
+}
+
+// gramTable finds where 8 bytes occur in the old bytes, among some of their positions.
 type gramTable struct {
 	built  bool
-	shift  int
+	shift  uint
 	ends   []int32 // of each bucket in places
 	places []int32
 }
 
-// find gives, in order, the places whose hash is gram's. The table is built on first use.
-func (t *gramTable) find(old []byte, gram uint64) []int32 {
-	if !t.built {
-		t.build(old)
-	}
+// find gives, in order, the places whose hash is gram's.
+func (t *gramTable) find(gram uint64) []int32 {
 	bucket := gram * prime1 >> t.shift
 	return t.places[t.ends[bucket]:t.ends[bucket+1]]
 }
 
-// build groups the positions of the old bytes by the hash of their gram, with a counting sort.
-func (t *gramTable) build(old []byte) {
-	n := max(len(old)-8+gramStep, 0) / gramStep
-	t.built, t.shift = true, 64-bits.Len(uint(n/2))
-	buckets := 1 << (64 - t.shift)
-	t.ends, t.places = slices.Grow(t.ends[:0], buckets+2)[:buckets+2], slices.Grow(t.places[:0], n)[:n]
-	clear(t.ends)
-	for i := range n {
-		t.ends[load(old, i*gramStep)*prime1>>t.shift+2]++
+// build groups every step'th position of the old bytes by the hash of its gram, with a counting sort.
+func (t *gramTable) build(old []byte, step int) {
+	n := max(len(old)-8+step, 0) / step
+	shift := uint(64-bits.Len(uint(n/2|1))) & 63 // The mask spares the loops a check.
+	buckets := 1 << (64 - shift)
+	ends, places := slices.Grow(t.ends[:0], buckets+2)[:buckets+2], slices.Grow(t.places[:0], n)[:n]
+	clear(ends)
+	for at := 0; at+8 <= len(old); at += step {
+		ends[load(old, at)*prime1>>shift+2]++
 	}
-	for b := 2; b < len(t.ends); b++ {
-		t.ends[b] += t.ends[b-1]
+	sum := int32(0)
+	for b, count := range ends {
+		sum += count
+		ends[b] = sum
 	}
-	for i := range n {
-		end := &t.ends[load(old, i*gramStep)*prime1>>t.shift+1]
-		t.places[*end] = int32(i * gramStep)
+	for at := 0; at+8 <= len(old); at += step {
+		end := &ends[load(old, at)*prime1>>shift+1]
+		places[*end] = int32(at)
 		*end++
 	}
+	*t = gramTable{true, shift, ends, places}
 }

@@ -1,7 +1,6 @@
 package artifact
 
 import (
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -15,15 +14,16 @@ import (
 //
 //	the first baseTagBytes of the base's name
 //	the windows, as a count and then a gap and a length for each: the parts of the base's stream to be read
-//	four streams, each as its length, its stored length, and its bytes: zstd, unless the two lengths are equal
+//	five streams, each stored as stream.go says
 //
 // The streams are compressed apart because their statistics differ. All numbers are varints. A delta names bytes of
 // the base and not its chunks, so the two builds need not have chunks of one size.
 const (
 	streamCopies   = iota // for each copy: the literal bytes before it, its length, and its jump in the windows
-	streamGaps            // for each correction: the bytes of the chunk since the last
-	streamDigits          // for each correction: a signed byte, added with carry as to a little-endian number
 	streamLiterals        // the bytes between the copies
+	streamAddends         // the entries of the addendTable that are not the default, as signed numbers
+	streamGaps            // for each correction: the bytes of the chunk since the last
+	streamDigits          // for each correction: which addend is added to the little-endian word there
 	numStreams
 )
 
@@ -47,7 +47,10 @@ type Base struct {
 // span is a part of a base's stream.
 type span struct{ offset, length int64 }
 
-func (s span) end() int64 { return s.offset + s.length }
+func spanOf(start, end int64) span { return span{start, end - start} }
+
+func (s span) end() int64               { return s.offset + s.length }
+func (s span) contains(other span) bool { return s.offset <= other.offset && other.end() <= s.end() }
 
 // read puts the windows end to end in buf.
 func (b Base) read(windows []span, buf []byte) ([]byte, error) {
@@ -83,6 +86,7 @@ func (m *Manifest) DecodeDelta(i int, piece, buf []byte, base Base) ([]byte, err
 
 // patcher holds the buffers for decoding one delta.
 type patcher struct {
+	streamCoder
 	windows []span
 	old     []byte
 	buffers [numStreams][]byte
@@ -105,13 +109,8 @@ func (p *patcher) patch(plain, piece []byte, base Base) (err error) {
 	}
 	var streams [numStreams][]byte
 	for s := range streams {
-		length := int(r.number(int64(len(plain))))
-		streams[s] = r.bytes(int64(length))
-		if len(streams[s]) < length {
-			p.buffers[s] = slices.Grow(p.buffers[s][:0], length)
-			if streams[s], err = decoder().DecodeAll(streams[s], p.buffers[s][:0:length]); err != nil {
-				return err
-			}
+		if streams[s], err = p.readStream(&r, len(plain), &p.buffers[s]); err != nil {
+			return err
 		}
 	}
 	if r.failed || len(r.rest) > 0 {
@@ -121,7 +120,7 @@ func (p *patcher) patch(plain, piece []byte, base Base) (err error) {
 		return err
 	}
 	if !assemble(plain, p.old, streams[streamCopies], streams[streamLiterals]) ||
-		!correct(plain, streams[streamGaps], streams[streamDigits]) {
+		!correct(plain, streams[streamAddends], streams[streamGaps], streams[streamDigits]) {
 		return errMalformed
 	}
 	return nil
@@ -144,32 +143,4 @@ func assemble(plain, old, copies, literals []byte) bool {
 		from += length
 	}
 	return !r.failed && len(literals) == len(plain) && copy(plain, literals) == len(plain)
-}
-
-// maxCarryBytes bounds how far one correction can carry: to the end of a 32-bit word.
-const maxCarryBytes = 4
-
-// correct applies the corrections in order. Because they carry, shifting all addresses by one amount always takes the
-// same digits whatever the addresses were, and so compresses well.
-func correct(plain, gaps, digits []byte) bool {
-	at := 0
-	for _, digit := range digits {
-		gap, n := binary.Uvarint(gaps)
-		if n <= 0 || gap >= uint64(len(plain)-at) {
-			return false
-		}
-		at, gaps = at+int(gap), gaps[n:]
-		add(plain[at:], digit)
-		at++
-	}
-	return len(gaps) == 0
-}
-
-// add adds a signed digit to the little-endian number at the start of b.
-func add(b []byte, digit byte) {
-	carry := int(int8(digit))
-	for i := 0; carry != 0 && i < min(len(b), maxCarryBytes); i++ {
-		carry += int(b[i])
-		b[i], carry = byte(carry), carry>>8
-	}
 }

@@ -20,6 +20,17 @@ func relink(b []byte, every int) []byte {
 	return b
 }
 
+// aged is b after many commits, each of which raised a word at random in every 256 bytes, by an amount of its own.
+func aged(b []byte, commits int) []byte {
+	b = slices.Clone(b)
+	for commit := range commits {
+		for stride, place := range random(byte(100+commit), len(b)/256-1) {
+			add(b[256*stride+int(place):], uint32(8*(1+commit%31)))
+		}
+	}
+	return b
+}
+
 // table is records that all change when shift does, so that no anchor survives.
 func table(shift uint64) (b []byte) {
 	for i, size := range random(7, 20_000) {
@@ -69,6 +80,8 @@ func TestDeltasAreSmall(t *testing.T) {
 	}{
 		"relinked":         {old, relink(old, 256), 0.003},
 		"densely relinked": {old, relink(old, 40), 0.003},
+		"15 commits old":   {old, aged(old, 15), 0.09},
+		"40 commits old":   {old, aged(old, 40), 0.25},
 		"grown":            {old, slices.Concat(old[:5000], random(2, 10_000), relink(old[5000:], 256)), 0.014},
 		"shrunk":           {old, slices.Concat(old[:5000], old[300_001:]), 0.002},
 		"reordered":        {old, slices.Concat(old[700_000:], old[9000:700_000], old[:9000]), 0.002},
@@ -130,7 +143,7 @@ func (r *boundedBase) ReadAt(p []byte, offset int64) (int, error) {
 
 func FuzzDecodeDelta(f *testing.F) {
 	old := random(1, 300_000)
-	data := slices.Concat(relink(old[200_000:202_000], 100), text(200), old[:2000])
+	data := slices.Concat(relink(old[200_000:202_000], 100), text(200), aged(old[:8000], 25))
 	x, m := indexOf(f, cutTree(f, map[string][]byte{"f": old})), cutTree(f, map[string][]byte{"f": data}).Manifest
 	f.Add(x.Delta(data, 0, nil))
 	f.Fuzz(func(t *testing.T, piece []byte) {

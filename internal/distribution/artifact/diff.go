@@ -9,55 +9,114 @@ import (
 // differ holds the buffers for encoding one delta.
 type differ struct {
 	aligner
+	streamCoder
 	hits      []hit
+	held      span // the part of the base's stream that findHits left in buffer
+	buffer    []byte
 	predicted []byte
-	packed    []byte
 	streams   [numStreams][]byte
 }
 
 var differs freeList[differ]
 
-// minPackBytes is the shortest stream that can outweigh the overhead of a zstd frame.
-const minPackBytes = 16
-
 // Delta returns, in buf, a piece that gives plain in terms of the indexed base, or nil if that is no better than
 // Encode, or the index is nil. Offset is where plain lies in its own build. If the base's stream gives damaged bytes, the
 // piece will not decode.
 func (x *Index) Delta(plain []byte, offset int64, buf []byte) []byte {
-	if x == nil || looksRandom(plain) && !x.related(plain) {
+	if x == nil {
+		return nil
+	}
+	random := looksRandom(plain)
+	if random && !x.mayHave(plain) {
 		return nil
 	}
 	d := differs.get()
 	defer differs.put(d)
-	d.hits = x.hits(d.hits[:0], plain, 0, len(plain))
-	if len(d.hits) == 0 {
-		// No anchor matches. That happens when every entry of a table has changed, and a table seldom moves far, so try
-		// the same offset in the base.
-		d.hits = append(d.hits, hit{0, offset})
-	}
-	windows := chooseWindows(d.hits, len(plain), x.base.Manifest.Size())
-	var err error
-	if d.old, err = x.base.read(windows, d.old); err != nil || len(d.old) == 0 {
+	d.plain, d.random = plain, random
+	defer func() { d.plain = nil }()
+	if err := d.findHits(x); err != nil || random && len(d.hits) == 0 {
 		return nil
 	}
-	d.plain, d.hints = plain, placeHints(d.hints[:0], d.hits, windows)
-	defer func() { d.plain = nil }()
+	if random {
+		x.patience.Store(maxPatience)
+	}
+	windows := chooseWindows(d.hits, offset, len(plain), x.base.Manifest.Size())
+	if err := d.readWindows(x.base, windows); err != nil || len(d.old) == 0 {
+		return nil
+	}
+	if len(d.hits) == 0 {
+		d.hits = append(d.hits, hit{0, offset})
+	}
+	d.hints = placeHints(d.hints[:0], d.hits, windows)
 	d.align()
 	if len(d.copies) == 0 || !d.fillStreams() {
 		return nil
 	}
 	piece := d.pack(buf[:0], x.base.Manifest.ID(), windows)
-
-	// Compare with plain compression only if the delta is large enough for that to have a chance.
-	withoutDelta := len(plain)
-	if len(piece) > len(plain)/16 {
-		d.packed = slices.Grow(d.packed[:0], len(plain))
-		withoutDelta = len(Encode(plain, d.packed))
-	}
-	if !worthwhile(len(piece), withoutDelta) {
+	if !d.beatsCompression(len(piece)) {
 		return nil
 	}
 	return piece
+}
+
+// findHits looks the chunk's anchors up in the index. That is slow, and most chunks have one alignment throughout. So it reads
+// the base where the first hit suggests, and looks nothing up while samples show that a hit's alignment still holds.
+func (d *differ) findHits(x *Index) (err error) {
+	const sampleStep = 1024
+	enough := goodEnough
+	if d.random {
+		enough = plausible
+	}
+	d.hits, d.held = d.hits[:0], span{}
+	for at := 0; ; {
+		h, ok := x.nextHit(d.plain, at, len(d.plain))
+		if !ok {
+			return nil
+		}
+		if len(d.hits) == 0 {
+			start := h.offset - int64(h.at)
+			d.held = spanOf(max(start-2*windowMargin, 0), min(start+int64(len(d.plain))+2*windowMargin, x.base.Manifest.Size()))
+			if d.buffer, err = x.base.read([]span{d.held}, d.buffer); err != nil {
+				return err
+			}
+			d.old = d.buffer
+		}
+		d.hits, at = append(d.hits, h), h.at+1
+		if n := len(d.hits); n > 1 && h.agrees(d.hits[n-2]) {
+			at += skipStretches * x.stretch // While the two builds stay aligned, further hits would add nothing.
+		}
+		if d.held.contains(span{h.offset, 1}) {
+			if end := d.follow(h.at, int(h.offset-d.held.offset)-h.at, sampleStep, enough); end > h.at+2*sampleStep {
+				d.hits, at = append(d.hits, hit{end, h.offset + int64(end-h.at)}), end+1
+			}
+		}
+	}
+}
+
+// readWindows makes the windows the old bytes.
+func (d *differ) readWindows(base Base, windows []span) (err error) {
+	if len(windows) == 1 && d.held.contains(windows[0]) {
+		d.old = d.buffer[windows[0].offset-d.held.offset:][:windows[0].length]
+		return nil
+	}
+	d.buffer, err = base.read(windows, d.buffer)
+	d.old = d.buffer
+	return err
+}
+
+// beatsCompression says whether a delta of n bytes is worth sending in place of the result of Encode. Encode is slower than
+// making a delta, so it runs only if neither the delta's size nor a compressed sample settles the question.
+func (d *differ) beatsCompression(n int) bool {
+	const parts, sampleShare = 4, 16
+	if n <= len(d.plain)/16 || d.random {
+		return worthwhile(n, len(d.plain))
+	}
+	sample := d.predicted[:0]
+	for part := range slices.Chunk(d.plain, len(d.plain)/parts+1) {
+		sample = append(sample, part[:len(part)/sampleShare]...)
+	}
+	d.packed = slices.Grow(d.packed[:0], len(d.plain))
+	return n+n/2 < sampleShare*len(Encode(sample, d.packed)) || worthwhile(n, len(Encode(d.plain, d.packed)))
 }
 
 // placeHints converts hits from offsets in the base to offsets in the concatenated windows.
@@ -92,19 +151,13 @@ func (d *differ) fillStreams() bool {
 	d.predicted = slices.Grow(d.predicted[:0], len(d.plain))[:len(d.plain)]
 	assemble(d.predicted, d.old, copies, literals)
 
-	gaps, digits := d.streams[streamGaps][:0], d.streams[streamDigits][:0]
-	for at := 0; ; at++ {
-		gap := commonPrefix(d.plain[at:], d.predicted[at:])
-		at += gap
-		if at == len(d.plain) {
-			break
-		}
-		digit := d.plain[at] - d.predicted[at]
-		gaps, digits = binary.AppendUvarint(gaps, uint64(gap)), append(digits, digit)
-		add(d.predicted[at:], digit)
+	table := chooseAddends(d.plain, d.predicted)
+	addends := table.appendTo(d.streams[streamAddends][:0])
+	gaps, digits := table.corrections(d.streams[streamGaps][:0], d.streams[streamDigits][:0], d.plain, d.predicted)
+	d.streams = [...][]byte{
+		streamCopies: copies, streamLiterals: literals, streamAddends: addends, streamGaps: gaps, streamDigits: digits,
 	}
-	d.streams = [...][]byte{streamCopies: copies, streamGaps: gaps, streamDigits: digits, streamLiterals: literals}
-	return max(len(copies), len(gaps)) <= len(d.plain)
+	return max(len(copies), len(addends), len(gaps)) <= len(d.plain)
 }
 
 func (d *differ) pack(piece []byte, base string, windows []span) []byte {
@@ -117,13 +170,7 @@ func (d *differ) pack(piece []byte, base string, windows []span) []byte {
 		end = w.offset + w.length
 	}
 	for _, stream := range d.streams {
-		piece = binary.AppendUvarint(piece, uint64(len(stream)))
-		if len(stream) > minPackBytes && !looksRandom(stream) {
-			if d.packed = compress(d.packed[:0], stream); len(d.packed) < len(stream) {
-				stream = d.packed
-			}
-		}
-		piece = append(binary.AppendUvarint(piece, uint64(len(stream))), stream...)
+		piece = d.appendStream(piece, stream)
 	}
 	return piece
 }

@@ -11,7 +11,7 @@ import (
 
 // The figures here and in align.go come from trials on real programs: see journal/deltas.md.
 const (
-	anchorBytes  = 24 // the length of an anchor; longer ones give fewer false matches, but fewer survive a relink
+	anchorBytes  = 16 // the length of an anchor; longer ones give fewer false matches, but fewer survive a relink
 	anchorRarity = 6  // one position in 2^anchorRarity is an anchor
 
 	skipStretches   = 4 // how far the search skips ahead after two hits that agree
@@ -34,6 +34,8 @@ type Index struct {
 	stretch int
 	slots   []atomic.Uint64
 	added   []atomic.Bool // by chunk
+	// patience is for how many more chunks mayHave answers yes without looking.
+	patience atomic.Int32
 }
 
 // NewIndex indexes a base, on up to workers goroutines.
@@ -127,7 +129,7 @@ const (
 	prime2 = 0xc2b2ae3d27d4eb4f
 )
 
-func load(b []byte, at int) uint64 { return binary.LittleEndian.Uint64(b[at:]) }
+func load(b []byte, at int) uint64 { return binary.LittleEndian.Uint64(b[at : at+8 : at+8]) }
 
 // nextAnchor finds the first anchor of b from start to end.
 func nextAnchor(b []byte, start, end int) (at int, ok bool) {
@@ -182,10 +184,12 @@ func (h hit) agrees(other hit) bool {
 	return other.at != h.at && other.offset-h.offset == int64(other.at-h.at)
 }
 
-// hits appends the anchors of plain, from start to end, that the index knows.
-func (x *Index) hits(found []hit, plain []byte, start, end int) []hit {
-	for batch := make([]anchor, 0, 6); start < end; batch = batch[:0] {
-		for len(batch) < cap(batch) {
+// nextHit finds the first anchor of plain, from start to end, that the index knows.
+func (x *Index) nextHit(plain []byte, start, end int) (hit, bool) {
+	var anchors [32]anchor
+	for size := 4; start < end; size = min(2*size, len(anchors)) {
+		batch := anchors[:0]
+		for len(batch) < size {
 			at, ok := nextAnchor(plain, start, end)
 			if !ok {
 				start = end
@@ -195,28 +199,28 @@ func (x *Index) hits(found []hit, plain []byte, start, end int) []hit {
 		}
 		x.prefetch(batch)
 		for _, a := range batch {
-			entry := x.slot(a.hash).Load()
-			if (entry^a.hash)&^offsetMask != 0 || entry&offsetMask == common || entry == 0 {
-				continue
-			}
-			found = append(found, hit{a.at, int64(entry & offsetMask)})
-			// While the two builds stay aligned, further hits would add nothing.
-			if n := len(found); n > 1 && found[n-1].agrees(found[n-2]) {
-				start = a.at + 1 + skipStretches*x.stretch
-				break
+			if entry := x.slot(a.hash).Load(); (entry^a.hash)&^offsetMask == 0 && entry&offsetMask != common && entry != 0 {
+				return hit{a.at, int64(entry & offsetMask)}, true
 			}
 		}
 	}
-	return found
+	return hit{}, false
 }
 
-// related samples plain, and reports whether any of the samples occurs in the base.
-func (x *Index) related(plain []byte) bool {
+// maxPatience is how many chunks without a hit it takes to show that a build is no longer related to the base.
+const maxPatience = 64
+
+// mayHave says whether a chunk that looks random is worth searching in full. Most such chunks belong to unrelated builds,
+// which a few samples show. But few anchors survive many relinks, so samples are not relied on while other chunks have hits.
+func (x *Index) mayHave(plain []byte) bool {
 	const samples = 8
-	var found [4]hit
+	if x.patience.Load() > 0 {
+		x.patience.Add(-1)
+		return true
+	}
 	for i := range samples {
 		start := i * (len(plain) - 2*x.stretch) / (samples - 1)
-		if len(x.hits(found[:0], plain, max(start, 0), start+2*x.stretch)) > 0 {
+		if _, ok := x.nextHit(plain, max(start, 0), start+2*x.stretch); ok {
 			return true
 		}
 	}

@@ -12,12 +12,16 @@ const (
 )
 
 // chooseWindows picks the parts of a base that a chunk of n bytes most likely came from. The window around each hit
-// reaches as far as the previous and the next hit do in the chunk.
-func chooseWindows(hits []hit, n int, baseSize int64) []span {
+// reaches as far as the previous and the next hit do in the chunk. Offset is where the chunk lies in its own build.
+func chooseWindows(hits []hit, offset int64, n int, baseSize int64) []span {
+	w := windowSet{budget: windowBudget(n)}
 	if sure := confirmed(hits); len(sure) > 0 {
 		hits = sure
+	} else {
+		// No anchor is a sure match. That happens when every entry of a table has changed, and a table seldom moves far, so
+		// try the same offset in the base as well.
+		w.claim(max(offset-windowMargin, 0), min(offset+int64(n)+windowMargin, baseSize))
 	}
-	w := windowSet{budget: windowBudget(n)}
 	for i, h := range hits {
 		before, after := h.at, n-h.at
 		if i > 0 {
