@@ -5,7 +5,7 @@
 #   DIR/history-P-D    the program as it was D commits before place P; history-P-0 is the newest of each place
 set -euo pipefail
 newest=9f67a15
-places=(0 60 120)
+places=(0 61 122)
 distances=(0 1 7 15 40)
 
 mkdir -p "${1:?usage: history-pairs.sh DIR}"

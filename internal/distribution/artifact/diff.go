@@ -44,10 +44,7 @@ func (x *Index) Delta(plain []byte, offset int64, buf []byte) []byte {
 	if err := d.readWindows(x.base, windows); err != nil || len(d.old) == 0 {
 		return nil
 	}
-	if len(d.hits) == 0 {
-		d.hits = append(d.hits, hit{0, offset})
-	}
-	d.hints = placeHints(d.hints[:0], d.hits, windows)
+	d.hints = placeHints(placeHints(d.hints[:0], []hit{{0, offset}}, windows), d.hits, windows)
 	d.align()
 	if len(d.copies) == 0 || !d.fillStreams() {
 		return nil

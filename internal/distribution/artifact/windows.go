@@ -17,9 +17,10 @@ func chooseWindows(hits []hit, offset int64, n int, baseSize int64) []span {
 	w := windowSet{budget: windowBudget(n)}
 	if sure := confirmed(hits); len(sure) > 0 {
 		hits = sure
-	} else {
-		// No anchor is a sure match. That happens when every entry of a table has changed, and a table seldom moves far, so
-		// try the same offset in the base as well.
+	}
+	if explained(hits) < n/4 {
+		// Few anchors match. That happens when every entry of a table has changed, and a table seldom moves far, so try the
+		// same offset in the base as well.
 		w.claim(max(offset-windowMargin, 0), min(offset+int64(n)+windowMargin, baseSize))
 	}
 	for i, h := range hits {
@@ -33,6 +34,16 @@ func chooseWindows(hits []hit, offset int64, n int, baseSize int64) []span {
 		w.claim(max(h.offset-int64(before)-windowMargin, 0), min(h.offset+int64(after)+windowMargin, baseSize))
 	}
 	return w.spans
+}
+
+// explained counts the bytes of the chunk that lie between two hits with the same shift.
+func explained(hits []hit) (n int) {
+	for i := 1; i < len(hits); i++ {
+		if hits[i].agrees(hits[i-1]) {
+			n += hits[i].at - hits[i-1].at
+		}
+	}
+	return n
 }
 
 // confirmed returns the hits that have the same shift as another hit nearby. Programs repeat themselves so much that a
