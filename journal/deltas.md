@@ -8,7 +8,19 @@ A relink moves addresses all through a program, so two builds share almost no ch
 change. The early experiments showed that subtracting a window of the old build beats the alternatives. This entry is
 about making that work for each chunk alone, lazily, on a store.
 
-## The result
+## What a relink costs now
+
+    bin/fleetwave-lab delta --relink-mb 200
+
+For the lab's relinks, in CPU seconds for each GB of the build, on a busy machine. Indexing the base takes 0.45 more, once.
+
+| Commits between the base and the build | 1 | 7 | 15 | 25 | 40 |
+|---|--:|--:|--:|--:|--:|
+| Percent sent | 1.0 | 6.6 | 13.5 | 21.5 | 32.4 |
+| Encoding | 1.5 | 2.7 | 3.4 | 4.1 | 4.8 |
+| Decoding, with the SHA-256 | 1.3 | 1.6 | 1.7 | 1.9 | 2.0 |
+
+## The first result
 
     scripts/real-pairs.sh DIR
     bin/fleetwave-lab delta DIR/go-old DIR/go-new
