@@ -10,15 +10,21 @@ about making that work for each chunk alone, lazily, on a store.
 
 ## What a relink costs now
 
-    bin/fleetwave-lab delta --relink-mb 200
+    bin/fleetwave-lab delta --relink-mb 2000
 
-For the lab's relinks, in CPU seconds for each GB of the build, on a busy machine. Indexing the base takes 0.45 more, once.
+For the lab's relinks, in CPU seconds for each GB of the build: one run, on a busy machine. Indexing the base takes 0.5 more, once.
+Encoding includes reading the base, but not reading the new build.
 
 | Commits between the base and the build | 1 | 7 | 15 | 25 | 40 |
 |---|--:|--:|--:|--:|--:|
-| Percent sent | 1.0 | 6.6 | 13.5 | 21.5 | 32.4 |
-| Encoding | 1.5 | 2.7 | 3.4 | 4.1 | 4.8 |
-| Decoding, with the SHA-256 | 1.3 | 1.6 | 1.7 | 1.9 | 2.0 |
+| Percent sent, at 2 GB | 0.95 | 6.5 | 13.4 | 21.4 | 32.2 |
+| Encoding, at 2 GB | 1.4 | 2.3 | 2.3 | 3.0 | 4.0 |
+| Decoding with the SHA-256, at 2 GB | 1.25 | 1.45 | 1.45 | 1.7 | 2.0 |
+| Percent sent, at 200 MB | 1.03 | 6.6 | 13.5 | 21.5 | 32.4 |
+| Encoding, at 200 MB | 1.7 | 3.4 | 3.3 | 3.8 | 5.5 |
+| Decoding with the SHA-256, at 200 MB | 1.2 | 1.6 | 1.7 | 1.8 | 2.3 |
+
+Real programs send much less, and take longer to encode: about 2.5, 4, 5 and 10 at distances of 1, 7, 15 and 40.
 
 ## The first result
 
