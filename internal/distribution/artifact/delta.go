@@ -88,6 +88,7 @@ func (m *Manifest) DecodeDelta(i int, piece, buf []byte, base Base) ([]byte, err
 type patcher struct {
 	streamCoder
 	windows []span
+	copies  []copyOp
 	old     []byte
 	buffers [numStreams][]byte
 }
@@ -116,31 +117,62 @@ func (p *patcher) patch(plain, piece []byte, base Base) (err error) {
 	if r.failed || len(r.rest) > 0 {
 		return errMalformed
 	}
-	if p.old, err = base.read(p.windows, p.old); err != nil {
+	var ok bool
+	if p.copies, ok = parseCopies(p.copies[:0], streams[streamCopies], len(plain), windowBudget(len(plain))-budget); !ok {
+		return errMalformed
+	}
+	if err := p.copyFrom(base, plain); err != nil {
 		return err
 	}
-	if !assemble(plain, p.old, streams[streamCopies], streams[streamLiterals]) ||
+	if !fillBetween(plain, p.copies, streams[streamLiterals]) ||
 		!correct(plain, streams[streamAddends], streams[streamGaps], streams[streamDigits]) {
 		return errMalformed
 	}
 	return nil
 }
 
-// assemble fills plain with copies from old, and literals between them.
-func assemble(plain, old, copies, literals []byte) bool {
-	r, from := reader{rest: copies}, int64(0)
+// parseCopies appends the copies of a stream, and says whether they all lie inside the chunk and the windows.
+func parseCopies(copies []copyOp, stream []byte, chunkLen int, windowsLen int64) (_ []copyOp, ok bool) {
+	r, at, from := reader{rest: stream}, int64(0), int64(0)
 	for len(r.rest) > 0 {
-		skip := r.number(int64(min(len(plain), len(literals))))
-		length := r.number(int64(len(plain)) - skip)
-		jump := r.number(4 * int64(len(old)+MaxChunkBytes))
-		from += skip + (jump>>1 ^ -(jump & 1)) // The jump is signed, in zigzag encoding.
-		if from < 0 || from+length > int64(len(old)) {
+		skip := r.number(int64(chunkLen) - at)
+		length := r.number(int64(chunkLen) - at - skip)
+		jump := r.number(4 * (windowsLen + MaxChunkBytes))
+		at, from = at+skip, from+skip+(jump>>1^-(jump&1)) // The jump is signed, in zigzag encoding.
+		if length < minCopy || from < 0 || from+length > windowsLen {
+			return copies, false
+		}
+		copies = append(copies, copyOp{int(at), int(from), int(length)})
+		at, from = at+length, from+length
+	}
+	return copies, !r.failed
+}
+
+// copyFrom carries out the copies. Most chunks of a large program have only one, which is read straight into its place.
+func (p *patcher) copyFrom(base Base, plain []byte) (err error) {
+	if len(p.copies) == 1 && len(p.windows) == 1 {
+		c := p.copies[0]
+		_, err = base.read([]span{{p.windows[0].offset + int64(c.from), int64(c.length)}}, plain[c.at:])
+	} else if p.old, err = base.read(p.windows, p.old); err == nil {
+		applyCopies(plain, p.old, p.copies)
+	}
+	return err
+}
+
+func applyCopies(plain, old []byte, copies []copyOp) {
+	for _, c := range copies {
+		copy(plain[c.at:c.end()], old[c.from:])
+	}
+}
+
+// fillBetween puts the literals wherever no copy is, and says whether there were just enough.
+func fillBetween(plain []byte, copies []copyOp, literals []byte) bool {
+	at := 0
+	for _, c := range copies {
+		if len(literals) < c.at-at {
 			return false
 		}
-		copy(plain, literals[:skip])
-		copy(plain[skip:], old[from:from+length])
-		plain, literals = plain[skip+length:], literals[skip:]
-		from += length
+		literals, at = literals[copy(plain[at:c.at], literals):], c.end()
 	}
-	return !r.failed && len(literals) == len(plain) && copy(plain, literals) == len(plain)
+	return len(literals) == len(plain)-at && copy(plain[at:], literals) == len(literals)
 }

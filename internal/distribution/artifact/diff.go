@@ -146,7 +146,8 @@ func (d *differ) fillStreams() bool {
 	}
 	literals = append(literals, d.plain[at:]...)
 	d.predicted = slices.Grow(d.predicted[:0], len(d.plain))[:len(d.plain)]
-	assemble(d.predicted, d.old, copies, literals)
+	applyCopies(d.predicted, d.old, d.copies)
+	fillBetween(d.predicted, d.copies, literals)
 
 	table := chooseAddends(d.plain, d.predicted)
 	addends := table.appendTo(d.streams[streamAddends][:0])
