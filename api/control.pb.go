@@ -2330,6 +2330,9 @@ type GetCommitResponse struct {
 	Rollout     string `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	LiveHosts   uint32 `protobuf:"varint,6,opt,name=live_hosts,json=liveHosts,proto3" json:"live_hosts,omitempty"`
 	HostCount   uint32 `protobuf:"varint,7,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	// The canaries among host_count. They run the builds that they are trying, so they are often not among live_hosts.
+	CanaryHosts     uint32 `protobuf:"varint,190,opt,name=canary_hosts,json=canaryHosts,proto3" json:"canary_hosts,omitempty"`
+	LiveCanaryHosts uint32 `protobuf:"varint,191,opt,name=live_canary_hosts,json=liveCanaryHosts,proto3" json:"live_canary_hosts,omitempty"`
 	// How long the commit has spent in each phase so far.
 	QueueMs    int64 `protobuf:"varint,8,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`
 	BuildMs    int64 `protobuf:"varint,9,opt,name=build_ms,json=buildMs,proto3" json:"build_ms,omitempty"`
@@ -2424,6 +2427,20 @@ func (x *GetCommitResponse) GetLiveHosts() uint32 {
 func (x *GetCommitResponse) GetHostCount() uint32 {
 	if x != nil {
 		return x.HostCount
+	}
+	return 0
+}
+
+func (x *GetCommitResponse) GetCanaryHosts() uint32 {
+	if x != nil {
+		return x.CanaryHosts
+	}
+	return 0
+}
+
+func (x *GetCommitResponse) GetLiveCanaryHosts() uint32 {
+	if x != nil {
+		return x.LiveCanaryHosts
 	}
 	return 0
 }
@@ -4298,7 +4315,10 @@ type ServiceStatus struct {
 	// counts are then about the running rollout's stage or else about every host, each on the stable build of its own stage.
 	Stages []*StageStatus `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	// Why the forge may lack statuses or pull requests.
-	ForgeTrouble  string `protobuf:"bytes,250,opt,name=forge_trouble,json=forgeTrouble,proto3" json:"forge_trouble,omitempty"`
+	ForgeTrouble string         `protobuf:"bytes,250,opt,name=forge_trouble,json=forgeTrouble,proto3" json:"forge_trouble,omitempty"`
+	Health       *ServiceHealth `protobuf:"bytes,190,opt,name=health,proto3" json:"health,omitempty"`
+	// The train waits for somebody to merge a fix.
+	NeedsFix      bool `protobuf:"varint,191,opt,name=needs_fix,json=needsFix,proto3" json:"needs_fix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4515,6 +4535,162 @@ func (x *ServiceStatus) GetForgeTrouble() string {
 	return ""
 }
 
+func (x *ServiceStatus) GetHealth() *ServiceHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetNeedsFix() bool {
+	if x != nil {
+		return x.NeedsFix
+	}
+	return false
+}
+
+// Whether a service is up, whichever releases its hosts run. It is about the hosts that count, in every stage.
+type ServiceHealth struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Hosts   uint32                 `protobuf:"varint,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Healthy uint32                 `protobuf:"varint,2,opt,name=healthy,proto3" json:"healthy,omitempty"`
+	// The hosts on which nothing healthy runs, because the program fails or cannot be started. A host that is merely switching or
+	// fetching is not among them, and nor is one whose stage has no stable release yet.
+	Down *SomeHosts `protobuf:"bytes,3,opt,name=down,proto3" json:"down,omitempty"`
+	// The hosts that are healthy on an earlier release, because the stable one has failed there.
+	FallenBack *SomeHosts `protobuf:"bytes,4,opt,name=fallen_back,json=fallenBack,proto3" json:"fallen_back,omitempty"`
+	Silent     *SomeHosts `protobuf:"bytes,5,opt,name=silent,proto3" json:"silent,omitempty"`
+	// The name and the error of one host that is down or, if there is none, that has fallen back.
+	Error         string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceHealth) Reset() {
+	*x = ServiceHealth{}
+	mi := &file_control_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceHealth) ProtoMessage() {}
+
+func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
+func (*ServiceHealth) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *ServiceHealth) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *ServiceHealth) GetHealthy() uint32 {
+	if x != nil {
+		return x.Healthy
+	}
+	return 0
+}
+
+func (x *ServiceHealth) GetDown() *SomeHosts {
+	if x != nil {
+		return x.Down
+	}
+	return nil
+}
+
+func (x *ServiceHealth) GetFallenBack() *SomeHosts {
+	if x != nil {
+		return x.FallenBack
+	}
+	return nil
+}
+
+func (x *ServiceHealth) GetSilent() *SomeHosts {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+func (x *ServiceHealth) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+type SomeHosts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// Up to 10.
+	Names         []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SomeHosts) Reset() {
+	*x = SomeHosts{}
+	mi := &file_control_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SomeHosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SomeHosts) ProtoMessage() {}
+
+func (x *SomeHosts) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
+func (*SomeHosts) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *SomeHosts) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *SomeHosts) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type StageStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -4531,7 +4707,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4543,7 +4719,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4556,7 +4732,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StageStatus) GetName() string {
@@ -4621,7 +4797,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4633,7 +4809,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4646,7 +4822,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -4725,7 +4901,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +4913,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,7 +4926,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -4796,7 +4972,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4808,7 +4984,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4821,7 +4997,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -4868,7 +5044,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4880,7 +5056,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4893,7 +5069,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -4957,7 +5133,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4969,7 +5145,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4982,7 +5158,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -5023,7 +5199,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5035,7 +5211,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5048,7 +5224,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -5083,7 +5259,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5095,7 +5271,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5108,7 +5284,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Flow) GetBuild() string {
@@ -5173,7 +5349,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5185,7 +5361,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5198,7 +5374,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -5232,7 +5408,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5244,7 +5420,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5257,7 +5433,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -5280,7 +5456,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5292,7 +5468,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5305,7 +5481,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -5337,7 +5513,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5349,7 +5525,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5362,7 +5538,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 type GetRosterRequest struct {
@@ -5373,7 +5549,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5385,7 +5561,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5398,7 +5574,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 type ObserveCommitsRequest struct {
@@ -5416,7 +5592,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5428,7 +5604,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5441,7 +5617,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -5491,7 +5667,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5503,7 +5679,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5516,7 +5692,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -5551,7 +5727,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5563,7 +5739,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5576,7 +5752,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -5626,7 +5802,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5638,7 +5814,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5651,7 +5827,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Change) GetCommit() string {
@@ -5676,7 +5852,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5688,7 +5864,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5701,7 +5877,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 // A culprit to revert. It is empty if there is none.
@@ -5722,7 +5898,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5734,7 +5910,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5747,7 +5923,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -5807,7 +5983,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5819,7 +5995,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5832,7 +6008,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -5886,7 +6062,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5898,7 +6074,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5911,7 +6087,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -5962,7 +6138,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5974,7 +6150,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5987,7 +6163,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -6030,7 +6206,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6042,7 +6218,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6055,7 +6231,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -6304,7 +6480,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xc0\x04\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\x91\x05\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
@@ -6314,7 +6490,9 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"live_hosts\x18\x06 \x01(\rR\tliveHosts\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\a \x01(\rR\thostCount\x12\x19\n" +
+	"host_count\x18\a \x01(\rR\thostCount\x12\"\n" +
+	"\fcanary_hosts\x18\xbe\x01 \x01(\rR\vcanaryHosts\x12+\n" +
+	"\x11live_canary_hosts\x18\xbf\x01 \x01(\rR\x0fliveCanaryHosts\x12\x19\n" +
 	"\bqueue_ms\x18\b \x01(\x03R\aqueueMs\x12\x19\n" +
 	"\bbuild_ms\x18\t \x01(\x03R\abuildMs\x12\x1f\n" +
 	"\vtransfer_ms\x18\n" +
@@ -6474,7 +6652,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xc9\b\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x9d\t\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -6504,7 +6682,20 @@ const file_control_proto_rawDesc = "" +
 	"\bincident\x18g \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\x12\x18\n" +
 	"\atraffic\x18F \x01(\tR\atraffic\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\x12$\n" +
-	"\rforge_trouble\x18\xfa\x01 \x01(\tR\fforgeTrouble\"\xcd\x01\n" +
+	"\rforge_trouble\x18\xfa\x01 \x01(\tR\fforgeTrouble\x124\n" +
+	"\x06health\x18\xbe\x01 \x01(\v2\x1b.fleetwave.v1.ServiceHealthR\x06health\x12\x1c\n" +
+	"\tneeds_fix\x18\xbf\x01 \x01(\bR\bneedsFix\"\xed\x01\n" +
+	"\rServiceHealth\x12\x14\n" +
+	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
+	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
+	"\x04down\x18\x03 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x04down\x128\n" +
+	"\vfallen_back\x18\x04 \x01(\v2\x17.fleetwave.v1.SomeHostsR\n" +
+	"fallenBack\x12/\n" +
+	"\x06silent\x18\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x06silent\x12\x14\n" +
+	"\x05error\x18\x06 \x01(\tR\x05error\"7\n" +
+	"\tSomeHosts\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xcd\x01\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12!\n" +
@@ -6715,7 +6906,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -6782,239 +6973,245 @@ var file_control_proto_goTypes = []any{
 	(*StatusRequest)(nil),               // 62: fleetwave.v1.StatusRequest
 	(*StatusResponse)(nil),              // 63: fleetwave.v1.StatusResponse
 	(*ServiceStatus)(nil),               // 64: fleetwave.v1.ServiceStatus
-	(*StageStatus)(nil),                 // 65: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 66: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 67: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 68: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 69: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 70: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 71: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 72: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 73: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 74: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 75: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 76: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 77: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 78: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 79: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 80: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 81: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 82: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 83: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 84: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 85: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 86: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 87: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 88: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 89: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 90: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 91: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	(*Service)(nil),                     // 92: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 93: fleetwave.v1.Stamp
-	(*Selector)(nil),                    // 94: fleetwave.v1.Selector
-	(*Release)(nil),                     // 95: fleetwave.v1.Release
-	(*Stage)(nil),                       // 96: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 97: fleetwave.v1.Signed
-	(*Node)(nil),                        // 98: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 99: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 100: fleetwave.v1.Commit
-	(Role)(0),                           // 101: fleetwave.v1.Role
-	(*Limits)(nil),                      // 102: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 103: fleetwave.v1.Incident
-	(*CanaryRun)(nil),                   // 104: fleetwave.v1.CanaryRun
-	(*Proposal)(nil),                    // 105: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 106: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 107: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 108: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 109: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 110: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 111: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 112: fleetwave.v1.ListProvidersResponse
+	(*ServiceHealth)(nil),               // 65: fleetwave.v1.ServiceHealth
+	(*SomeHosts)(nil),                   // 66: fleetwave.v1.SomeHosts
+	(*StageStatus)(nil),                 // 67: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 68: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 69: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 70: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 71: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 72: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 73: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 74: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 75: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 76: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 77: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 78: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 79: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 80: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 81: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 82: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 83: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 84: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 85: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 86: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 87: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 88: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 89: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 90: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 91: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 92: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 93: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	(*Service)(nil),                     // 94: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 95: fleetwave.v1.Stamp
+	(*Selector)(nil),                    // 96: fleetwave.v1.Selector
+	(*Release)(nil),                     // 97: fleetwave.v1.Release
+	(*Stage)(nil),                       // 98: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 99: fleetwave.v1.Signed
+	(*Node)(nil),                        // 100: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 101: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 102: fleetwave.v1.Commit
+	(Role)(0),                           // 103: fleetwave.v1.Role
+	(*Limits)(nil),                      // 104: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 105: fleetwave.v1.Incident
+	(*CanaryRun)(nil),                   // 106: fleetwave.v1.CanaryRun
+	(*Proposal)(nil),                    // 107: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 108: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 109: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 110: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 111: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 112: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 113: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 114: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	92,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	94,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	93,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	95,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	88,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	92,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	90,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	94,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	65,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	67,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	94,  // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	95,  // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	95,  // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	95,  // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	96,  // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	96,  // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	97,  // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	97,  // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	97,  // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	98,  // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	16,  // 16: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	97,  // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	98,  // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	99,  // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	99,  // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	100, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	101, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 20: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	100, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	102, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	35,  // 22: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	100, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	102, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	36,  // 24: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	100, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	94,  // 26: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	102, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	96,  // 26: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	43,  // 27: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	98,  // 28: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	100, // 28: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	44,  // 29: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 30: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	89,  // 31: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	101, // 32: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	94,  // 33: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	102, // 34: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	91,  // 31: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	103, // 32: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	96,  // 33: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	104, // 34: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	52,  // 35: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	93,  // 36: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	98,  // 37: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	95,  // 36: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	100, // 37: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
 	2,   // 38: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	98,  // 39: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	100, // 39: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
 	64,  // 40: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	93,  // 41: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	99,  // 42: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	69,  // 43: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	70,  // 44: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	72,  // 45: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	95,  // 41: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	101, // 42: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	71,  // 43: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	72,  // 44: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	74,  // 45: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
 	19,  // 46: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	68,  // 47: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	67,  // 48: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	100, // 49: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	100, // 50: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	103, // 51: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	65,  // 52: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	66,  // 53: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	93,  // 54: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	104, // 55: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	69,  // 56: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	72,  // 57: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	71,  // 58: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	69,  // 59: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	98,  // 60: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	97,  // 61: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	100, // 62: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	90,  // 63: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	91,  // 64: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	92,  // 65: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	100, // 66: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	81,  // 67: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	92,  // 68: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	81,  // 69: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	105, // 70: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	105, // 71: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	4,   // 72: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 73: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 74: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 75: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 76: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 77: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 78: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 79: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 80: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 81: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 82: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 83: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 84: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 85: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 86: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 87: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 88: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 89: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 90: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	39,  // 91: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	38,  // 92: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	37,  // 93: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	41,  // 94: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	45,  // 95: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	47,  // 96: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	46,  // 97: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	106, // 98: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	107, // 99: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	49,  // 100: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	50,  // 101: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	56,  // 102: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	58,  // 103: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	57,  // 104: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	57,  // 105: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	53,  // 106: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	55,  // 107: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	59,  // 108: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	61,  // 109: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	62,  // 110: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	62,  // 111: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	73,  // 112: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	108, // 113: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	109, // 114: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	74,  // 115: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	77,  // 116: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 117: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	76,  // 118: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	78,  // 119: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	79,  // 120: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	85,  // 121: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	87,  // 122: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	82,  // 123: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	84,  // 124: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 125: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 126: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 127: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 128: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 129: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 130: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 131: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 132: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 133: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 134: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	110, // 135: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	99,  // 136: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	99,  // 137: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 138: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	99,  // 139: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 140: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	99,  // 141: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	99,  // 142: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 143: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	40,  // 144: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,   // 145: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 146: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	42,  // 147: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	98,  // 148: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	48,  // 149: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 150: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 151: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	111, // 152: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 153: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	51,  // 154: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 155: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	59,  // 156: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 157: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 158: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	54,  // 159: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 160: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	60,  // 161: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 162: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	63,  // 163: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	63,  // 164: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	75,  // 165: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	112, // 166: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	75,  // 167: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	75,  // 168: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	97,  // 169: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 170: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 171: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 172: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	80,  // 173: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	86,  // 174: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 175: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	83,  // 176: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 177: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	125, // [125:178] is the sub-list for method output_type
-	72,  // [72:125] is the sub-list for method input_type
-	72,  // [72:72] is the sub-list for extension type_name
-	72,  // [72:72] is the sub-list for extension extendee
-	0,   // [0:72] is the sub-list for field type_name
+	70,  // 47: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	69,  // 48: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	102, // 49: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	102, // 50: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	105, // 51: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	67,  // 52: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	65,  // 53: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	66,  // 54: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	66,  // 55: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	66,  // 56: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	68,  // 57: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	95,  // 58: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	106, // 59: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	71,  // 60: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	74,  // 61: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	73,  // 62: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	71,  // 63: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	100, // 64: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	99,  // 65: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	102, // 66: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	92,  // 67: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	93,  // 68: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	94,  // 69: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	102, // 70: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	83,  // 71: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	94,  // 72: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	83,  // 73: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	107, // 74: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	107, // 75: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	4,   // 76: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 77: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 78: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 79: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 80: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 81: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 82: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 83: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 84: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 85: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 86: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 87: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 88: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 89: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 90: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 91: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 92: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 93: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 94: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	39,  // 95: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	38,  // 96: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	37,  // 97: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	41,  // 98: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	45,  // 99: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	47,  // 100: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	46,  // 101: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	108, // 102: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	109, // 103: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	49,  // 104: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	50,  // 105: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	56,  // 106: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	58,  // 107: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	57,  // 108: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	57,  // 109: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	53,  // 110: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	55,  // 111: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	59,  // 112: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	61,  // 113: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	62,  // 114: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	62,  // 115: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	75,  // 116: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	110, // 117: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	111, // 118: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	76,  // 119: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	79,  // 120: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 121: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	78,  // 122: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	80,  // 123: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	81,  // 124: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	87,  // 125: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	89,  // 126: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	84,  // 127: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	86,  // 128: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 129: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 130: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 131: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 132: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 133: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 134: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 135: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 136: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 137: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 138: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	112, // 139: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	101, // 140: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	101, // 141: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 142: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	101, // 143: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 144: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	101, // 145: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	101, // 146: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 147: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	40,  // 148: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,   // 149: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 150: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	42,  // 151: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	100, // 152: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	48,  // 153: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 154: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 155: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	113, // 156: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 157: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	51,  // 158: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 159: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	59,  // 160: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 161: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 162: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	54,  // 163: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 164: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	60,  // 165: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 166: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	63,  // 167: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	63,  // 168: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	77,  // 169: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	114, // 170: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	77,  // 171: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	77,  // 172: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	99,  // 173: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 174: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 175: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 176: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	82,  // 177: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	88,  // 178: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 179: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	85,  // 180: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 181: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	129, // [129:182] is the sub-list for method output_type
+	76,  // [76:129] is the sub-list for method input_type
+	76,  // [76:76] is the sub-list for extension type_name
+	76,  // [76:76] is the sub-list for extension extendee
+	0,   // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -7031,7 +7228,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   89,
+			NumMessages:   91,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

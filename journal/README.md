@@ -133,3 +133,4 @@ day and a 10 GB program.
 | [containers](containers.md) | Where an image's owners and links live, how a permit holds through runc, and users and limits for every program. |
 | [turns-and-counts](turns-and-counts.md) | Bounding how many hosts switch at once without weakening a rollback, and taking hosts out of the count safely. |
 | [stages](stages.md) | Stages are parts of one service with one goal, so that bytes, permits and a withdrawal need nothing new. |
+| [what-is-wrong-now](what-is-wrong-now.md) | One diagnosis for `status`, `doctor` and the dashboard, made by the client so that it needs no leader. |

@@ -124,18 +124,24 @@ func ChangedSettings(from, to *api.Run) (keys []string) {
 
 // DescribeRelease says what a release brings to hosts that run another, which may be nil.
 func DescribeRelease(r, before *api.Release) string {
-	text := "build " + Short(r.GetBuild())
+	build := "build " + Short(r.GetBuild())
 	if before == nil {
-		return text
+		return build
 	}
-	switch changed := strings.Join(ChangedSettings(before.Run, r.GetRun()), ", "); {
-	case changed == "":
-		return text
-	case r.GetBuild() == before.Build:
-		return fmt.Sprintf("new settings (%s) on the same %s", changed, text)
-	default:
-		return fmt.Sprintf("%s with new settings (%s)", text, changed)
+	return DescribeDifference(build, "new", r.GetBuild() == before.Build, ChangedSettings(before.Run, r.GetRun()))
+}
+
+// DescribeDifference adds the keys of the settings that differ to the description of a build. They come first if nothing else
+// differs. The word for the settings is "new" or "the earlier".
+func DescribeDifference(build, which string, sameBuild bool, changed []string) string {
+	settings := fmt.Sprintf("%s settings (%s)", which, strings.Join(changed, ", "))
+	switch {
+	case len(changed) == 0:
+		return build
+	case sameBuild:
+		return settings + " on the same " + build
 	}
+	return build + " with " + settings
 }
 
 // DescribeVariables returns each variable of the settings in words, under a key such as "env.MODE" or, for an override,

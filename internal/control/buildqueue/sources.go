@@ -45,6 +45,9 @@ func (q *Queue) BranchReadMsAgo(at *api.Stamp, svc *state.Service) *int64 {
 	return nil
 }
 
+// NoBuilder is the problem of every service with a source, while no builder calls the leader.
+const NoBuilder = "no builder is working, so no commit is seen or built: start `fleetwave builder`"
+
 // SourceProblem says why a service's new commits may be going unnoticed, or is empty. Without it, such a service would
 // look just like one whose branch is quiet.
 func (q *Queue) SourceProblem(now time.Duration, svc *state.Service) string {
@@ -52,7 +55,7 @@ func (q *Queue) SourceProblem(now time.Duration, svc *state.Service) string {
 	case svc.Spec.GetSource() == nil || svc.Deleted:
 		return ""
 	case now > max(q.lastCall, q.termBegan)+builderSilence:
-		return "no builder is working, so no commit is seen or built: start `fleetwave builder`"
+		return NoBuilder
 	case e.message != "" && now <= e.at+builderSilence:
 		return fmt.Sprintf("%s cannot follow the branch, so check the service's source and that builder's access: %s",
 			e.builder, e.message)

@@ -70,12 +70,7 @@ func (b *bake) worseThanControl() string { return cmp.Or(b.failedComparison(), b
 
 // exampleHost names one of the hosts for a message. It prefers one that has reported an error, and quotes that.
 func (b *bake) exampleHost(hosts *roaring.Bitmap) string {
-	for host := range roaring.Values(hosts) {
-		if message := b.reports.hostError(b.service, host); message != "" {
-			return b.state.Host(host).Name + ": " + message
-		}
-	}
-	return "for example " + b.state.Host(hosts.Minimum()).Name
+	return cmp.Or(b.firstError(b.service, hosts), "for example "+b.state.Host(hosts.Minimum()).Name)
 }
 
 // startTimeout is how long the release's program may take to become ready.

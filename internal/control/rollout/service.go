@@ -52,11 +52,13 @@ type decision struct {
 type wait struct {
 	what string        // completes the sentence "Waiting for ..."
 	ends time.Duration // the fleet time by which it will be over, or zero if that is unknown
+	// needsFix means that it will not end until somebody merges a fix.
+	needsFix bool
 }
 
 func waitf(format string, args ...any) wait { return wait{what: fmt.Sprintf(format, args...)} }
 
-func (w wait) until(at time.Duration) wait { return wait{w.what, at} }
+func (w wait) until(at time.Duration) wait { return wait{w.what, at, w.needsFix} }
 
 // A Proposal is a command on its way to the log.
 type Proposal struct {

@@ -61,6 +61,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 
 		PendingSettings: svc.PendingSettings(), Overdue: live.rollbacks.overdueHosts(), LacksHosts: live.train.hostShortage(svc),
 		Canaries: live.canaries.status(svc), Stages: s.Stages(svc), ForgeTrouble: svc.Forge.GetTrouble(),
+		Health: s.health(svc), NeedsFix: live.waiting.needsFix,
 		Incident: proto.CloneOf(cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), svc.Incident(api.Incident_KIND_BUILDS))),
 	}
 	if status.Rollout != nil {
@@ -107,6 +108,49 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		status.Regions = append(status.Regions, rs)
 	}
 	return status
+}
+
+// health says whether a service is up.
+func (s statusReader) health(svc *state.Service) *api.ServiceHealth {
+	counted := s.state.Counted(svc)
+	withAny := func(kind api.Fact_Kind) *roaring.Bitmap { return s.reports.hostsWithAny(svc.Name(), kind) }
+	healthy := roaring.And(counted, withAny(api.Fact_KIND_HEALTHY))
+	down, fallenBack := roaring.New(), roaring.New()
+	for stage := range svc.Stages {
+		if stable := svc.StableIn(stage); stable != nil {
+			hosts := roaring.And(counted, s.state.HostsIn(svc, stage))
+			down.Or(roaring.AndNot(hosts, healthy))
+			hosts.And(s.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, stable.Rollout))
+			fallenBack.Or(roaring.AndNot(hosts, s.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, stable.Id)))
+		}
+	}
+	if down.And(s.reports.Present()); !down.IsEmpty() {
+		// A host that serves without being healthy is failing its checks.
+		down.And(roaring.FastOr(withAny(api.Fact_KIND_FAILURES), withAny(api.Fact_KIND_BLOCKED), withAny(api.Fact_KIND_SERVES)))
+	}
+	if fallenBack.And(healthy); svc.Running() != nil {
+		fallenBack.Clear() // They may be healthy on the rollout's release.
+	}
+
+	some := func(hosts *roaring.Bitmap) *api.SomeHosts {
+		return &api.SomeHosts{Count: uint32(count(hosts)), Names: s.someNames(hosts)}
+	}
+	health := &api.ServiceHealth{
+		Hosts: uint32(count(counted)), Healthy: uint32(count(healthy)),
+		Down: some(down), FallenBack: some(fallenBack), Silent: some(roaring.AndNot(counted, s.reports.Present())),
+	}
+	health.Error = cmp.Or(s.firstError(svc.Name(), down), s.firstError(svc.Name(), fallenBack))
+	return health
+}
+
+// firstError returns the name and the error of the first of some hosts that reports one, or is empty.
+func (t *term) firstError(service string, hosts *roaring.Bitmap) string {
+	for host := range roaring.Values(hosts) {
+		if message := t.reports.hostError(service, host); message != "" {
+			return t.state.Host(host).Name + ": " + message
+		}
+	}
+	return ""
 }
 
 // hostSets sorts the members of a service, other than its canaries, by how far they have come with one release.

@@ -210,13 +210,13 @@ func whyNotReady(svc *state.Service, e *state.Entry, gated bool) wait {
 		return waitf("the build of commit %s to be in stores of %d regions", fleet.Short(e.Id), state.ReadyRegions)
 	}
 	what := fmt.Sprintf("a commit that fixes %s (%s)", fleet.Short(fault.Id), fault.Subject)
+	pending := svc.PendingSettings()
 	if refusal, _, _ := strings.Cut(fault.Revert.GetRefusal(), "\n"); refusal != "" {
-		return waitf("%s, which was not reverted: %s", what, refusal)
+		what += ", which was not reverted: " + refusal
+	} else if pending != nil && pending.WithdrawnWith == "" && fault.CulpritBecause == "" && fault.Status != state.BuildFailed {
+		what += " or, if the new settings that it failed under are at fault, for `fleetwave apply --retry` with better ones"
 	}
-	if pending := svc.PendingSettings(); pending != nil && pending.WithdrawnWith == "" && fault.CulpritBecause == "" && fault.Status != state.BuildFailed {
-		return waitf("%s or, if the new settings that it failed under are at fault, for `fleetwave apply --retry` with better ones", what)
-	}
-	return waitf("%s", what)
+	return wait{what: what, needsFix: true}
 }
 
 // prefetchNext returns the command that has hosts fetch the next rollout's build during this one, or nil. An early choice

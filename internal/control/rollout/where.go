@@ -84,7 +84,9 @@ func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	where := s.Stage(now, svc, c)
 	c = where.Commit
 	where.Commit, where.ForgeTrouble = proto.CloneOf(c), svc.Forge.GetTrouble()
-	where.HostCount, where.LiveHosts = uint32(count(s.state.Members(svc))), uint32(count(s.hostsRunning(svc, c)))
+	live, canaries := s.hostsRunning(svc, c), s.state.Canaries(svc)
+	where.HostCount, where.LiveHosts = uint32(count(s.state.Members(svc))), uint32(count(live))
+	where.CanaryHosts, where.LiveCanaryHosts = uint32(count(canaries)), uint32(live.AndCardinality(canaries))
 	carrier := runningCarrier(svc, c)
 	if c.ShippedIn != "" {
 		_, carrier, _ = s.state.FindRollout(c.ShippedIn)

@@ -16,7 +16,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/tail"
@@ -202,9 +201,9 @@ func (p *process) exitError() error {
 	wait.Sleep(p.outputClosed, lastOutputWait)
 	switch cause, last := p.output.Cause(), strings.TrimSpace(p.output.LastLine()); {
 	case cause != "" && cause != last:
-		return fmt.Errorf("%w, after writing %q and last %q", err, fleet.Clip(cause, quotedBytes), fleet.Clip(last, quotedBytes/3))
+		return fmt.Errorf("%w, after writing %q and last %q", err, tail.Shorten(cause, quotedBytes), tail.Shorten(last, quotedBytes/3))
 	case last != "":
-		return fmt.Errorf("%w, after writing %q", err, fleet.Clip(last, quotedBytes))
+		return fmt.Errorf("%w, after writing %q", err, tail.Shorten(last, quotedBytes))
 	}
 	return err
 }

@@ -14,6 +14,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
+// maxSubjectWidth is how much of a commit's subject a list shows.
+const maxSubjectWidth = 50
+
 // commitPoll is how often `where --wait` asks for the commit's stage.
 const commitPoll = 250 * time.Millisecond
 
@@ -114,7 +117,7 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	if found.ForgeTrouble != "" {
 		t.add("Forge", found.ForgeTrouble)
 	}
-	t.addf("Live on", "%d of %s", found.LiveHosts, count(found.HostCount, "host"))
+	t.add("Live on", liveOn(found))
 	t.addf("Time", "%s queued, %s building, %s transferring, %s starting, %s baking",
 		millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
 	a.printf("%s", t)
@@ -127,6 +130,15 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 		}
 		a.printf("\nSee `fleetwave logs build %[1]s`. If the commit is not at fault, run `fleetwave rebuild %[1]s`.", which)
 	}
+}
+
+// liveOn counts the canaries apart, since they are busy with other builds even when all is well.
+func liveOn(found *api.GetCommitResponse) string {
+	text := fmt.Sprintf("%d of %s", found.LiveHosts-found.LiveCanaryHosts, count(found.HostCount-found.CanaryHosts, "host"))
+	if found.CanaryHosts > 0 {
+		text += fmt.Sprintf(", not counting the %d that are canaries", found.CanaryHosts)
+	}
+	return text
 }
 
 func addCommitList(t *table, label string, commits []*api.Commit) {
@@ -176,9 +188,9 @@ func (a *app) commitsCommand() *cobra.Command {
 			}
 			t := newTable("COMMIT", "SEEN", "BUILD", "SUBJECT", "STATE")
 			for _, c := range list.Commits {
-				t.add(short(c.Id), when(c.Seen), short(c.Build), fmt.Sprintf("%.50s", c.Subject), commitState(c, bars[c.Build]))
+				t.add(short(c.Id), briefly(c.Seen), short(c.Build), shorten(c.Subject, min(maxSubjectWidth, screenColumns()/3)), commitState(c, bars[c.Build]))
 			}
-			return a.showf(list, "%s", t)
+			return a.showf(list, "%s", t.oneLineEach("`fleetwave where COMMIT`", "BUILD"))
 		}))
 	limitFlag(c, &limit, 20)
 	return a.onService(c)
@@ -189,7 +201,7 @@ func commitState(c *api.Commit, barredBecause string) string {
 	case c.Dropped:
 		return "dropped by a force push"
 	case c.RevertedBy != "" && c.CulpritBecause != "":
-		return fmt.Sprintf("culprit, reverted by %s: %s", short(c.RevertedBy), c.CulpritBecause)
+		return "culprit, reverted by " + short(c.RevertedBy)
 	case c.RevertedWith != "":
 		return fmt.Sprintf("reverted by %s with the culprit %s: land it again", short(c.RevertedBy), short(c.RevertedWith))
 	case c.RevertedBy != "":
@@ -197,11 +209,11 @@ func commitState(c *api.Commit, barredBecause string) string {
 	case c.Ignored:
 		return "ignored: it changes nothing under source.paths"
 	case c.CulpritBecause != "" && c.Revert.GetRefusal() != "":
-		return "culprit, not reverted (`fleetwave where` says why): " + c.CulpritBecause
+		return "culprit, not reverted " + certainty(c)
 	case c.CulpritBecause != "" && c.Revert.GetProposal().GetUrl() != "":
-		return fmt.Sprintf("culprit, revert proposed in %s: %s", c.Revert.Proposal.Url, c.CulpritBecause)
+		return "culprit, revert proposed in " + c.Revert.Proposal.Url
 	case c.CulpritBecause != "":
-		return "culprit: " + c.CulpritBecause
+		return "culprit " + certainty(c)
 	case c.ShippedIn != "":
 		return fmt.Sprintf("shipped in %s, after %s", c.ShippedIn, between(c.Seen, c.Shipped))
 	case len(c.Without) > 0 && len(c.FailedOn) > 0:
@@ -221,6 +233,14 @@ func commitState(c *api.Commit, barredBecause string) string {
 	default:
 		return "not built yet"
 	}
+}
+
+// certainty says how sure it is that a culprit is one.
+func certainty(c *api.Commit) string {
+	if len(c.CulpritProvedBy) == 0 {
+		return "(likely; it had no trial)"
+	}
+	return "(it failed its trial)"
 }
 
 func canaryResult(run *api.CanaryRun) string {

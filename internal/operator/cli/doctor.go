@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -10,15 +9,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/operator/diagnosis"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
@@ -47,8 +48,15 @@ const (
 	fine    = "ok"
 	note    = "note"    // a guarantee is weaker than it could be, but rollouts work
 	warning = "warning" // rollouts may stop later
-	problem = "PROBLEM" // rollouts cannot succeed now
+	problem = "PROBLEM" // a service is down, or rollouts cannot succeed now
 )
+
+func levelOf(p diagnosis.Problem) string {
+	if p.Grave {
+		return problem
+	}
+	return warning
+}
 
 // A checkup is one run of doctor. Each of its methods checks one part of the fleet, and adds findings.
 type checkup struct {
@@ -68,16 +76,22 @@ func (a *app) doctorCommand() *cobra.Command {
 				return err
 			}
 			c := &checkup{app: a}
+			asked := clock.Wall()
+			survey := diagnosis.TakeSurvey(ctx, a.id, probeTimeout)
+			var status *api.StatusResponse
+			if survey.Leader != nil {
+				status, _ = c.client.GetStatus(ctx, &api.StatusRequest{})
+			}
+			c.problems(diagnosis.Diagnose(survey, status.GetServices()))
 			c.credentials()
 			if dataDir != "" {
 				c.disk(dataDir)
 			}
-			if leader := c.controllers(ctx); leader != nil {
-				c.servers(ctx, leader)
-				status, _ := c.client.GetStatus(ctx, &api.StatusRequest{})
-				c.services(status.GetServices())
+			c.controllers(survey, asked)
+			if survey.Leader != nil {
+				c.servers(ctx, survey)
 				c.containment(ctx, hostName)
-				c.hosts(ctx, leader, status.GetServices())
+				c.hosts(ctx, survey.Leader, status.GetServices())
 			}
 
 			t := newTable()
@@ -94,6 +108,17 @@ func (a *app) doctorCommand() *cobra.Command {
 	cmd.Flags().StringVar(&hostName, "host", "", "check the containment of programs on this `host` only (default: the first "+
 		strconv.Itoa(maxHostsAsked)+" hosts)")
 	return cmd
+}
+
+// problems reports what status and the dashboard show too. The other checks look for what may go wrong later.
+func (c *checkup) problems(problems []diagnosis.Problem) {
+	for _, p := range problems {
+		text := strings.TrimSpace(p.Title + ". " + p.Detail)
+		if p.Next != "" {
+			text += " Next: " + p.Next
+		}
+		c.find(levelOf(p), p.Subject, "%s", text)
+	}
 }
 
 func (c *checkup) credentials() {
@@ -144,58 +169,30 @@ func probeAll[T any](
 	return answers, errs
 }
 
-// controllers checks each controller and the majority. It returns the leader's answer, or nil if there is no leader.
-func (c *checkup) controllers(ctx context.Context) (leader *api.DescribeResponse) {
-	nodes := c.id.Servers(api.Role_ROLE_CONTROLLER)
-	asked := clock.Wall()
-	answers, errs := probeAll(ctx, probeTimeout, nodes, c.describeController)
-
-	voting := 0
-	for i, n := range nodes {
-		switch d := answers[i]; {
-		case connect.CodeOf(errs[i]) == connect.CodeUnauthenticated, connect.CodeOf(errs[i]) == connect.CodePermissionDenied:
-			c.find(problem, n.Name, "it rejects these credentials: %s", client.Message(errs[i]))
-			return nil
-		case errs[i] != nil:
-			c.find(warning, n.Name, "%s: check that it runs, and that its port is open", client.Message(errs[i]))
+// controllers lists the controllers that work, and checks their clocks against the time at which they were asked.
+func (c *checkup) controllers(survey *diagnosis.Survey, asked time.Time) {
+	for _, n := range survey.Controllers {
+		switch {
+		case n.Err != nil:
 			continue
-		case d.WaitingBecause != "":
-			c.find(warning, n.Name, "it does not vote yet: %s", d.WaitingBecause)
-		case !slices.Contains(d.Voters, n.Name):
-			c.find(warning, n.Name, "it has no vote: give it one with `fleetwave controllers promote %s`", n.Name)
-		case d.IsLeader:
-			c.find(fine, n.Name, "leads, in term %d", d.Term)
-			if d.UnsecuredBecause != "" {
-				c.find(problem, n.Name, "%s", d.UnsecuredBecause)
-			}
-			voting++
-			if d.Term > leader.GetTerm() {
-				leader = d
-			}
-		default:
+		case n.Votes() && n.Answer.IsLeader:
+			c.find(fine, n.Name, "leads, in term %d", n.Answer.Term)
+		case n.Votes():
 			c.find(fine, n.Name, "votes")
-			voting++
 		}
-		if skew := time.UnixMilli(answers[i].WallUnixMs).Sub(asked).Abs(); skew > maxSkew {
+		if skew := time.UnixMilli(n.Answer.WallUnixMs).Sub(asked).Abs(); skew > maxSkew {
 			c.find(warning, n.Name, "its clock and this machine's differ by %s: run NTP on both", duration(skew))
 		}
 	}
-	voters := cmp.Or(len(leader.GetVoters()), len(nodes))
-	switch majority := voters/2 + 1; {
-	case leader == nil && voting < majority:
-		c.find(problem, "majority", "%d of %d controllers vote, and a majority is %d. Hosts keep running, but nothing can "+
-			"change. Start the others or, if they are gone for good, see `fleetwave restore --help`", voting, voters, majority)
-	case leader == nil:
-		c.find(problem, "majority", "no controller leads: if that lasts, check that they can reach each other")
-	case voting <= majority:
+	if len(survey.Leader.GetVoters()) > 0 && len(survey.Leader.Voters) < 3 {
 		c.find(warning, "majority", "the loss of one more controller would stop all rollouts")
 	}
-	return leader
 }
 
-func (c *checkup) servers(ctx context.Context, leader *api.DescribeResponse) {
-	nodes := slices.DeleteFunc(slices.Clone(leader.Servers),
-		func(n *api.Node) bool { return n.Role == api.Role_ROLE_CONTROLLER })
+// servers lists where relays and stores work, and checks that they can be reached from here.
+func (c *checkup) servers(ctx context.Context, survey *diagnosis.Survey) {
+	nodes := slices.DeleteFunc(slices.Clone(survey.Leader.Servers),
+		func(n *api.Node) bool { return !slices.Contains(survey.Leader.Linked, n.Name) })
 	_, errs := probeAll(ctx, probeTimeout, nodes, func(ctx context.Context, n *api.Node) (any, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.Address)
 		if err != nil {
@@ -203,43 +200,16 @@ func (c *checkup) servers(ctx context.Context, leader *api.DescribeResponse) {
 		}
 		return nil, conn.Close()
 	})
-	regions := map[api.Role]map[string]bool{api.Role_ROLE_RELAY: {}, api.Role_ROLE_STORE: {}}
 	for i, n := range nodes {
-		if !slices.Contains(leader.Linked, n.Name) {
-			c.find(warning, n.Name, "it is not connected to the leader: start it, or run `fleetwave hosts retire %s`", n.Name)
-			continue
-		}
-		if working := regions[n.Role]; working != nil {
-			working[n.Region] = true
-		}
 		if errs[i] != nil {
 			c.find(warning, n.Name, "it is running, but cannot be reached from here (%v): check its --advertise, its --listen and the firewall", errs[i])
 		}
 	}
-	if working := slices.Sorted(maps.Keys(regions[api.Role_ROLE_STORE])); len(working) < 2 {
-		c.find(problem, "stores", "working in %s, but a build needs two: start `fleetwave store` in another region",
-			count(len(working), "region"))
-	} else {
-		c.find(fine, "stores", "working in %v", working)
+	if regions := survey.Regions(api.Role_ROLE_STORE); len(regions) >= state.ReadyRegions {
+		c.find(fine, "stores", "working in %v", regions)
 	}
-	if working := slices.Sorted(maps.Keys(regions[api.Role_ROLE_RELAY])); len(working) == 0 {
-		c.find(problem, "relays", "none is working, so no host can receive its goal: start `fleetwave relay` in each region")
-	} else {
-		c.find(fine, "relays", "working in %v", working)
-	}
-}
-
-func (c *checkup) services(services []*api.ServiceStatus) {
-	for _, s := range services {
-		if s.SourceTrouble != "" {
-			c.find(warning, s.Service, "%s", s.SourceTrouble)
-		}
-		if s.LacksHosts != "" {
-			c.find(problem, s.Service, "%s: mend them, or see `fleetwave hosts exclude`", s.LacksHosts)
-		}
-		if s.Incident != nil {
-			c.find(problem, s.Service, "there is an incident: %s", s.Incident.Reason)
-		}
+	if regions := survey.Regions(api.Role_ROLE_RELAY); len(regions) > 0 {
+		c.find(fine, "relays", "working in %v", regions)
 	}
 }
 
@@ -285,16 +255,13 @@ func (c *checkup) containment(ctx context.Context, name string) {
 }
 
 func (c *checkup) hosts(ctx context.Context, leader *api.DescribeResponse, services []*api.ServiceStatus) {
-	// Silent hosts block no rollout if they are excluded, or belong to no service.
-	harmless := len(services) > 0 && !slices.ContainsFunc(services, func(s *api.ServiceStatus) bool { return s.LacksHosts != "" })
 	switch silent := int(leader.HostCount) - int(leader.PresentHostCount); {
 	case leader.HostCount == 0:
 		c.find(warning, "hosts", "no host has enrolled: run `fleetwave agent` on each machine")
-	case silent > fleet.MayBeMissing(int(leader.HostCount)) && !harmless:
+	case len(services) == 0 && silent > fleet.MayBeMissing(int(leader.HostCount)):
 		c.find(problem, "hosts", "%d of %d are silent, which is too many for a rollout to succeed: start them, "+
-			"or see `fleetwave hosts exclude`",
-			silent, leader.HostCount)
-	default:
+			"or see `fleetwave hosts exclude`", silent, leader.HostCount)
+	case !slices.ContainsFunc(c.Findings, func(f finding) bool { return f.Subject == "hosts" }):
 		c.find(fine, "hosts", "%d of %d are present", leader.PresentHostCount, leader.HostCount)
 	}
 

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -153,7 +152,7 @@ func (a *app) printEnding(r *api.Rollout, view *progress) error {
 		a.printf("%s", describeEnding(r))
 		missing := r.Ending.Missing
 		for _, host := range missing[:min(len(missing), maxMissingShown)] {
-			a.printf("  missing: %s (%s)", host.Name, host.Reason)
+			a.printf("  not waited for: %s (%s)", host.Name, host.Reason)
 		}
 		if len(missing) > maxMissingShown {
 			a.printf("  and %d more: see `fleetwave show %s`", len(missing)-maxMissingShown, r.Id)
@@ -176,6 +175,9 @@ func describeEnding(r *api.Rollout) string {
 	}
 	text := fmt.Sprintf("Succeeded in %s: %d of %s healthy on %s.",
 		took, r.Ending.HealthyCount, count(r.HostCount, "host")+inStage(r), describeChange(r.Release, r.Previous))
+	if r.Ending.HealthyCount < r.HostCount {
+		text += "\nA rollout does not wait for the slowest 0.5% of its hosts. Those catch up by themselves."
+	}
 	if len(r.Ending.Ignored) > 0 {
 		text += "\n" + r.Ending.Reason + "."
 	}
@@ -194,7 +196,9 @@ func adviceAfterRollback(r *api.Rollout) string {
 		return "\nThe build may be shipped again. First repair or exclude the hosts that could not run it."
 	case cause == api.Cause_CAUSE_INCIDENT:
 		return "\nThe build may be shipped again. This is an incident: first mend whatever the stable build needs too."
-	case cause == api.Cause_CAUSE_VERDICT && r.SettingsOnly:
+	case cause == api.Cause_CAUSE_VERDICT && !r.SettingsOnly:
+		return "\nTo see what the program printed, run `fleetwave logs program " + r.Service + " --failing`."
+	case cause == api.Cause_CAUSE_VERDICT:
 		return "\nThe settings are held responsible, and not the build. If they need a new build, apply them again with --hold."
 	}
 	return ""
@@ -205,7 +209,7 @@ func describeChange(r, before *api.Release) string {
 	if before == nil {
 		return describeRelease(r)
 	}
-	return withSettings(describeRelease(r), "new", r.GetBuild() == before.Build, fleet.ChangedSettings(before.Run, r.GetRun()))
+	return fleet.DescribeDifference(describeRelease(r), "new", r.GetBuild() == before.Build, fleet.ChangedSettings(before.Run, r.GetRun()))
 }
 
 // describeReturn says what hosts get back when they leave a release for an earlier one, which may be nil.
@@ -213,19 +217,7 @@ func describeReturn(back, from *api.Release) string {
 	if back == nil {
 		return describeRelease(nil)
 	}
-	return withSettings(describeRelease(back), "the earlier", back.Build == from.GetBuild(), fleet.ChangedSettings(from.GetRun(), back.Run))
-}
-
-// withSettings adds the keys of the settings that differ to the description of a build. They come first if nothing else differs.
-func withSettings(build, which string, sameBuild bool, changed []string) string {
-	settings := fmt.Sprintf("%s settings (%s)", which, strings.Join(changed, ", "))
-	switch {
-	case len(changed) == 0:
-		return build
-	case sameBuild:
-		return settings + " with the same " + build
-	}
-	return build + " with " + settings
+	return fleet.DescribeDifference(describeRelease(back), "the earlier", back.Build == from.GetBuild(), fleet.ChangedSettings(from.GetRun(), back.Run))
 }
 
 func describeRelease(r *api.Release) string {

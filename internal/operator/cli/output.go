@@ -93,6 +93,15 @@ func between(from, to *api.Stamp) string {
 
 func when(at *api.Stamp) string { return time.UnixMilli(at.GetWallUnixMs()).Format(time.DateTime) }
 
+// briefly is like when, for a narrow column: it gives the time for today, and otherwise the day and the minute.
+func briefly(at *api.Stamp) string {
+	t := time.UnixMilli(at.GetWallUnixMs())
+	if t.Format(time.DateOnly) == time.Now().Format(time.DateOnly) {
+		return t.Format(time.TimeOnly)
+	}
+	return t.Format("Jan _2 15:04")
+}
+
 func count[N int | uint32](n N, noun string) string {
 	if n != 1 {
 		noun += "s"

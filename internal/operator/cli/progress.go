@@ -16,14 +16,17 @@ import (
 )
 
 const (
-	// When the output is not a terminal, a line is printed for each new wave, for any other change at most every
-	// minLineGap, and at least every maxLineGap.
-	minLineGap = time.Second
-	maxLineGap = 15 * time.Second
+	// When the output is not a terminal, a line is printed for each new wave and when the status goes stale, for any other
+	// change at most every minLineGap, and at least every maxLineGap.
+	minLineGap = 10 * time.Second
+	maxLineGap = time.Minute
 	// redrawGap bounds how often a terminal is redrawn.
 	redrawGap = 50 * time.Millisecond
 	// rateWindow is the period over which the transfer rate is averaged.
-	rateWindow = 3 * time.Second
+	rateWindow = 5 * time.Second
+	// The time left is estimated only once this share of the bytes has arrived. A swarm starts slowly, so an earlier estimate
+	// would be far too long.
+	shareBeforeEstimate = 0.1
 )
 
 // A progress shows a running rollout: redrawn in place on a terminal, and as plain lines anywhere else. It is safe for
@@ -41,11 +44,12 @@ type progress struct {
 	age     time.Duration // how long the relay had not heard from the leader when it sent status
 	samples []sample      // the bytes that hosts had, over the last rateWindow
 
-	// When the last line was printed, what it said, and how many waves were open then.
-	shown     time.Time
-	shownText string
-	shownWave int
-	drawn     int // lines on the terminal that the next drawing replaces
+	// When the last line was printed, what it said, how many waves were open then, and whether the status was stale.
+	shown      time.Time
+	shownText  string
+	shownWave  int
+	shownStale bool
+	drawn      int // lines on the terminal that the next drawing replaces
 }
 
 type sample struct {
@@ -142,22 +146,28 @@ func (p *progress) show() {
 		}
 		return
 	}
-	text, wave := p.plainLine(), len(p.status.Rollout.Waves)
-	if wave != p.shownWave || since >= maxLineGap || since >= minLineGap && text != p.shownText {
+	text, wave, stale := p.plainLine(), len(p.status.Rollout.Waves), p.age > fleet.LinkTimeout
+	if wave != p.shownWave || stale != p.shownStale || since >= maxLineGap || since >= minLineGap && text != p.shownText {
 		p.shown = p.now()
-		p.shownText, p.shownWave = text, wave
-		fmt.Fprintf(p.out, "%6.1fs  %s\n", p.now().Sub(p.began).Seconds(), printable(text))
+		p.shownText, p.shownWave, p.shownStale = text, wave, stale
+		t := newTable()
+		t.add(fmt.Sprintf("%6.1fs", p.now().Sub(p.began).Seconds()), printable(text))
+		fmt.Fprintln(p.out, t)
 	}
 }
 
+// plainLine says what a rollout waits for only if it has stopped moving. Otherwise the counts say enough.
 func (p *progress) plainLine() string {
-	c := p.status.Counts
-	parts := []string{fmt.Sprintf("%s: %d/%d hosts have the build, %d healthy",
-		phase(p.status.Rollout), c.GetHolding(), c.GetHosts(), c.GetHealthy())}
+	c, r := p.status.Counts, p.status.Rollout
+	text := fmt.Sprintf("%s: %d/%d hosts have the build, %d healthy", phase(r), c.GetHolding(), c.GetHosts(), c.GetHealthy())
 	if c.GetFaltered() > 0 {
-		parts[0] += fmt.Sprintf(", %d failed", c.Faltered)
+		text += fmt.Sprintf(", %d failed", c.Faltered)
 	}
-	return strings.Join(append(parts, p.notes()...), "; ")
+	parts := append([]string{text}, p.notes()...)
+	if standing := strings.HasPrefix(p.shownText, text) && len(parts) == 1; standing && p.status.WaitingFor != "" {
+		parts = append(parts, "waiting for "+p.status.WaitingFor)
+	}
+	return strings.Join(parts, "; ")
 }
 
 func (p *progress) draw() {
@@ -166,7 +176,11 @@ func (p *progress) draw() {
 
 	// Fit the text to the terminal, because lines that it wraps or scrolls away cannot be erased.
 	columns, rows := terminalSize(p.terminal)
-	for _, note := range p.notes() {
+	notes := p.notes()
+	if waiting := waitingFor(p.status); waiting != "" {
+		notes = append(notes, waiting)
+	}
+	for _, note := range notes {
 		lines = append(lines, wrap(note, columns-1)...)
 	}
 	lines = lines[max(0, len(lines)-max(1, rows-1)):]
@@ -179,7 +193,7 @@ func (p *progress) draw() {
 	p.drawn = len(lines)
 }
 
-// notes says what is moving, and what the rollout waits for.
+// notes says what is moving, and whether the status is stale.
 func (p *progress) notes() (notes []string) {
 	if u := p.upload; u.Done < u.Total {
 		notes = append(notes, fmt.Sprintf("uploading to %s, %s of %s", u.Store, size(u.Done), size(u.Total)))
@@ -188,11 +202,11 @@ func (p *progress) notes() (notes []string) {
 	left := p.rollout.Release.GetSizeBytes()*int64(p.status.Counts.GetPresent()) - last.bytes
 	if elapsed := last.at.Sub(first.at).Seconds(); left > 0 && last.bytes > first.bytes && elapsed > 0 {
 		rate := float64(last.bytes-first.bytes) / elapsed
-		notes = append(notes, fmt.Sprintf("transferring at %s/s, about %s left",
-			size(int64(rate)), duration(time.Duration(float64(left)/rate*float64(time.Second)))))
-	}
-	if waiting := waitingFor(p.status); waiting != "" {
-		notes = append(notes, waiting)
+		note := size(int64(rate)) + "/s"
+		if float64(last.bytes) >= shareBeforeEstimate*float64(last.bytes+left) {
+			note += ", about " + duration(time.Duration(float64(left)/rate*float64(time.Second))) + " left"
+		}
+		notes = append(notes, note)
 	}
 	if p.age > fleet.LinkTimeout {
 		notes = append(notes, "STALE: no update from the leader for "+duration(p.age))
@@ -208,7 +222,7 @@ func (p *progress) moved() string {
 	if u := p.upload; u.Total > 0 {
 		sentences = append(sentences, fmt.Sprintf("Uploaded %s of %s.", size(u.Sent), size(u.Total)))
 	}
-	if text := describeFlow(p.status.GetFlow()); text != "" {
+	if text := describeShare(p.status.GetFlow()); text != "" {
 		sentences = append(sentences, text)
 	}
 	return strings.Join(sentences, " ")

@@ -23,23 +23,29 @@ func TestPipedProgressPrintsChangesAndNotEveryStatus(t *testing.T) {
 		change()
 		p.update(&api.StatusResponse{Services: []*api.ServiceStatus{s}, AgeMs: age.Milliseconds()})
 	}
-	const half = 500 * time.Millisecond
 	after(0, 0, func() {})
-	after(half, 0, func() { s.Flow.DoneBytes = 100e6 })
-	after(half, 0, func() { s.Flow.DoneBytes = 200e6 })
-	after(half, 0, func() {
+	after(time.Second, 0, func() { s.Flow.DoneBytes = 1000 })
+	after(8*time.Second, 0, func() { s.Flow.DoneBytes = 2000 })
+	after(time.Second, 0, func() { s.Flow.DoneBytes = 3000 })
+	after(8*time.Second, 0, func() { s.Flow.DoneBytes = 200e6 })
+	after(2*time.Second, 0, func() { s.Flow.DoneBytes = 600e6 })
+	after(time.Second, 0, func() {
 		s.Flow.DoneBytes, s.Counts.Holding, r.Waves = 1000e6, 10, []*api.Wave{{Size: 1}}
 		s.WaitingFor = "host\x1b[2J"
 	})
 	after(2*time.Second, 0, func() {})
+	after(8*time.Second, 0, func() {})
+	after(10*time.Second, 0, func() {})
 	after(time.Second, 5*time.Second, func() {})
 	after(time.Second, 0, func() { s.Rollout = &api.Rollout{Id: "another"} })
 
 	const want = `Rollout r1 of web: build b1, 100 MB, to 10 hosts.
    0.0s  staging: 0/10 hosts have the build, 0 healthy
-   1.0s  staging: 0/10 hosts have the build, 0 healthy; transferring at 200 MB/s, about 4s left
-   1.5s  wave 1/2: 10/10 hosts have the build, 0 healthy; waiting for host?[2J
-   4.5s  wave 1/2: 10/10 hosts have the build, 0 healthy; waiting for host?[2J; STALE: no update from the leader for 5s
+  10.0s  staging: 0/10 hosts have the build, 0 healthy; 1 kB/s
+  20.0s  staging: 0/10 hosts have the build, 0 healthy; 200 MB/s, about 2s left
+  21.0s  wave 1/2: 10/10 hosts have the build, 0 healthy
+  31.0s  wave 1/2: 10/10 hosts have the build, 0 healthy; waiting for host?[2J
+  42.0s  wave 1/2: 10/10 hosts have the build, 0 healthy; STALE: no update from the leader for 5s
 `
 	if out.String() != want {
 		t.Errorf("got\n%s\nwant\n%s", &out, want)
@@ -56,6 +62,7 @@ func TestANarrowTerminalLosesNoWordOfTheReason(t *testing.T) {
 func TestSizesAndBarsStayInBounds(t *testing.T) {
 	for got, want := range map[string]string{
 		size(0): "0 B", size(999): "999 B", size(999_600): "1 MB", size(10e9): "10 GB",
+		describeShare(&api.Flow{DoneBytes: 1e10, WanBytes: 1860}): "Under 0.01% of the build had to move: hosts received 1.86 kB in all.",
 		progressBar(0.25, 0.5): "█████▒▒▒▒▒··········", progressBar(7, -1): "████████████████████",
 	} {
 		if got != want {

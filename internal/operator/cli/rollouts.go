@@ -20,19 +20,24 @@ func (a *app) historyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			t := newTable("ROLLOUT", "SERVICE", "BUILD", "COMMIT", "ACCEPTED", "BY", "TOOK", "SETTINGS", "OUTCOME")
-			for _, r := range list.Rollouts {
-				took := "-"
-				if r.Ending != nil {
-					took = between(r.Accepted, r.Ending.Ended)
-				}
-				t.add(r.Id, r.Service, short(r.Release.GetBuild()), short(r.Release.GetCommit()), when(r.Accepted),
-					r.OrderedBy, took, describeRevision(r.Release), outcome(r))
-			}
-			return a.showf(list, "%s", t)
+			return a.showf(list, "%s", historyTable(list.Rollouts))
 		}))
 	limitFlag(c, &limit, 20)
 	return a.onService(c)
+}
+
+// historyTable has one line for each rollout. The command show has the rest.
+func historyTable(rollouts []*api.Rollout) string {
+	t := newTable("ROLLOUT", "SERVICE", "BUILD", "COMMIT", "ACCEPTED", "BY", "TOOK", "SETTINGS", "OUTCOME")
+	for _, r := range rollouts {
+		took := "-"
+		if r.Ending != nil {
+			took = between(r.Accepted, r.Ending.Ended)
+		}
+		t.add(r.Id, r.Service, short(r.Release.GetBuild()), short(r.Release.GetCommit()), briefly(r.Accepted), r.OrderedBy, took,
+			describeRevision(r.Release), outcome(r))
+	}
+	return t.oneLineEach("`fleetwave show ROLLOUT`", "TOOK", "SETTINGS", "BY", "COMMIT")
 }
 
 func outcome(r *api.Rollout) string {
@@ -107,7 +112,7 @@ func (a *app) printRollout(r *api.Rollout) {
 		a.printf("%s", strings.Join(wrap(line, screenColumns()), "\n"))
 	}
 	for _, host := range r.Ending.Missing {
-		a.printf("  missing: %s (%s)", host.Name, host.Reason)
+		a.printf("  not waited for: %s (%s)", host.Name, host.Reason)
 	}
 	for _, name := range r.Ending.Ignored {
 		a.printf("  out of the count: %s (by rollout.ignore_silent)", name)

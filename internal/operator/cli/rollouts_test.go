@@ -18,3 +18,18 @@ func TestTheHostsThatAWaveWasGivenBeyondItsShareAreShown(t *testing.T) {
 		t.Errorf("show says:\n%s\nand status says: %s", &shown, waveLine(r))
 	}
 }
+
+func TestHistoryHasOneLineForEachRollout(t *testing.T) {
+	t.Setenv("COLUMNS", "100")
+	hash := strings.Repeat("a", 40)
+	r := &api.Rollout{
+		Id: hash[:12], Service: "search-frontend", OrderedBy: "ann@example.com", Release: &api.Release{Build: hash, Commit: hash, SettingsRevision: 3},
+		Ending: &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Reason: strings.Repeat("the build failed ", 20)},
+	}
+	lines := strings.Split(historyTable([]*api.Rollout{r, r}), "\n")
+	for _, line := range lines[1:3] {
+		if width(line) > 100 || !strings.HasPrefix(line, r.Id) || !strings.Contains(line, "rolled back: the build failed") {
+			t.Fatalf("the history is:\n%s", strings.Join(lines, "\n"))
+		}
+	}
+}

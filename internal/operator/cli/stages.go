@@ -43,7 +43,7 @@ func describeApproved(r *api.Rollout, stages []*api.StageStatus) string {
 }
 
 func describeAtGate(stage *api.StageStatus, gate *api.GateStatus) string {
-	return withSettings(describeBuild(gate.Build, gate.Commit), "new", gate.Build == stage.StableBuild, gate.ChangedSettings)
+	return fleet.DescribeDifference(describeBuild(gate.Build, gate.Commit), "new", gate.Build == stage.StableBuild, gate.ChangedSettings)
 }
 
 // addStages adds a row for each stage, and one for each release at its gate.

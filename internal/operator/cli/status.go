@@ -7,20 +7,29 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/operator/diagnosis"
 )
 
 const barWidth = 20
 
 func (a *app) statusCommand() *cobra.Command {
 	var withRacks bool
-	c := command("status [SERVICE]", "Show what each service runs, and what it waits for",
+	c := command("status [SERVICE]", "Show what is wrong now, what each service runs, and what it waits for",
 		a.connected(func(ctx context.Context, args []string) error {
+			surveyed := make(chan *diagnosis.Survey, 1)
+			if !a.json {
+				go func() { surveyed <- diagnosis.TakeSurvey(ctx, a.id, optionalCallTimeout) }()
+			}
 			status, err := a.client.GetStatus(ctx, &api.StatusRequest{Service: optional(args), WithRacks: withRacks})
+			if connect.CodeOf(err) == connect.CodeUnavailable && !a.json {
+				a.printProblems(diagnosis.Diagnose(<-surveyed, nil))
+			}
 			if err != nil {
 				return err
 			}
@@ -32,13 +41,15 @@ func (a *app) statusCommand() *cobra.Command {
 				return fmt.Errorf("there is no service %s: `fleetwave status` lists the services", args[0])
 			}
 			return a.show(status, func() {
+				problems := diagnosis.Diagnose(<-surveyed, status.Services)
+				a.printProblems(problems)
 				switch {
 				case len(status.Services) == 0:
 					a.printf("There are no services yet. `fleetwave init NAME` writes the file for one.")
 				case len(args) == 0:
-					a.printf("%s", serviceTable(status.Services))
+					a.printf("%s", serviceTable(status.Services, problems))
 				default:
-					a.printService(status.Services[0])
+					a.printService(status.Services[0], problems)
 				}
 			})
 		}))
@@ -46,93 +57,62 @@ func (a *app) statusCommand() *cobra.Command {
 	return a.onService(c)
 }
 
-func serviceTable(services []*api.ServiceStatus) *table {
+// printProblems prints what is wrong now, if anything is, and then an empty line.
+func (a *app) printProblems(problems []diagnosis.Problem) {
+	for _, p := range problems {
+		t := newTable()
+		t.add(levelOf(p), p.Title)
+		if p.Detail != "" {
+			t.add("", p.Detail)
+		}
+		if p.Next != "" {
+			t.add("", "Next: "+p.Next)
+		}
+		a.printf("%s\n", t)
+	}
+}
+
+func serviceTable(services []*api.ServiceStatus, problems []diagnosis.Problem) *table {
 	t := newTable("SERVICE", "BUILD", "COMMIT", "HEALTHY", "QUEUED", "STATE")
 	for _, s := range services {
 		if !s.Deleted {
 			t.add(s.Service, short(s.StableBuild), short(s.StableCommit),
-				fmt.Sprintf("%d/%d", s.Counts.GetHealthy(), s.Counts.GetHosts()), s.QueuedCommits, serviceState(s))
+				fmt.Sprintf("%d/%d", s.Health.GetHealthy(), s.Health.GetHosts()), s.QueuedCommits, serviceState(s, problems))
 		}
 	}
 	return t
 }
 
-func serviceState(s *api.ServiceStatus) string {
+// serviceState says what a service is doing. It does not repeat the problems, which come before it.
+func serviceState(s *api.ServiceStatus, problems []diagnosis.Problem) string {
 	var parts []string
-	if s.Incident != nil && !strings.Contains(s.WaitingFor, "incident") {
-		parts = append(parts, "there is an incident")
+	if s.Health.GetHealthy() == 0 && s.Health.GetDown().GetCount() > 0 {
+		parts = append(parts, "down")
 	}
 	if r := s.Rollout; r != nil && r.Ending == nil {
 		parts = append(parts, fmt.Sprintf("rolling out %s, %s", describeChange(r.Release, r.Previous), phase(r)))
 	}
-	if s.FrozenBecause != "" {
-		parts = append(parts, "frozen: "+s.FrozenBecause)
-	}
-	// A frozen service waits for a thaw, and that wait would repeat the reason.
-	if waiting := waitingFor(s); waiting != "" && !strings.Contains(waiting, "("+s.FrozenBecause+")") {
-		parts = append(parts, waiting)
-	}
-	if s.Canaries != nil && s.Canaries.LiveGroups == 0 {
-		parts = append(parts, "no canary is alive, so the train goes on by its waves alone")
-	}
-	if s.SourceTrouble != "" {
-		parts = append(parts, s.SourceTrouble)
-	}
-	if s.ForgeTrouble != "" {
-		parts = append(parts, s.ForgeTrouble)
-	}
-	if s.PendingSettings != nil {
-		parts = append(parts, describePending(s.PendingSettings))
-	}
-	if s.Overdue != nil {
-		parts = append(parts, describeOverdue(s.Overdue))
-	}
-	if len(parts) == 0 && s.Rollout.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK {
-		parts = append(parts, "idle; the last rollout was rolled back")
-	}
-	if c := s.Counts; len(parts) == 0 && c.GetHealthy() < c.GetHosts() && s.StableBuild != "" {
-		parts = append(parts, fmt.Sprintf("idle; %d of %s silent or unhealthy", c.Hosts-c.Healthy, count(c.Hosts, "host")))
-	}
-	text := cmp.Or(strings.Join(parts, "; "), "idle")
-	if s.LacksHosts != "" && !strings.Contains(text, s.LacksHosts) {
-		text += "; " + s.LacksHosts
-	}
-	if command := nextCommand(s); command != "" && !strings.Contains(text, "`fleetwave ") {
-		text += ". Next: "
-		// After a thaw, any new commit would bring the withdrawn commit's fault back.
-		if strings.HasPrefix(command, "thaw ") && s.Rollout.GetWithdrawal() != nil && s.QueuedCommits > 0 {
-			text += "merge a fix or a revert, and then "
-		}
-		text += "`fleetwave " + command + "`"
-	}
-	return text
-}
-
-// nextCommand returns what a person should type about the most pressing trouble of a service, if it has any.
-func nextCommand(s *api.ServiceStatus) string {
-	r, c := s.Rollout, s.Counts
-	running := r != nil && r.Ending == nil
+	explained := slices.ContainsFunc(problems, func(p diagnosis.Problem) bool { return slices.Contains(p.HoldsUp, s.Service) })
 	switch {
-	case running && r.PausedBy != "":
-		return "resume " + s.Service
-	case running && c.GetFaltered() > 0:
-		return "logs program " + s.Service + " --failing"
-	case s.Overdue != nil || c.GetPresent() < c.GetHosts() || s.Canaries != nil && s.Canaries.LiveGroups == 0:
-		return "hosts --troubled --service " + s.Service
-	case s.FrozenBecause != "":
-		return "thaw " + s.Service
-	case s.SourceTrouble != "":
-		return "doctor"
-	case running:
-		return ""
-	case len(s.Culprits) > 0 && s.WaitingFor != "":
-		return "where " + short(s.Culprits[0].Id)
-	case r.GetEnding().GetCause() == api.Cause_CAUSE_VERDICT || s.StableBuild != "" && c.GetHealthy() < c.GetHosts():
-		return "logs program " + s.Service + " --failing"
-	case r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK:
-		return "show " + s.Service
+	case s.FrozenBecause != "" && explained:
+		parts = append(parts, "frozen")
+	case s.WaitingFor != "" && explained:
+		parts = append(parts, "held up (see above)")
+	case s.WaitingFor != "":
+		parts = append(parts, waitingFor(s))
 	}
-	return ""
+	if p := s.PendingSettings; p != nil && p.WithdrawnWith == "" {
+		parts = append(parts, describePending(p))
+	}
+	switch ending := s.Rollout.GetEnding(); {
+	case len(parts) > 0:
+		return strings.Join(parts, "; ")
+	case ending.GetCause() == api.Cause_CAUSE_VERDICT:
+		return "idle; the last rollout failed: `fleetwave logs program " + s.Service + " --failing`"
+	case ending.GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK:
+		return "idle; the last rollout was rolled back"
+	}
+	return "idle"
 }
 
 func describePending(p *api.PendingSettings) string {
@@ -149,30 +129,16 @@ func describePending(p *api.PendingSettings) string {
 	return fmt.Sprintf("pending settings (revision %d: %s), which %s", p.Revision, strings.Join(p.Changes, ", "), outlook)
 }
 
-func describeOverdue(o *api.OverdueHosts) string {
-	names := slices.Clone(o.PresentNames)
-	for _, name := range o.SilentNames {
-		names = append(names, name+" (silent)")
-	}
-	if more := int(o.Present+o.Silent) - len(names); more > 0 {
-		names = append(names, fmt.Sprintf("and %d more", more))
-	}
-	return count(o.Present+o.Silent, "host") + " missed the rollback deadline: " + strings.Join(names, ", ")
-}
-
-func (a *app) printService(s *api.ServiceStatus) {
+func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem) {
 	t := newTable()
 	t.add("Service", s.Service)
-	t.add("State", serviceState(s))
-	if s.Incident != nil {
-		t.addf("Incident", "since %s, and nobody is blamed for it: %s", when(s.Incident.Began), s.Incident.Reason)
-	}
+	t.add("State", serviceState(s, problems))
 	addStages(t, s.Stages)
 	if s.StableBuild != "" && len(s.Stages) == 0 {
 		t.add("Stable", describeRelease(&api.Release{Build: s.StableBuild, Commit: s.StableCommit}))
 	}
 	if r := s.Rollout; r.GetEnding() != nil {
-		t.addf("Last rollout", "%s. %s", r.Id, describeEnding(r))
+		t.addf("Last rollout", "%s, which ended at %s: %s", r.Id, when(r.Ending.Ended), outcome(r))
 	} else if r != nil {
 		t.addf("Rollout", "%s. %s", r.Id, waveLine(r))
 	}
@@ -197,10 +163,10 @@ func (a *app) printService(s *api.ServiceStatus) {
 		t.addf("Suspect", "%s (%s): it failed where its parent did not, and is on trial beside it", short(c.Id), c.Subject)
 	}
 	for _, c := range s.Culprits {
-		t.addf("Culprit", "%s (%s): %s", short(c.Id), c.Subject, c.CulpritBecause)
+		t.addf("Culprit", "%s (%s): %s", short(c.Id), c.Subject, commitState(c, ""))
 	}
 	a.printf("%s\n\n%s", t, regionTable(s, false))
-	if flow := describeFlow(s.Flow); flow != "" {
+	if flow := describeSources(s.Flow); flow != "" && s.Rollout != nil && s.Rollout.Ending == nil {
 		a.printf("\n%s", flow)
 	}
 }
@@ -292,15 +258,29 @@ func waitingFor(s *api.ServiceStatus) string {
 	return text
 }
 
-// describeFlow says how much of the build crossed the network, and from where.
-func describeFlow(f *api.Flow) string {
-	moved := f.GetRackBytes() + f.GetRegionBytes() + f.GetWanBytes() + f.GetStoreBytes()
-	if moved == 0 || f.DoneBytes == 0 {
+func movedBytes(f *api.Flow) int64 {
+	return f.GetRackBytes() + f.GetRegionBytes() + f.GetWanBytes() + f.GetStoreBytes()
+}
+
+// describeShare says how much of the build crossed the network.
+func describeShare(f *api.Flow) string {
+	if movedBytes(f) <= 0 || f.DoneBytes <= 0 {
 		return ""
 	}
 	// A tiny build can be smaller than its manifest, so cap the share.
-	share := min(100, 100*float64(moved)/float64(f.DoneBytes))
-	return fmt.Sprintf("%.3g%% of the build had to move: hosts received %s in all.\n"+
-		"That was %s within racks, %s within regions, %s between regions and %s from stores.",
-		share, size(moved), size(f.RackBytes), size(f.RegionBytes), size(f.WanBytes), size(f.StoreBytes))
+	percent := min(100, 100*float64(movedBytes(f))/float64(f.DoneBytes))
+	share := fmt.Sprintf("%.3g%%", percent)
+	if percent < 0.01 {
+		share = "Under 0.01%"
+	}
+	return fmt.Sprintf("%s of the build had to move: hosts received %s in all.", share, size(movedBytes(f)))
+}
+
+// describeSources says where the hosts got the build from.
+func describeSources(f *api.Flow) string {
+	if movedBytes(f) <= 0 {
+		return ""
+	}
+	return fmt.Sprintf("Received: %s within racks, %s within regions, %s between regions, %s from stores.",
+		size(f.RackBytes), size(f.RegionBytes), size(f.WanBytes), size(f.StoreBytes))
 }

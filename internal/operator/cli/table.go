@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"regexp"
 	"slices"
@@ -43,6 +44,36 @@ func (t *table) add(cells ...any) {
 }
 
 func (t *table) String() string { return strings.Join(t.lines(), "\n") }
+
+// oneLineEach writes a table with headings so that no row is folded. To make room for the last column it leaves out the optional
+// ones, in the order given, and then cuts what is still too long. It ends with where to find the rest, if it cut anything.
+func (t *table) oneLineEach(restIsIn string, optional ...string) string {
+	limit := screenColumns()
+	room := func() int {
+		room := limit
+		for _, width := range t.leadingWidths(math.MaxInt) {
+			room -= width + columnGap
+		}
+		return room
+	}
+	fits := func(room int) bool {
+		return !slices.ContainsFunc(*t, func(row []string) bool { return width(row[len(row)-1]) > room })
+	}
+	for ; len(optional) > 0 && room() < minProseWidth && !fits(room()); optional = optional[1:] {
+		column := slices.Index((*t)[0], optional[0])
+		for i, row := range *t {
+			(*t)[i] = slices.Delete(row, column, column+1)
+		}
+	}
+	last := max(room(), minProseWidth)
+	if fits(last) {
+		return t.String()
+	}
+	for _, row := range *t {
+		row[len(row)-1] = shorten(row[len(row)-1], last)
+	}
+	return t.String() + "\n\nFor the rest of a line, run " + restIsIn + "."
+}
 
 func (t *table) lines() (lines []string) {
 	limit := screenColumns()

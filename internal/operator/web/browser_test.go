@@ -183,7 +183,7 @@ func TestWatchingARollout(t *testing.T) {
 	b.types(kb.Escape, kb.Escape)
 	evaluate[any](b, `document.querySelector('a[href$=r6]').focus() ?? 0`)
 	b.types(kb.Enter)
-	b.sees("#main", "119,879 hosts proved their health", "Missing at the ending", "eu-west-r9-h3")
+	b.sees("#main", "119,879 hosts proved their health", "Not waited for", "eu-west-r9-h3")
 	b.photograph("earlier")
 	b.types("j")
 	b.sees("#main", "spelling", "no build yet")
@@ -197,28 +197,38 @@ func TestWatchingARollout(t *testing.T) {
 	b.photograph("stale")
 }
 
-func TestWhatNeedsAPerson(t *testing.T) {
+func TestWhatIsWrongNowComesFirst(t *testing.T) {
 	f, b := open(t, api.Role_ROLE_VIEW)
 	s := corvane(1)
 	s.Traffic = "bad: 9% of the new hosts' requests fail"
 	s.Overdue = &api.OverdueHosts{Present: 3, PresentNames: []string{"web1", "web2"}, Silent: 1, SilentNames: []string{"web9"}}
 	s.Culprits = []*api.Commit{
-		{Id: aCommit, Author: "Grace", CulpritBecause: "it crashes", Revert: &api.Revert{Refusal: "the push was refused"}},
-		{Id: oldBuild, Author: "Ken", CulpritBecause: "it hangs", RevertedBy: aCommit},
+		{Id: aCommit, Seq: 41, Author: "Grace", CulpritBecause: "it crashes", Revert: &api.Revert{Refusal: "the push was refused"}},
+		{Id: oldBuild, Seq: 42, Author: "Ken", CulpritBecause: "it hangs", RevertedBy: aCommit},
 	}
 	f.board.Put([]*api.ServiceStatus{s})
-	b.sees("#main", "The verdict from the traffic is bad", "9% of the new hosts' requests fail", "3 hosts late for a rollback")
-	b.photograph("concerns")
+	b.sees("#main", "The verdict from the traffic is bad", "9% of the new hosts' requests fail", "3 hosts missed the rollback deadline")
+	b.photograph("problems")
 	b.types("k")
-	b.sees("#attention", "web1, web2 and 1 more", "1 silent host may still serve", "by Grace needs a fix", "The push was refused")
+	b.sees("#attention", "web1, web2 and 1 more", "may still serve the bad release: web9", "by Grace, needs a fix", "the push was refused")
 	if shown := evaluate[string](b, `document.querySelector('#attention').innerText`); strings.Contains(shown, "Ken") {
 		t.Errorf("a culprit that has been reverted needs nobody:\n%s", shown)
 	}
+
+	t.Log("a service that is down comes before Fleetwave's own nodes, and those before what is stuck")
+	s = corvane(1)
+	s.FrozenBecause = "a sale"
+	down := &api.ServiceHealth{Hosts: 2, Down: &api.SomeHosts{Count: 2, Names: []string{"a", "b"}}, Error: hostileTrouble}
+	f.board.Put([]*api.ServiceStatus{s, {Service: "spelling", At: stamp(95), Counts: &api.Counts{}, Health: down}})
+	f.storeIsDown.Store(true)
+	b.sees("#attention > :nth-child(2)", "Store s2 does not answer")
+	b.sees("#attention > :nth-child(1)", "spelling is down", hostileTrouble)
+	b.sees("#attention > :nth-child(3)", "search is frozen")
 }
 
 func TestRollingBack(t *testing.T) {
 	f, b := open(t, api.Role_ROLE_DEPLOY)
-	b.sees("#rollback:enabled", "Roll back")
+	b.sees("#rollback:enabled", "Roll back to "+oldBuild[:8])
 	b.types("r")
 	b.sees("#confirm", "Roll back search?", newBuild[:12], oldBuild[:12], "119,880 hosts")
 	b.photograph("confirm")
@@ -233,7 +243,11 @@ func TestRollingBack(t *testing.T) {
 	b.sees("#confirm", "not known whether")
 	b.types(kb.Enter)
 	b.sees("#verdict", "Rolled back by an operator", "Errors are up")
+	b.sees("#about", "Runs build "+oldBuild[:12])
 	b.photograph("rolled-back")
+	if evaluate[bool](b, `Boolean(document.querySelector('#orders .danger:enabled, #rollback:enabled'))`) {
+		t.Error("after a rollback, a red button or the key r would withdraw the good build")
+	}
 
 	first := <-f.rollbacks
 	if first.Service != "search" || first.Rollout != "r7" || first.Reason != "errors are up" || len(f.rollbacks) != 2 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/flate"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/operator/diagnosis"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -21,6 +23,8 @@ const (
 	eventGapPerByte          = time.Microsecond
 	// An event says how old its status is, so it is not sent once that has become too much of an understatement.
 	maxEventDelay = 1500 * time.Millisecond
+	// The controllers are asked about themselves surveyGap after their last answers, and have surveyTimeout to give them.
+	surveyGap, surveyTimeout = 3 * time.Second, 3 * time.Second
 	// A browser that takes no bytes for this long is dropped.
 	writeTimeout = 30 * time.Second
 )
@@ -43,8 +47,8 @@ type event struct {
 	made            time.Time
 }
 
-// follow returns the feed of one service with its racks or, for "", of all services in brief. The feed runs until the last
-// of its watchers has left.
+// follow returns the feed of one service with its racks or, for "", of all services in brief and their problems. The feed
+// runs until the last of its watchers has left.
 func (a *audience) follow(service string) (f *feed, leave func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -54,7 +58,11 @@ func (a *audience) follow(service string) (f *feed, leave func()) {
 		a.feeds[service] = f
 		statuses := make(chan receivedStatus, 1)
 		go a.watch(ctx, service, statuses)
-		go f.publish(ctx, service, statuses)
+		surveys := make(chan *diagnosis.Survey, 1)
+		if service == "" {
+			go a.survey(ctx, surveys)
+		}
+		go f.publish(ctx, service, statuses, surveys)
 	}
 	f.watchers++
 	return f, func() {
@@ -72,6 +80,19 @@ type receivedStatus struct {
 	at time.Time
 }
 
+// event returns the status as a server-sent event, with its age as of now. It returns nothing before the first status.
+func (s receivedStatus) event(name string) []byte {
+	if s.StatusResponse == nil {
+		return nil
+	}
+	held := time.Since(s.at).Milliseconds()
+	data, err := encode.Marshal(&api.StatusResponse{Services: s.Services, AgeMs: s.AgeMs + held, FleetMs: s.FleetMs + held})
+	if err != nil {
+		return nil
+	}
+	return fmt.Appendf(nil, "event: %s\ndata: %s\n\n", name, data)
+}
+
 // watch keeps the newest status in the channel. When the certificate that it uses expires, it goes on with a later one.
 func (a *audience) watch(ctx context.Context, service string, statuses chan receivedStatus) {
 	request := &api.StatusRequest{Service: service, WithRacks: service != ""}
@@ -83,24 +104,29 @@ func (a *audience) watch(ctx context.Context, service string, statuses chan rece
 	}
 }
 
-func (f *feed) publish(ctx context.Context, service string, statuses <-chan receivedStatus) {
-	name := "one"
-	if service == "" {
-		name = "all"
+// survey keeps the newest survey of Fleetwave's own nodes in the channel.
+func (a *audience) survey(ctx context.Context, surveys chan *diagnosis.Survey) {
+	for again := true; again; again = wait.Sleep(ctx, surveyGap) {
+		wait.SendLatest(surveys, diagnosis.TakeSurvey(ctx, a.reader().readerID, surveyTimeout))
 	}
+}
+
+func (f *feed) publish(ctx context.Context, service string, statuses <-chan receivedStatus, surveys <-chan *diagnosis.Survey) {
 	compressor, _ := flate.NewWriter(nil, flate.DefaultCompression) // The level is valid.
+	var status receivedStatus
+	var survey *diagnosis.Survey
 	for {
-		status, ok := wait.Receive(ctx, statuses)
-		if !ok {
+		select {
+		case <-ctx.Done():
 			return
+		case status = <-statuses:
+		case survey = <-surveys:
 		}
-		held := time.Since(status.at).Milliseconds()
-		data, err := encode.Marshal(
-			&api.StatusResponse{Services: status.Services, AgeMs: status.AgeMs + held, FleetMs: status.FleetMs + held})
-		if err != nil {
-			continue
+		plain := status.event("one")
+		if service == "" {
+			problems, _ := json.Marshal(diagnosis.Diagnose(survey, status.GetServices())) // It has only strings and booleans.
+			plain = fmt.Appendf(status.event("all"), "event: problems\ndata: %s\n\n", problems)
 		}
-		plain := fmt.Appendf(nil, "event: %s\ndata: %s\n\n", name, data)
 		var deflated bytes.Buffer
 		compressor.Reset(&deflated)
 		compressor.Write(plain)
@@ -111,8 +137,8 @@ func (f *feed) publish(ctx context.Context, service string, statuses <-chan rece
 	}
 }
 
-// streamStatus sends server-sent events: "all" has every service in brief, and "one" the chosen service with its racks.
-// They share a connection because a browser opens at most six to one server.
+// streamStatus sends server-sent events: "all" has every service in brief, "problems" what is wrong now, and "one" the chosen
+// service with its racks. They share a connection because a browser opens at most six to one server.
 func streamStatus(w http.ResponseWriter, r *http.Request) {
 	audience := sessionOf(r.Context()).audience
 	all, leaveAll := audience.follow("")

@@ -39,6 +39,8 @@ type scriptedFleet struct {
 	rollbacks chan *api.RollbackRequest
 	answers   chan error   // what the next Rollback call returns
 	streams   atomic.Int32 // how many status streams are open
+
+	storeIsDown atomic.Bool
 }
 
 func startDashboard(t *testing.T, role api.Role) *scriptedFleet {
@@ -91,6 +93,7 @@ func stamp(s int64) *api.Stamp {
 func corvane(progress float64) *api.ServiceStatus {
 	random := rand.New(rand.NewPCG(1, 1))
 	s := &api.ServiceStatus{
+		Health:  &api.ServiceHealth{Hosts: 119_880, Healthy: 119_850},
 		Service: "search", At: stamp(95), Build: newBuild, StableBuild: oldBuild, QueuedCommits: 1,
 		WaitingFor: "wave 2 to bake", WaitingUntilFleetMs: 140_000, Counts: &api.Counts{},
 		Flow: &api.Flow{DoneBytes: 9e14, RackBytes: 2.6e13, RegionBytes: 7e11, WanBytes: 2e9, StoreBytes: 6e8},
@@ -121,6 +124,17 @@ func corvane(progress float64) *api.ServiceStatus {
 		s.Regions = append(s.Regions, region)
 	}
 	return s
+}
+
+func (f *scriptedFleet) Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error) {
+	d := &api.DescribeResponse{IsLeader: true, Term: 1, Voters: []string{"c1"}, Linked: []string{"r1", "s1", "s2"}, Servers: []*api.Node{
+		{Name: "c1", Role: api.Role_ROLE_CONTROLLER}, {Name: "r1", Role: api.Role_ROLE_RELAY, Region: "a"},
+		{Name: "s1", Role: api.Role_ROLE_STORE, Region: "a"}, {Name: "s2", Role: api.Role_ROLE_STORE, Region: "b"},
+	}}
+	if f.storeIsDown.Load() {
+		d.Linked = d.Linked[:2]
+	}
+	return d, nil
 }
 
 var commit = &api.Commit{Id: aCommit, Seq: 41, Subject: "Rank fresh pages higher", Author: "Grace", Build: newBuild}

@@ -25,6 +25,7 @@ type session struct {
 	// reads is the client that the session lends to its audience. On a shared dashboard it has a key of its own, because
 	// the fleet limits the calls of each key, and other people's reads must not use up the share of this person's orders.
 	reads    *client.Client
+	readerID *identity.Identity
 	audience *audience
 	// alive ends when the certificate expires, or when end is called.
 	alive context.Context
@@ -32,7 +33,7 @@ type session struct {
 }
 
 func newSession(id, reader *identity.Identity) *session {
-	s := &session{id: id, client: client.New(id), reads: client.New(reader)}
+	s := &session{id: id, client: client.New(id), reads: client.New(reader), readerID: reader}
 	s.alive, s.end = context.WithDeadline(context.Background(), id.Expires())
 	return s
 }

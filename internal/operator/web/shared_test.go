@@ -93,12 +93,12 @@ func TestFindingAndUndoingABadRelease(t *testing.T) {
 	b.types(kb.Escape)
 
 	b.orders("Roll back", "it corrupts the index")
-	b.sees("#main", "Withdrawn by ann@example.com", "Frozen until", "Barred builds")
+	b.sees("#main", "Withdrawn by ann@example.com", "frozen until", "Barred builds")
 	b.sees("#bars button:disabled", "Lift the bar")
 	b.photograph("withdrawn")
 	c.wantOnRecord(`ann@example.com.*it corrupts the index`)
 	b.clicks("nav a", "All services")
-	b.sees("#attention", "search", "Frozen until")
+	b.sees("#attention", "search", "frozen until")
 	b.photograph("overview")
 
 	t.Log("an admin opens ann's link, lifts the bar and thaws the service")
@@ -131,7 +131,7 @@ func TestSteeringARollout(t *testing.T) {
 	b.signsIn(c.url, "bob")
 	b.clicks("#main a", "shop")
 	b.orders("Pause", "a graph looks odd")
-	b.sees("#main", "Paused until", "bob@example.com: a graph looks odd")
+	b.sees("#main", "paused until", "bob@example.com: a graph looks odd")
 	b.photograph("paused")
 	b.orders("Resume", "it was lunch")
 	b.orders("Promote", "no errors so far")
@@ -139,7 +139,7 @@ func TestSteeringARollout(t *testing.T) {
 	b.orders("Abort", "wrong day")
 	b.sees("#verdict", "on an abort", "wrong day")
 	b.orders("Freeze", "a sale")
-	b.sees("#main", "Frozen until", "a sale")
+	b.sees("#main", "frozen until", "a sale")
 }
 
 func TestApprovingAStage(t *testing.T) {

@@ -2,6 +2,7 @@ package tail
 
 import (
 	"io"
+	"strings"
 	"testing"
 )
 
@@ -34,6 +35,19 @@ Caused by: java.net.BindException: Address already in use
 		io.WriteString(&b, output)
 		if got := b.Cause(); got != want {
 			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestAShortenedLineKeepsItsCause(t *testing.T) {
+	build := "/var/lib/fleetwave/agent/data/cache/builds/" + strings.Repeat("0123456789abcdef", 4)
+	for line, want := range map[string]string{
+		`postgres: FATAL: could not load library "` + build + `/lib/x.so": Permission denied`: `library "…/lib/x.so": Permission denied`,
+		"FATAL: " + strings.Repeat("é", 200) + ": no space left":                              "é: no space left",
+		"cannot open /a/b/c/d/e/f": "cannot open /a/b/c/d/e/f",
+	} {
+		if got := Shorten(line, 160); len(got) > 160 || !strings.HasSuffix(got, want) || got[:6] != line[:6] {
+			t.Errorf("got %q, want it to end with %q", got, want)
 		}
 	}
 }

@@ -57,3 +57,20 @@ func (b *Buffer) Cause() string {
 	}
 	return ""
 }
+
+// longPath matches an absolute path of five names or more. Its group is the last two.
+var longPath = regexp.MustCompile(`(?:/[\w.@+-]+){3,}((?:/[\w.@+-]+){2})`)
+
+// Shorten makes a line fit in maxBytes. An error usually ends with its cause, so it gives up the start of long paths first, and
+// then the middle of the line.
+func Shorten(line string, maxBytes int) string {
+	const gap = "…"
+	if len(line) > maxBytes {
+		line = longPath.ReplaceAllString(line, gap+"$1")
+	}
+	if len(line) > maxBytes {
+		head := (maxBytes - len(gap)) / 3
+		line = line[:head] + gap + line[len(line)-(maxBytes-len(gap)-head):]
+	}
+	return strings.ToValidUTF8(line, "")
+}

@@ -28,8 +28,8 @@ export async function signOut() {
 
 const retryMs = 2000;
 
-// watch calls on.all with a summary of every service, and on.one with this service's racks too. It returns a function
-// that stops watching.
+// watch calls on.all with a summary of every service, on.problems with what is wrong now, and on.one with this service's
+// racks too. It returns a function that stops watching.
 export function watch(service, on) {
   let events;
   const connect = () => {

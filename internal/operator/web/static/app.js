@@ -5,7 +5,7 @@ import {$, h, show} from './dom.js';
 import {duration, sentence} from './format.js';
 import {drawMap, listenToMap} from './map.js';
 import {actAs, askForReason, giveOrder} from './orders.js';
-import {overview, serviceList} from './overview.js';
+import {attention, overview, serviceList} from './overview.js';
 import {panelAt} from './panels.js';
 import {go, here, link, over} from './place.js';
 import {servicePage} from './service.js';
@@ -19,7 +19,7 @@ const maxCommits = 50, maxRollouts = 30, maxHosts = 100, maxShipped = 2000;
 const noDetail = {history: [], commits: [], barred: []};
 const state = {
   service: null, rollout: '', // from the address; no rollout means the latest
-  services: null, status: null, detail: noDetail, shipped: [],
+  services: null, problems: [], status: null, detail: noDetail, shipped: [],
   currentAt: performance.now(), // when what is shown was last known to be current
   clock: null, // the fleet's clock, and the value of performance.now() when it was read
 };
@@ -37,7 +37,7 @@ function render() {
     show($('stale'), stale && (state.services
       ? `No update from the fleet's leader for ${duration(began - state.currentAt)}. This page may be out of date.`
       : 'No relay or controller has answered yet. `fleetwave doctor` can say why.'));
-    show($('services'), serviceList(state.services ?? [], state.service));
+    show($('services'), serviceList(state.services ?? [], state.problems, state.service));
     show($('main'), page(stale ? state.currentAt : began));
     drawMap();
     performance.clearMeasures('render');
@@ -46,17 +46,19 @@ function render() {
 }
 
 function page(moment) {
-  const {services, status, detail, shipped, clock} = state;
+  const {services, problems, status, detail, shipped, clock} = state;
+  if (!services && problems.length) return attention([], problems);
   if (services && state.service && !services.some(s => s.service === state.service)) {
     return h('p.empty', `There is no service called ${state.service}, or you have no role for it.`);
   }
   if (services?.length === 0) {
-    return h('p.empty', 'This fleet has no service that you may view. Describe one with ', h('code', 'fleetwave init'), '.');
+    return [problems.length > 0 && attention([], problems),
+      h('p.empty', 'This fleet has no service that you may view. Describe one with ', h('code', 'fleetwave init'), '.')];
   }
-  if (services && !state.service) return overview(services);
+  if (services && !state.service) return overview(services, problems);
   const rollout = [status?.rollout, detail.rollout].find(r => r && (!state.rollout || r.id === state.rollout));
   if (!status || state.rollout && !rollout) return h('p.empty', detail.error ?? 'Loading…');
-  return servicePage({status, rollout, detail, shipped, now: clock.fleetMs + moment - clock.at});
+  return servicePage({status, problems, rollout, detail, shipped, now: clock.fleetMs + moment - clock.at});
 }
 
 function navigate() {
@@ -79,12 +81,17 @@ function navigate() {
 let stopWatching = () => {};
 function watchWhileVisible() {
   stopWatching();
-  if (!document.hidden) stopWatching = watch(state.service, {all: seeAll, one: seeOne});
+  if (!document.hidden) stopWatching = watch(state.service, {all: seeAll, problems: seeProblems, one: seeOne});
 }
 
 function seeAll({services, ageMs}) {
   state.services = services;
   if (!state.status) state.currentAt = performance.now() - ageMs;
+  render();
+}
+
+function seeProblems(problems) {
+  state.problems = problems ?? [];
   render();
 }
 

@@ -30,7 +30,7 @@ export function troubledCard({service}, {failed, troubled}) {
 
 export function missingCard(r) {
   const missing = r.ending?.missing ?? [];
-  return missing.length > 0 && card('Missing at the ending',
+  return missing.length > 0 && card('Not waited for',
     `${number(r.hostCount - r.ending.healthyCount)} of ${count(r.hostCount, 'host')}; each is brought to the goal when it returns`,
     table(['Host', 'Reason'], missing.slice(0, maxMissingShown).map(m => [hostLink(m.name), m.reason])));
 }

@@ -7,7 +7,16 @@ import {count, short} from './format.js';
 const build = id => h('code', short(id));
 const steer = action => r => ({rollout: r.id, action});
 
-// Each order is about a subject, which always has a service. Its role is deploy unless it says otherwise.
+const brief = release => release.build.slice(0, 8);
+
+// afterUndoing says what hosts will run once a rollout has been undone.
+function afterUndoing({release, previous}) {
+  if (!previous) return 'nothing';
+  return previous.build === release.build && previous.id !== release.id ? `the earlier settings of ${brief(previous)}` : brief(previous);
+}
+
+// Each order is about a subject, which always has a service. Its role is deploy unless it says otherwise. If it changes what
+// hosts run, its outcome completes its label.
 const orders = {
   pause: {
     label: 'Pause', method: 'Steer', request: steer('ACTION_PAUSE'),
@@ -18,29 +27,34 @@ const orders = {
     explain: r => [['The rollout of build ', build(r.release.build), ' goes on to its next wave.']],
   },
   promote: {
-    label: 'Promote', method: 'Steer', request: steer('ACTION_PROMOTE'),
+    label: 'Promote', method: 'Steer', request: steer('ACTION_PROMOTE'), outcome: r => `${brief(r.release)} to wave ${r.waves.length + 1}`,
     explain: r => [['This cuts the present bake of build ', build(r.release.build), ' short, and opens the next wave.']],
   },
   abort: {
-    label: 'Abort', method: 'Steer', request: steer('ACTION_ABORT'), dangerous: true,
+    label: 'Abort', method: 'Steer', request: steer('ACTION_ABORT'), dangerous: true, outcome: r => `and return to ${afterUndoing(r)}`,
     explain: r => [['This rolls build ', build(r.release.build), ' back without barring it, so it can be shipped again.']],
   },
   rollback: {
-    label: 'Roll back', method: 'Rollback', dangerous: true,
+    label: 'Roll back', method: 'Rollback', dangerous: true, outcome: r => `to ${afterUndoing(r)}`,
     request: r => ({service: r.service, rollout: r.id, stage: r.stage}),
     explain: r => [
       [r.ending ? 'This withdraws build ' : 'This ends the running rollout of build ', build(r.release.build),
         r.settingsOnly || r.release.build === r.previous?.build ? ' with its new settings.' : ', and bars it from running again.'],
       [r.previous
-        ? [`All ${count(r.hostCount, 'host')}${r.stage && ` of ${r.stage}`} go back to `, build(r.previous.build), ' at once, with no waves.']
+        ? [`All ${count(r.hostCount, 'host')}${r.stage && ` of ${r.stage}`} go back to `, build(r.previous.build),
+          r.previous.settingsRevision !== r.release.settingsRevision && ', with the earlier settings and secrets,', ' at once, with no waves.']
         : h('b', 'There is no earlier build, so the hosts will run nothing.'),
       r.stage && ' So does any other stage that has this release, or a later one.',
       r.ending && ' The service stays frozen until someone thaws it.'],
     ],
   },
   approve: {
-    label: 'Approve', method: 'Approve', request: ({service, stage, gate}) => ({service, stage, rollout: gate.rollout}),
-    explain: ({stage, gate}) => [['This lets build ', build(gate.build), ` into ${stage}, once any soak and window allow it.`]],
+    label: 'Approve', method: 'Approve', request: ({service, stage, gate}) => ({service, stage: stage.name, rollout: gate.rollout}),
+    outcome: ({stage, gate}) => `${gate.build === stage.stableBuild && gate.changedSettings.length ? 'new settings' : brief(gate)} for ${stage.name}`,
+    explain: ({stage, gate}) => [
+      ['This lets build ', build(gate.build), ` into ${stage.name}, once any soak and window allow it.`],
+      [gate.build === stage.stableBuild && 'That build runs there already. ',
+        gate.changedSettings.length > 0 && `It comes with new settings: ${gate.changedSettings.join(', ')}.`]],
   },
   freeze: {
     label: 'Freeze', method: 'Freeze', request: ({service}) => ({service}),
@@ -67,13 +81,15 @@ function may(role, service) {
   return held.some(r => ranks.indexOf(r) >= ranks.indexOf(role));
 }
 
-// orderButton is disabled if there is no subject, or if the person's role does not allow the order.
-export function orderButton(name, subject, {label = orders[name].label, id} = {}) {
+const labelOf = (order, subject) => subject && order.outcome ? `${order.label} ${order.outcome(subject)}` : order.label;
+
+// orderButton is disabled if there is no subject, or if the person's role does not allow the order. A quiet one is not red.
+export function orderButton(name, subject, {id, quiet} = {}) {
   const {role = 'ROLE_DEPLOY', dangerous} = orders[name], allowed = subject && may(role, subject.service);
-  return h(dangerous ? 'button.danger' : 'button', {
+  return h(dangerous && !quiet ? 'button.danger' : 'button', {
     id, 'data-action': 'order', 'data-order': name, 'data-subject': JSON.stringify(subject), disabled: !allowed,
     title: Boolean(subject) && !allowed && `This needs the role ${role.slice(5).toLowerCase()} for ${subject.service}`,
-  }, `${label}…`);
+  }, `${labelOf(orders[name], subject)}…`);
 }
 
 // pending is fixed when the dialog opens. It names the rollout or the build, so the fleet refuses it if another has taken
@@ -86,7 +102,7 @@ export function askForReason(button) {
   show($('confirm-title'), `${order.label}${order.method === 'LiftBar' || order.method === 'Approve' ? ' for' : ''} ${subject.service}?`);
   show($('confirm-text'), order.explain(subject).map(paragraph => h('p', paragraph)));
   show($('confirm-error'));
-  show($('really'), order.label);
+  show($('really'), labelOf(order, subject));
   $('really').className = order.dangerous ? 'danger solid' : 'solid';
   $('reason').value = '';
   $('confirm').showModal();

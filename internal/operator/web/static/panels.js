@@ -67,7 +67,7 @@ function commitFound(found, moreLinks) {
   return h('section', h('h2', 'Commit ', h('code', short(commit.id)), state(found.stage)),
     h('p', h('b', commit.subject), h('br'), h('span.quiet', `${commit.author}, in ${service}`)),
     h('p.lines', sentence(found.explanation), found.hostCount > 0 && h('span.quiet',
-      ` (live on ${number(found.liveHosts)} of ${count(found.hostCount, 'host')})`)),
+      ` (live on ${number(found.liveHosts - found.liveCanaryHosts)} of ${count(found.hostCount - found.canaryHosts, 'host')})`)),
     canary && h('p.lines', `Canary run on group ${canary.group} `, badge(canaryResults[canary.result]), ' ',
       !found.explanation.includes(canary.reason) && sentence(canary.reason)),
     found.stages.length > 0 && h('p.links', found.stages.map(s => h('span', {title: s.waitingFor}, `${s.name} `, state(s.state)))),

@@ -1,24 +1,25 @@
 // A service's page, as functions from the fleet's messages to elements.
 
 import {canaryResults, commitsCard, partInTrial, plotCard} from './commits.js';
-import {concernNote, concerns} from './concerns.js';
 import {h, badge, bar, card, table} from './dom.js';
 import {bytes, clock, count, duration, number, percent, sentence, short} from './format.js';
 import {missingCard, troubledCard} from './hosts.js';
 import {mapCard, phases, sizeOf, split} from './map.js';
 import {orderButton} from './orders.js';
 import {commitLink, link, over} from './place.js';
+import {affecting, holdsUp, problemList, serviceState} from './problems.js';
 import {causes, inEarlyBake, rolloutState, succeeded, undoable} from './rollouts.js';
 
-export function servicePage({status, rollout, detail, shipped, now}) {
+export function servicePage({status, problems, rollout, detail, shipped, now}) {
   const live = rollout?.id === status.rollout?.id, {service} = status;
-  const top = h('div.title', h('h1', service), badge(rolloutState(rollout)),
+  // Once a rollout has been undone, the title is about what hosts went back to.
+  const undone = live && rollout?.ending && (rollout.withdrawal || !succeeded(rollout));
+  const subject = undone ? undoable(status, detail.history) : rollout;
+  const top = h('div.title', h('h1', service), badge(live ? serviceState(status, problems) : rolloutState(rollout)),
     live ? buttons(status, detail.history) : h('a.buttons', {href: link({service})}, 'Back to what is happening now'),
-    h('span.about', rollout && [rollout.stage && `in ${rollout.stage} · `, 'build ', h('code', short(rollout.release.build)),
-      ` · ${bytes(rollout.release.sizeBytes)}`, rollout.release.commit && [' · commit ', commitLink(rollout.release.commit)],
-      ` · ordered by ${rollout.orderedBy}`, rollout.previous && [' · ', differenceLink(rollout, 'What changed')],
-      ' · ', h('a', {href: over({logs: 'hosts'})}, 'Logs')]));
-  const notes = h('div.notes', live && liveNotes(status, now), rollout && verdict(rollout));
+    h('span.about', {id: 'about'}, subject ? about(subject, live) : status.stableBuild && ['Runs build ', h('code', short(status.stableBuild))],
+      rollout && [(subject || status.stableBuild) && ' · ', h('a', {href: over({logs: 'hosts'})}, 'Logs')]));
+  const notes = h('div.notes', live && liveNotes(status, problems, now), rollout && verdict(rollout, live));
   const story = rollout && timelineCard(rollout, detail.build, now), history = historyCard(detail.history, rollout);
   // A status names only a few of the missing hosts, whereas the history has them all.
   const missing = rollout && missingCard(detail.history.find(r => r.id === rollout.id && r.ending) ?? rollout);
@@ -30,46 +31,52 @@ export function servicePage({status, rollout, detail, shipped, now}) {
     h('div', story, canariesCard(status.canaries, now), history, bytesCard(status)))];
 }
 
+const about = (r, live) => [
+  live ? r.ending ? 'Runs build ' : 'Rolling out build ' : 'Build ', h('code', short(r.release.build)), r.stage && ` in ${r.stage}`,
+  ` · ${bytes(r.release.sizeBytes)}`, r.release.commit && [' · commit ', commitLink(r.release.commit)], ` · ordered by ${r.orderedBy}`,
+  r.previous && [' · ', differenceLink(r, 'What changed')]];
+
 const differenceLink = (r, label) => h('a', {href: over({from: r.previous.rollout, to: r.id})}, label);
 
-// The buttons keep their places as rollouts come and go, so that none moves under a pointer.
+// The buttons keep their order as rollouts come and go.
 function buttons(status, history) {
   const r = status.rollout, running = r && !r.ending && r, target = undoable(status, history);
   return h('div.buttons', {id: 'orders'},
     orderButton('pause', !r?.pausedBy && running), orderButton('promote', running && inEarlyBake(r) && r), orderButton('abort', running),
     orderButton('freeze', !status.frozenBecause && {service: status.service}),
-    orderButton('rollback', target,
-      {id: 'rollback', label: target && target !== r ? `Withdraw ${short(target.release.build)}` : 'Roll back'}));
+    // Just after a rollback, another would take out a build that has done nothing wrong. It gets neither a colour nor a key.
+    orderButton('rollback', target, target && target !== r ? {quiet: true} : {id: 'rollback'}));
 }
 
 const trafficTones = {good: 'good', bad: 'bad', undecided: 'idle'};
 
-function liveNotes(status, now) {
-  const left = status.waitingUntilFleetMs - now, {frozenBecause, waitingFor, pendingSettings: settings} = status;
+const note = (tone, title, why) => h('div.note.' + tone, h('span', h('b', title), why && h('span.why', sentence(why))));
+
+function liveNotes(status, problems, now) {
+  const left = status.waitingUntilFleetMs - now, {service, waitingFor, pendingSettings: settings} = status;
   const [, what = waitingFor, why] = waitingFor.match(/^([^:(]*): (.*)$/s) ?? [];
   const [, traffic, evidence] = status.traffic.match(/^(good|bad|undecided): (.*)$/s) ?? [];
   return [
-    concerns(status).filter(concern => !concern.isEnding).map(concern => concernNote(concern)),
-    waitingFor && !(frozenBecause && waitingFor.includes(frozenBecause)) && h('div.note.busy',
+    problemList(affecting(problems, service), [status], service),
+    waitingFor && !holdsUp(problems, service) && h('div.note.busy',
       h('span', h('b', 'Waiting for '), what, h('span.why', why)),
       left > 0 && h('small', `${duration(left)} at most`)),
-    traffic && concernNote({tone: trafficTones[traffic], title: `The verdict from the traffic is ${traffic}`, why: evidence}),
-    settings && !settings.withdrawnWith && concernNote({
-      tone: 'busy', title: `Revision ${settings.revision} of the settings is pending`,
-      why: `It changes ${settings.changes.join(', ')}, and goes out ${settings.rollOut ? 'by itself' : 'with the next build'}.` +
-        (settings.rejected.length ? ` Changes to ${settings.rejected.join(', ')} were rejected, and stay out.` : '')}),
+    traffic && note(trafficTones[traffic], `The verdict from the traffic is ${traffic}`, evidence),
+    settings && !settings.withdrawnWith && note('busy', `Revision ${settings.revision} of the settings is pending`,
+      `It changes ${settings.changes.join(', ')}, and goes out ${settings.rollOut ? 'by itself' : 'with the next build'}.`),
   ];
 }
 
-function verdict(r) {
+// verdict says how a rollout ended. On the live page that is history, so it has no colour.
+function verdict(r, live) {
   const {ending, withdrawal} = r;
-  return [
-    withdrawal && h('div.note.bad', h('span', h('b', `Withdrawn by ${withdrawal.orderedBy}`), h('span.why', sentence(withdrawal.reason)))),
-    ending && !withdrawal && h('div.note.' + (succeeded(r) ? 'good' : 'bad'), {id: 'verdict'},
-      h('span', h('b', succeeded(r) ? 'Succeeded' : `Rolled back ${causes[ending.cause] ?? ''}`),
-        h('span.why', sentence(ending.reason))),
-      h('small', `after ${duration(ending.ended.fleetMs - r.accepted.fleetMs)}`)),
-  ];
+  if (!ending) return null;
+  const what = withdrawal ? `Withdrawn by ${withdrawal.orderedBy}` : succeeded(r) ? 'Succeeded' : `Rolled back ${causes[ending.cause] ?? ''}`;
+  const tone = live ? 'idle' : succeeded(r) && !withdrawal ? 'good' : 'bad';
+  return h('div.note.' + tone, {id: 'verdict'},
+    h('span', live && ['The last rollout, of build ', h('code', short(r.release.build)), ': '], h('b', what),
+      h('span.why', sentence(withdrawal?.reason ?? ending.reason))),
+    h('small', withdrawal ? `at ${clock(withdrawal.committed)}` : `at ${clock(ending.ended)}, after ${duration(ending.ended.fleetMs - r.accepted.fleetMs)}`));
 }
 
 function progressCard(status) {
@@ -143,11 +150,11 @@ function stagesCard({service, stages, rollout}, history, now) {
     h('span', release(gate.build, gate.commit), h('span.why', gate.waitingFor && `Waiting for ${gate.waitingFor}`,
       gate.soakEndsFleetMs > now && ` (${duration(gate.soakEndsFleetMs - now)} of soak left)`,
       gate.approvedBy && ` · approved by ${gate.approvedBy}`)),
-    gate.needsApproval && !gate.approvedBy && orderButton('approve', {service, stage: stage.name, gate}));
+    gate.needsApproval && !gate.approvedBy && orderButton('approve', {service, stage, gate}));
   return stages.length > 0 && card('Stages', null, h('ol.stages', {id: 'stages'}, stages.map(stage => h('li',
     h('h3', stage.name, stage.rollout && stage.rollout === rollout?.id && badge(rolloutState(rollout)), h('small', count(stage.hosts, 'host'))),
     h('div.gate', h('span', stage.stableBuild ? ['Runs ', release(stage.stableBuild, stage.stableCommit)] : 'Runs nothing yet'),
-      !stage.rollout && inForce(stage) && orderButton('rollback', inForce(stage))),
+      !stage.rollout && inForce(stage) && orderButton('rollback', inForce(stage), {quiet: true})),
     stage.waiting.length > 0 && h('div.scroll', h('p.quiet', 'At its gate'), stage.waiting.map(gate => atGate(stage, gate)))))));
 }
 

@@ -1,0 +1,207 @@
+package diagnosis
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+// A Survey is what the controllers say about themselves and, through the leader, about the relays and stores. Each controller is
+// asked directly, so a survey needs no majority.
+type Survey struct {
+	Controllers []Controller
+	// Leader is the leader's answer, or nil if none leads.
+	Leader *api.DescribeResponse
+}
+
+// A Controller has either an answer or an error.
+type Controller struct {
+	*api.Node
+	Answer *api.DescribeResponse
+	Err    error
+}
+
+// TakeSurvey asks all the controllers at once, so that dead ones cost a single timeout.
+func TakeSurvey(ctx context.Context, id *identity.Identity, timeout time.Duration) *Survey {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	nodes := id.Servers(api.Role_ROLE_CONTROLLER)
+	s := &Survey{Controllers: make([]Controller, len(nodes))}
+	var asking sync.WaitGroup
+	for i, n := range nodes {
+		asking.Go(func() {
+			c := client.Pinned(id, n)
+			defer c.Close()
+			answer, err := c.Describe(ctx, &api.DescribeRequest{})
+			s.Controllers[i] = Controller{n, answer, err}
+		})
+	}
+	asking.Wait()
+	for _, c := range s.Controllers {
+		if c.Answer.GetIsLeader() && c.Answer.Term > s.Leader.GetTerm() {
+			s.Leader = c.Answer
+		}
+	}
+	// The caller's member list may still have a controller that has been removed.
+	s.Controllers = slices.DeleteFunc(s.Controllers, func(c Controller) bool {
+		return s.Leader != nil && !slices.ContainsFunc(s.Leader.Servers, func(n *api.Node) bool { return n.Name == c.Name })
+	})
+	return s
+}
+
+// Votes reports whether the controller answered, and takes part in decisions.
+func (c Controller) Votes() bool {
+	return c.Err == nil && c.Answer.WaitingBecause == "" && slices.Contains(c.Answer.Voters, c.Name)
+}
+
+// Regions returns the regions in which a relay or a store is connected to the leader, in order.
+func (s *Survey) Regions(role api.Role) []string {
+	regions := map[string]bool{}
+	for _, n := range s.Leader.GetServers() {
+		if n.Role == role && slices.Contains(s.Leader.Linked, n.Name) {
+			regions[n.Region] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(regions))
+}
+
+func (s *Survey) lacksRelays() bool {
+	return s != nil && s.Leader != nil && len(s.Regions(api.Role_ROLE_RELAY)) == 0
+}
+
+func (s *Survey) problems() []Problem {
+	if s == nil {
+		return nil
+	}
+	for _, c := range s.Controllers {
+		if code := connect.CodeOf(c.Err); code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied {
+			return []Problem{{
+				Kind: Node, Grave: true, Subject: c.Name, Title: "Controller " + c.Name + " rejects these credentials",
+				Detail: sentences("It says: " + client.Message(c.Err)),
+			}}
+		}
+	}
+	if s.Leader == nil {
+		return []Problem{s.noLeader()}
+	}
+	return slices.Concat(s.controllerProblems(), s.storeProblems(), s.relayProblems())
+}
+
+// votes returns how many controllers vote now, how many could, and how many make a majority.
+func (s *Survey) votes() (voting, voters, majority int) {
+	for _, c := range s.Controllers {
+		if c.Votes() {
+			voting++
+		}
+	}
+	voters = cmp.Or(len(s.Leader.GetVoters()), len(s.Controllers))
+	return voting, voters, voters/2 + 1
+}
+
+// fault says what is wrong with a controller, why, and what to do. All three are empty if nothing is.
+func (c Controller) fault() (what, why, next string) {
+	switch {
+	case c.Err != nil:
+		return "does not answer", "It is stopped, frozen or cut off (" + client.Message(c.Err) + ")",
+			"check that it runs, and that its port is open"
+	case c.Answer.WaitingBecause != "":
+		return "does not vote yet", "It says: " + c.Answer.WaitingBecause, "`fleetwave controllers`"
+	case !c.Votes():
+		return "has no vote", "", "`fleetwave controllers promote " + c.Name + "`"
+	case c.Answer.IsLeader && c.Answer.UnsecuredBecause != "":
+		return "cannot make its decisions durable", "It says: " + c.Answer.UnsecuredBecause, "`fleetwave controllers`"
+	}
+	return "", "", ""
+}
+
+func (s *Survey) noLeader() Problem {
+	p := Problem{
+		Kind: Node, Grave: true, Subject: "majority", Title: "No controller leads",
+		Next: "if that lasts, check that the controllers can reach each other",
+	}
+	if voting, voters, majority := s.votes(); voting < majority {
+		p.Title = fmt.Sprintf("%d of %d controllers vote, and a majority is %d", voting, voters, majority)
+		p.Next = "start the others or, if they are gone for good, see `fleetwave restore --help`"
+	}
+	details := []string{"Hosts keep running, but nothing can be shipped or rolled back"}
+	for _, c := range s.Controllers {
+		if what, why, _ := c.fault(); what != "" {
+			details = append(details, "Controller "+c.Name+" "+what, why)
+		}
+	}
+	p.Detail = sentences(details...)
+	return p
+}
+
+func (s *Survey) controllerProblems() (problems []Problem) {
+	voting, voters, majority := s.votes()
+	outlook := fmt.Sprintf("Rollouts go on, with %d of %d controllers voting", voting, voters) +
+		when(voting <= majority, ", but the loss of one more controller would stop them all")
+	for _, c := range s.Controllers {
+		if what, why, next := c.fault(); what != "" {
+			grave := c.Answer == s.Leader && c.Answer.UnsecuredBecause != ""
+			problems = append(problems, Problem{
+				Kind: Node, Grave: grave, Subject: c.Name, Title: "Controller " + c.Name + " " + what,
+				Detail: sentences(why, when(!grave, outlook)), Next: next,
+			})
+		}
+	}
+	return problems
+}
+
+func (s *Survey) storeProblems() []Problem {
+	regions := s.Regions(api.Role_ROLE_STORE)
+	working := "Stores are working in " + count(len(regions), "region")
+	if len(regions) >= state.ReadyRegions {
+		return s.serversDown(api.Role_ROLE_STORE, false, working+", so builds still ship")
+	}
+	return s.serversDown(api.Role_ROLE_STORE, true, working+", and a build needs two, so no new build can ship. Programs keep running")
+}
+
+func (s *Survey) relayProblems() []Problem {
+	if s.lacksRelays() {
+		return s.serversDown(api.Role_ROLE_RELAY, true, "No host can report or receive its goal. Programs keep running")
+	}
+	return s.serversDown(api.Role_ROLE_RELAY, false, "Hosts use the other relays meanwhile")
+}
+
+// serversDown returns one problem for all the relays, or all the stores, that the leader cannot hear. If too few work, there is a
+// problem even if none is down.
+func (s *Survey) serversDown(role api.Role, tooFew bool, outlook string) []Problem {
+	var down []string
+	for _, n := range s.Leader.Servers {
+		if n.Role == role && !slices.Contains(s.Leader.Linked, n.Name) {
+			down = append(down, n.Name)
+		}
+	}
+	noun := fleet.RoleName(role)
+	p := Problem{Kind: Node, Grave: tooFew, Subject: noun + "s"}
+	switch {
+	case len(down) == 1:
+		p.Title = strings.ToUpper(noun[:1]) + noun[1:] + " " + down[0] + " does not answer"
+		p.Detail = sentences("It is stopped, frozen or cut off from the leader", outlook)
+		p.Next = "start it or, if it is gone for good, run `fleetwave hosts retire " + down[0] + "`"
+	case len(down) > 1:
+		p.Title = fmt.Sprintf("%s do not answer: %s", count(len(down), noun), list(down, len(down)))
+		p.Detail = sentences("They are stopped, frozen or cut off from the leader", outlook)
+		p.Next = "start them, and run `fleetwave hosts retire` for any that is gone for good"
+	case tooFew:
+		p.Title, p.Detail, p.Next = "There are too few "+noun+"s", sentences(outlook), "start `fleetwave "+noun+"` in each region"
+	default:
+		return nil
+	}
+	return []Problem{p}
+}

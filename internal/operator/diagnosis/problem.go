@@ -1,0 +1,108 @@
+// Package diagnosis answers one question: what is wrong now? The commands status and doctor, and the dashboard, all begin with
+// its answer.
+//
+// A problem is something that is broken or stuck at this moment, and each cause is one problem, however many services it affects.
+// What is over, such as a rollback, is history and is left out.
+package diagnosis
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// A Kind says what is affected. Problems are listed in this order.
+type Kind string
+
+// The kinds.
+const (
+	// Outage means that a service's own clients suffer.
+	Outage Kind = "outage"
+	// Node means that one of Fleetwave's controllers, relays, stores or builders is not working.
+	Node Kind = "node"
+	// Stuck means that programs go on serving, but that changes do not reach them.
+	Stuck Kind = "stuck"
+)
+
+var kindOrder = []Kind{Outage, Node, Stuck}
+
+// A Problem is one cause of trouble.
+type Problem struct {
+	Kind Kind `json:"kind"`
+	// Grave means that clients suffer, or that no rollout can succeed.
+	Grave bool `json:"grave"`
+	// Subject is the name of a service or a node, or a word for several, such as "hosts".
+	Subject string `json:"subject"`
+	// Title names the fault, and can stand alone. Detail gives the evidence and the consequences, in whole sentences.
+	Title  string `json:"title"`
+	Detail string `json:"detail"`
+	// Next is what a person should do, with commands in backquotes.
+	Next string `json:"next"`
+	// Services are those that it affects. There are none if it is about the whole fleet.
+	Services []string `json:"services"`
+	// HoldsUp are the services whose wait it explains, so that the wait need not be shown as well.
+	HoldsUp []string `json:"holdsUp"`
+	// Order is set if one order ends the problem: resume, thaw or approve. Stage is the stage that an approval is for.
+	Order string `json:"order,omitempty"`
+	Stage string `json:"stage,omitempty"`
+}
+
+// Affects reports whether somebody who looks at one service should see the problem.
+func (p Problem) Affects(service string) bool {
+	return len(p.Services) == 0 || slices.Contains(p.Services, service)
+}
+
+// Diagnose returns the problems of a fleet, most important first. The survey is nil if the nodes have not been asked yet.
+func Diagnose(nodes *Survey, services []*api.ServiceStatus) []Problem {
+	problems := nodes.problems()
+	if !nodes.lacksRelays() { // Without a relay every host is silent.
+		problems = append(problems, silentHosts(services)...)
+	}
+	problems = append(problems, sourceProblems(services)...)
+	for _, s := range services {
+		problems = append(problems, serviceProblems(s)...)
+	}
+	slices.SortStableFunc(problems, func(a, b Problem) int { return cmp.Compare(a.rank(), b.rank()) })
+	return problems
+}
+
+func (p Problem) rank() int {
+	rank := 2 * slices.Index(kindOrder, p.Kind)
+	if !p.Grave {
+		rank++
+	}
+	return rank
+}
+
+// sentences joins the parts that are not empty, and ends each with a full stop.
+func sentences(parts ...string) string {
+	parts = slices.DeleteFunc(parts, func(part string) bool { return part == "" })
+	for i, part := range parts {
+		parts[i] = strings.TrimRight(part, ". \n") + "."
+	}
+	return strings.Join(parts, " ")
+}
+
+// when returns the text if the condition holds, and otherwise nothing.
+func when(condition bool, text string) string {
+	if !condition {
+		return ""
+	}
+	return text
+}
+
+// list writes the first names of a total number.
+func list(names []string, total int) string {
+	text := strings.Join(names, ", ")
+	if more := total - len(names); more > 0 {
+		text += fmt.Sprintf(" and %d more", more)
+	}
+	return text
+}
+
+func count[N int | uint32](n N, noun string) string {
+	return fmt.Sprintf("%d %s%s", n, noun, when(n != 1, "s"))
+}

@@ -1,0 +1,75 @@
+package diagnosis
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/buildqueue"
+)
+
+// survey has three controllers, a relay and three stores. All work but the named ones.
+func survey(down ...string) *Survey {
+	leader := &api.DescribeResponse{IsLeader: true, Voters: []string{"c1", "c2", "c3"}}
+	s := &Survey{}
+	for _, name := range leader.Voters {
+		c := Controller{Node: &api.Node{Name: name}, Answer: &api.DescribeResponse{Voters: leader.Voters}}
+		if slices.Contains(down, name) {
+			c.Answer, c.Err = nil, errors.New("no answer")
+		}
+		s.Controllers = append(s.Controllers, c)
+	}
+	for _, name := range []string{"r1", "s1", "s2", "s3"} {
+		role := map[byte]api.Role{'r': api.Role_ROLE_RELAY, 's': api.Role_ROLE_STORE}[name[0]]
+		leader.Servers = append(leader.Servers, &api.Node{Name: name, Role: role, Region: name[1:]})
+		if !slices.Contains(down, name) {
+			leader.Linked = append(leader.Linked, name)
+		}
+	}
+	if voting, _, majority := s.votes(); voting >= majority {
+		s.Leader = leader
+	}
+	return s
+}
+
+func TestEachCauseIsOneProblem(t *testing.T) {
+	some := func(names ...string) *api.SomeHosts { return &api.SomeHosts{Count: uint32(len(names)), Names: names} }
+	silent := func(service string, of uint32, names ...string) *api.ServiceStatus {
+		return &api.ServiceStatus{Service: service, StableBuild: "b", Health: &api.ServiceHealth{Hosts: of, Silent: some(names...)}}
+	}
+	incident := &api.Incident{Kind: api.Incident_KIND_PROGRAMS}
+	for name, c := range map[string]struct {
+		nodes    *Survey
+		services []*api.ServiceStatus
+		want     []string
+	}{
+		"a large fleet always lacks a few hosts": {survey(), []*api.ServiceStatus{silent("a", 1000, "h1", "h2")}, nil},
+		"a rollback is history": {survey(), []*api.ServiceStatus{
+			{Rollout: &api.Rollout{Ending: &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_VERDICT}}},
+		}, nil},
+		"services share silent hosts": {survey(), []*api.ServiceStatus{silent("a", 9, "h1"), silent("b", 9, "h1", "h2")},
+			[]string{"2 hosts are silent: h1, h2"}},
+		"a silent service comes before a node": {survey("s1"), []*api.ServiceStatus{silent("a", 2, "h1", "h2")},
+			[]string{"a may be down: every host is silent", "Store s1 does not answer"}},
+		"the relay explains the silence": {survey("r1"), []*api.ServiceStatus{silent("a", 2, "h1", "h2")},
+			[]string{"Relay r1 does not answer"}},
+		"services share builders": {survey(), []*api.ServiceStatus{
+			{Service: "a", SourceTrouble: buildqueue.NoBuilder}, {Service: "b", SourceTrouble: buildqueue.NoBuilder},
+		}, []string{"No builder is working"}},
+		"the incident is the outage": {survey(), []*api.ServiceStatus{
+			{Service: "a", Incident: incident, Health: &api.ServiceHealth{Hosts: 3, Healthy: 1, Down: some("h1", "h2")}},
+		}, []string{"a is down on 2 of its 3 hosts"}},
+		"what stops every rollout comes first among the nodes": {survey("c2", "s1", "s2"), nil,
+			[]string{"2 stores do not answer: s1, s2", "Controller c2 does not answer"}},
+		"no majority": {survey("c1", "c2"), nil, []string{"1 of 3 controllers vote, and a majority is 2"}},
+	} {
+		var titles []string
+		for _, p := range Diagnose(c.nodes, c.services) {
+			titles = append(titles, p.Title)
+		}
+		if !slices.Equal(titles, c.want) {
+			t.Errorf("%s: got %q, want %q", name, titles, c.want)
+		}
+	}
+}

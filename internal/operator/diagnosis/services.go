@@ -1,0 +1,257 @@
+package diagnosis
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/buildqueue"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// maxHostsNamed is the most hosts that one problem names.
+const maxHostsNamed = 5
+
+func running(s *api.ServiceStatus) bool { return s.Rollout != nil && s.Rollout.Ending == nil }
+
+// tooMany reports whether a rollout could not do without so many of a service's hosts. A large fleet always lacks a few.
+func tooMany(s *api.ServiceStatus, hosts *api.SomeHosts) bool {
+	return int(hosts.GetCount()) > fleet.MayBeMissing(int(s.Health.GetHosts()))
+}
+
+func hostList(names []string, total uint32) string {
+	return list(names[:min(len(names), maxHostsNamed)], int(total))
+}
+
+// silentHosts returns one problem for the silent hosts of all services, since a host usually belongs to several.
+func silentHosts(services []*api.ServiceStatus) []Problem {
+	p := Problem{Kind: Stuck, Subject: "hosts", Next: "`fleetwave hosts --troubled`; start each, or take it out of the count with `fleetwave hosts exclude`"}
+	var names, unseen, consequences []string
+	var total uint32
+	for _, s := range services {
+		silent := s.Health.GetSilent()
+		blocks := tooMany(s, silent) || s.LacksHosts != "" && silent.GetCount() > 0
+		if !blocks && s.Overdue.GetSilent() == 0 {
+			continue
+		}
+		p.Services, p.Grave = append(p.Services, s.Service), p.Grave || blocks
+		names = slices.Concat(names, silent.GetNames(), s.Overdue.GetSilentNames())
+		total = max(total, silent.GetCount(), s.Overdue.GetSilent())
+		switch {
+		case !blocks:
+		case silent.Count == s.Health.Hosts && s.StableBuild != "":
+			unseen = append(unseen, s.Service)
+		case running(s):
+			consequences = append(consequences, fmt.Sprintf("The rollout of %s cannot finish: it may do without %d of its %s",
+				s.Service, fleet.MayBeMissing(int(s.Rollout.HostCount)), count(s.Rollout.HostCount, "host")))
+		default:
+			consequences = append(consequences, fmt.Sprintf("No rollout of %s can succeed", s.Service)+
+				when(s.QueuedCommits > 0, ", with "+count(s.QueuedCommits, "commit")+" waiting"))
+		}
+		if blocks && !running(s) {
+			p.HoldsUp = append(p.HoldsUp, s.Service)
+		}
+		if late := s.Overdue; late.GetSilent() > 0 {
+			consequences = append(consequences, fmt.Sprintf("%s missed the rollback deadline of %s, and may still serve the bad release: %s",
+				count(late.Silent, "host"), s.Service, hostList(late.SilentNames, late.Silent)))
+		}
+	}
+	if len(p.Services) == 0 {
+		return nil
+	}
+
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	total = max(total, uint32(len(names)))
+	p.Title = fmt.Sprintf("%d hosts are silent: %s", total, hostList(names, total))
+	why := "Their agents do not report: the machines may be off, frozen or cut off"
+	if total == 1 {
+		p.Title, why = "Host "+hostList(names, total)+" is silent", "Its agent does not report: the machine may be off, frozen or cut off"
+	}
+	if len(unseen) > 0 {
+		p.Kind, p.Title, why = Outage, list(unseen, len(unseen))+" may be down: every host is silent", sentences(p.Title, why)
+	} else if i := slices.IndexFunc(services, func(s *api.ServiceStatus) bool { return running(s) && tooMany(s, s.Health.GetSilent()) }); i >= 0 {
+		p.Title += ", which holds up the rollout of " + services[i].Service
+	}
+	p.Detail = sentences(append([]string{why}, consequences...)...)
+	return []Problem{p}
+}
+
+// sourceProblems returns one problem for each reason why commits go unseen. Services that share a repository share the reason.
+func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
+	indexOf := map[string]int{}
+	for _, s := range services {
+		if i, seen := indexOf[s.SourceTrouble]; seen {
+			problems[i].Services = append(problems[i].Services, s.Service)
+		} else if s.SourceTrouble != "" {
+			indexOf[s.SourceTrouble] = len(problems)
+			problems = append(problems, Problem{Kind: Stuck, Subject: s.Service, Services: []string{s.Service}, Detail: sentences(s.SourceTrouble)})
+		}
+	}
+	for trouble, i := range indexOf {
+		p := &problems[i]
+		services := list(p.Services, len(p.Services))
+		p.Title = "New commits of " + services + " go unseen"
+		if trouble == buildqueue.NoBuilder {
+			p.Kind, p.Subject, p.Title, p.Next = Node, "builders", "No builder is working", "start `fleetwave builder`"
+			p.Detail, p.HoldsUp = sentences("No commit of "+services+" is seen or built"), p.Services
+		}
+	}
+	return problems
+}
+
+// serviceProblems returns the problems that belong to one service alone.
+func serviceProblems(s *api.ServiceStatus) []Problem {
+	problems := slices.Concat(programsFailing(s), lateForRollback(s), deadCanaries(s), badCommits(s), waitingForOrders(s), rejectedSettings(s))
+	for i := range problems {
+		problems[i].Subject, problems[i].Services = s.Service, []string{s.Service}
+	}
+	return problems
+}
+
+// programsFailing returns the problem of hosts that serve nothing, and that of an incident. They are one problem if the incident
+// is what keeps the programs down.
+func programsFailing(s *api.ServiceStatus) (problems []Problem) {
+	health, incident := s.Health, s.Incident
+	logs := "`fleetwave logs program " + s.Service + " --failing`"
+	down, fallenBack := health.GetDown(), health.GetFallenBack()
+	isDown := tooMany(s, down) || s.LacksHosts != "" && down.GetCount() > 0
+	ofPrograms := incident.GetKind() == api.Incident_KIND_PROGRAMS
+	switch {
+	case isDown:
+		p := Problem{Kind: Outage, Grave: true, Next: logs, Detail: sentences(
+			"Nothing healthy runs on "+hostList(down.Names, down.Count), health.Error,
+			when(ofPrograms, "The build had passed before, so this is an incident: no commit is blamed, and commits wait until it is over"),
+			when(s.LacksHosts != "", "No rollout can succeed until those hosts are mended, or excluded with `fleetwave hosts exclude`"),
+		)}
+		if p.Title = fmt.Sprintf("%s is down on %d of its %s", s.Service, down.Count, count(health.Hosts, "host")); health.Healthy == 0 {
+			p.Title = fmt.Sprintf("%s is down: 0 of its %s healthy", s.Service, count(health.Hosts, "host"))
+		}
+		if !running(s) && (ofPrograms || s.LacksHosts != "") {
+			p.HoldsUp = []string{s.Service}
+		}
+		problems = append(problems, p)
+	case tooMany(s, fallenBack) && !ofPrograms:
+		problems = append(problems, Problem{
+			Kind: Stuck, Next: logs,
+			Title:  fmt.Sprintf("%s runs an earlier build on %d of its %s", s.Service, fallenBack.Count, count(health.Hosts, "host")),
+			Detail: sentences("The stable build has failed on "+hostList(fallenBack.Names, fallenBack.Count), health.Error),
+		})
+	}
+	if incident != nil && !(ofPrograms && isDown) {
+		problems = append(problems, incidentProblem(s))
+	}
+	return problems
+}
+
+func incidentProblem(s *api.ServiceStatus) Problem {
+	what := "even builds that had passed now fail on hosts"
+	if s.Incident.Kind == api.Incident_KIND_BUILDS {
+		what = "even commits that had been built now fail to build"
+	}
+	p := Problem{
+		Kind: Stuck, Grave: true, Title: "Incident in " + s.Service + ": " + what,
+		Detail: sentences("Something that they need is probably down, so no commit is blamed",
+			"Healthy programs keep running, and commits ship by themselves once it is over", "The evidence: "+s.Incident.Reason),
+		Next: "mend what the error points to",
+	}
+	if !running(s) {
+		p.HoldsUp = []string{s.Service}
+	}
+	return p
+}
+
+// lateForRollback leaves out the hosts that are silent or down, which other problems name.
+func lateForRollback(s *api.ServiceStatus) []Problem {
+	late, down := s.Overdue, s.Health.GetDown()
+	allDown := tooMany(s, down) && !slices.ContainsFunc(late.GetPresentNames(), func(name string) bool { return !slices.Contains(down.Names, name) })
+	if late.GetPresent() == 0 || allDown {
+		return nil
+	}
+	return []Problem{{
+		Kind: Outage, Grave: true, Next: "`fleetwave hosts --troubled --service " + s.Service + "`",
+		Title:  fmt.Sprintf("%s missed the rollback deadline of %s: %s", count(late.Present, "host"), s.Service, hostList(late.PresentNames, late.Present)),
+		Detail: "The release that was rolled back may still be serving there.",
+	}}
+}
+
+func deadCanaries(s *api.ServiceStatus) []Problem {
+	if s.Canaries == nil || s.Canaries.LiveGroups > 0 || s.Incident != nil || s.Health.GetHosts() > 0 && s.Health.Silent.GetCount() == s.Health.Hosts {
+		return nil
+	}
+	return []Problem{{
+		Kind: Stuck, Title: "No canary of " + s.Service + " is alive", Detail: "Commits ship untried, and only their waves judge them.",
+		Next: "`fleetwave hosts --troubled --service " + s.Service + "`",
+	}}
+}
+
+// badCommits returns the commits that a person must fix. Those that Fleetwave is trying or reverting need nobody.
+func badCommits(s *api.ServiceStatus) (problems []Problem) {
+	for _, c := range s.Culprits {
+		fixIsRollingOut := running(s) && s.Rollout.ToSeq > c.Seq
+		if c.RevertedBy != "" || c.Revert != nil && c.Revert.Refusal == "" || fixIsRollingOut {
+			continue
+		}
+		problems = append(problems, Problem{
+			Kind: Stuck, Next: "`fleetwave where " + fleet.Short(c.Id) + "`",
+			Title:  fmt.Sprintf("Commit %s of %s, by %s, needs a fix or a revert", fleet.Short(c.Id), s.Service, c.Author),
+			Detail: sentences(fmt.Sprintf("%q is blamed because %s", c.Subject, c.CulpritBecause), when(c.Revert != nil, "It was not reverted: "+c.Revert.GetRefusal())),
+		})
+	}
+	if s.NeedsFix && len(problems) == 0 && s.Incident == nil {
+		problems = []Problem{{
+			Kind: Stuck, Title: "The commits of " + s.Service + " have stopped shipping", Detail: sentences("They are waiting for " + s.WaitingFor),
+			Next: "`fleetwave commits " + s.Service + "`",
+		}}
+	}
+	if s.NeedsFix && len(problems) > 0 {
+		problems[0].HoldsUp = []string{s.Service}
+	}
+	return problems
+}
+
+func waitingForOrders(s *api.ServiceStatus) (problems []Problem) {
+	if running(s) && s.Rollout.PausedBy != "" {
+		problems = append(problems, Problem{
+			Kind: Stuck, Order: "resume", Title: "The rollout of " + s.Service + " is paused until someone resumes it",
+			Detail: sentences("It was paused by " + s.Rollout.PausedBy), Next: "`fleetwave resume " + s.Service + "`",
+		})
+	}
+	if s.FrozenBecause != "" {
+		p := Problem{
+			Kind: Stuck, Order: "thaw", Title: s.Service + " is frozen until someone thaws it", Detail: sentences("The reason: " + s.FrozenBecause),
+			// After a thaw, any new commit would bring the withdrawn commit's fault back.
+			Next: when(s.Rollout.GetWithdrawal() != nil && s.QueuedCommits > 0, "merge a fix or a revert, and then ") + "`fleetwave thaw " + s.Service + "`",
+		}
+		if !running(s) {
+			p.HoldsUp = []string{s.Service}
+		}
+		problems = append(problems, p)
+	}
+	for _, stage := range s.Stages {
+		i := slices.IndexFunc(stage.Waiting, func(gate *api.GateStatus) bool { return gate.NeedsApproval && gate.ApprovedBy == "" })
+		if i < 0 {
+			continue
+		}
+		gate := stage.Waiting[i]
+		problems = append(problems, Problem{
+			Kind: Stuck, Order: "approve", Stage: stage.Name, Title: "A release of " + s.Service + " needs an approval to enter " + stage.Name,
+			Detail: sentences("It brings " + fleet.DescribeDifference("build "+fleet.Short(gate.Build), "new", gate.Build == stage.StableBuild, gate.ChangedSettings)),
+			Next:   "`fleetwave approve " + s.Service + " --stage " + stage.Name + "`",
+		})
+	}
+	return problems
+}
+
+func rejectedSettings(s *api.ServiceStatus) []Problem {
+	pending := s.PendingSettings
+	if len(pending.GetRejected()) == 0 {
+		return nil
+	}
+	return []Problem{{
+		Kind: Stuck, Title: fmt.Sprintf("New settings of %s (%s) were rejected", s.Service, strings.Join(pending.Rejected, ", ")),
+		Detail: sentences(when(pending.WithdrawnWith != "", "They were withdrawn with rollout "+pending.WithdrawnWith),
+			"Hosts keep the earlier ones, and these stay out until they are applied again"),
+		Next: "correct them, with `fleetwave apply` or `fleetwave secret set`",
+	}}
+}

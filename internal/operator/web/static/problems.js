@@ -1,0 +1,41 @@
+// What is wrong now, as the server has diagnosed it. Every page begins with this.
+
+import {h} from './dom.js';
+import {orderButton} from './orders.js';
+import {link} from './place.js';
+import {rolloutState} from './rollouts.js';
+
+const kinds = {outage: 'Service down', node: 'Fleetwave itself', stuck: 'Changes held up'};
+
+export const affecting = (problems, service) => problems.filter(p => !p.services || p.services.includes(service));
+export const holdsUp = (problems, service) => problems.some(p => p.holdsUp?.includes(service));
+
+// withCommands sets the parts of a text that are in backquotes as code.
+const withCommands = text => text.split('`').map((part, i) => i % 2 ? h('code', part) : part);
+
+function remedy({order, stage, services}, statuses) {
+  const status = order && statuses.find(s => s.service === services[0]);
+  if (!status) return null;
+  const {service} = status, atGate = status.stages.find(s => s.name === stage);
+  const gate = atGate?.waiting.find(gate => gate.needsApproval && !gate.approvedBy);
+  return orderButton(order, {resume: status.rollout, thaw: {service}, approve: gate && {service, stage: atGate, gate}}[order]);
+}
+
+// problemList links to each problem's service, unless that is the one on the page.
+export const problemList = (problems, statuses, shownService) => problems.map(p => h(`div.problem.${p.kind}.${p.grave ? 'bad' : 'warn'}`,
+  h('span.kind', kinds[p.kind]),
+  h('div', h('b', p.title), p.detail && h('span.why', withCommands(p.detail)), p.next && h('span.why.quiet', 'Next: ', withCommands(p.next))),
+  remedy(p, statuses),
+  p.services?.length === 1 && p.services[0] !== shownService && h('a', {href: link({service: p.services[0]})}, `Open ${p.services[0]}`)));
+
+// serviceState is how a service is now. How its last rollout ended is history.
+export function serviceState(s, problems) {
+  const own = problems.filter(p => p.services?.includes(s.service)), {healthy = 0, down} = s.health ?? {};
+  if (own.some(p => p.kind === 'outage')) return ['bad', healthy > 0 ? 'Partly down' : down?.count ? 'Down' : 'Silent'];
+  if (s.incident) return ['bad', 'Incident'];
+  if (own.some(p => p.grave)) return ['warn', 'Held up'];
+  if (s.rollout && !s.rollout.ending) return rolloutState(s.rollout);
+  if (s.frozenBecause) return ['warn', 'Frozen'];
+  if (holdsUp(own, s.service)) return ['warn', 'Held up'];
+  return s.stableBuild ? ['good', 'Running'] : ['idle', 'No build'];
+}
