@@ -337,8 +337,7 @@ func (svc *Service) showLine() {
 		for _, failure := range failures {
 			c.FailedOn = append(c.FailedOn, failure.Builder)
 		}
-		runs := svc.runsOf[buildOf(c)]
-		c.Canary = cmp.Or(e.Canaries.Running, e.Canaries.Last, at(runs, len(runs)-1))
+		c.Canary = cmp.Or(e.Canaries.Running, svc.runToShow(e))
 
 		named := c.CulpritBecause != ""
 		c.CulpritBecause, c.CulpritProvedBy = svc.accusation(e)
@@ -358,6 +357,19 @@ func shortIDs(ids []string) string {
 		short[i] = fleet.Short(id)
 	}
 	return strings.Join(short, ", ")
+}
+
+// runToShow returns the latest run that was about an entry's build, or nil. A run of the stable release is about the hosts.
+func (svc *Service) runToShow(e *Entry) *api.CanaryRun {
+	if e.Canaries.Last.GetCommit() != "" {
+		return e.Canaries.Last
+	}
+	for _, run := range slices.Backward(svc.runsOf[buildOf(e.Commit)]) {
+		if run.Commit != "" && !run.Control {
+			return run
+		}
+	}
+	return nil
 }
 
 // likelyAfter is how many runs a suspect must fail to be named, where too few canaries are left for a trial.

@@ -272,7 +272,10 @@ func (c *checkup) hosts(ctx context.Context, leader *api.DescribeResponse, servi
 			c.find(warning, h.Node.Name, "%s; check that its agent runs, at %s", hostState(h), h.Node.Address)
 		}
 		for _, s := range h.Services {
-			if h.Present && s.Trouble != "" {
+			reported := slices.ContainsFunc(c.Findings, func(f finding) bool {
+				return f.Level == problem && f.Subject == s.Service && strings.Contains(f.Text, s.Trouble)
+			})
+			if h.Present && s.Trouble != "" && !reported {
 				c.find(warning, h.Node.Name, "%s: %s", s.Service, s.Trouble)
 			}
 		}

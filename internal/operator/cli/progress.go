@@ -202,11 +202,12 @@ func (p *progress) notes() (notes []string) {
 	left := p.rollout.Release.GetSizeBytes()*int64(p.status.Counts.GetPresent()) - last.bytes
 	if elapsed := last.at.Sub(first.at).Seconds(); left > 0 && last.bytes > first.bytes && elapsed > 0 {
 		rate := float64(last.bytes-first.bytes) / elapsed
-		note := size(int64(rate)) + "/s"
-		if float64(last.bytes) >= shareBeforeEstimate*float64(last.bytes+left) {
-			note += ", about " + duration(time.Duration(float64(left)/rate*float64(time.Second))) + " left"
+		switch takes := time.Duration(float64(left) / rate * float64(time.Second)); {
+		case float64(last.bytes) < shareBeforeEstimate*float64(last.bytes+left):
+			notes = append(notes, size(int64(rate))+"/s")
+		case takes >= time.Second:
+			notes = append(notes, fmt.Sprintf("%s/s, about %s left", size(int64(rate)), takes.Round(time.Second)))
 		}
-		notes = append(notes, note)
 	}
 	if p.age > fleet.LinkTimeout {
 		notes = append(notes, "STALE: no update from the leader for "+duration(p.age))

@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -115,8 +116,9 @@ func (s *Survey) votes() (voting, voters, majority int) {
 func (c Controller) fault() (what, why, next string) {
 	switch {
 	case c.Err != nil:
-		return "does not answer", "It is stopped, frozen or cut off (" + client.Message(c.Err) + ")",
-			"check that it runs, and that its port is open"
+		timedOut := errors.Is(c.Err, context.Canceled) || errors.Is(c.Err, context.DeadlineExceeded)
+		return "does not answer", "It is stopped, frozen or cut off" + when(!timedOut, " ("+client.Message(c.Err)+")"),
+			"check that it runs, and that " + c.Address + " can be reached"
 	case c.Answer.WaitingBecause != "":
 		return "does not vote yet", "It says: " + c.Answer.WaitingBecause, "`fleetwave controllers`"
 	case !c.Votes():
@@ -195,7 +197,7 @@ func (s *Survey) serversDown(role api.Role, tooFew bool, outlook string) []Probl
 		p.Detail = sentences("It is stopped, frozen or cut off from the leader", outlook)
 		p.Next = "start it or, if it is gone for good, run `fleetwave hosts retire " + down[0] + "`"
 	case len(down) > 1:
-		p.Title = fmt.Sprintf("%s do not answer: %s", count(len(down), noun), list(down, len(down)))
+		p.Title = fmt.Sprintf("%s do not answer: %s", count(len(down), noun), all(down))
 		p.Detail = sentences("They are stopped, frozen or cut off from the leader", outlook)
 		p.Next = "start them, and run `fleetwave hosts retire` for any that is gone for good"
 	case tooFew:

@@ -94,14 +94,16 @@ func when(condition bool, text string) string {
 	return text
 }
 
-// list writes the first names of a total number.
-func list(names []string, total int) string {
-	text := strings.Join(names, ", ")
-	if more := total - len(names); more > 0 {
-		text += fmt.Sprintf(" and %d more", more)
-	}
-	return text
+// maxNamed is the most hosts, nodes or services that one sentence names.
+const maxNamed = 5
+
+// list writes some names, in order, out of a total number.
+func list(names []string, total uint32) string {
+	names = slices.Sorted(slices.Values(names[:min(len(names), maxNamed)]))
+	return strings.Join(names, ", ") + when(int(total) > len(names), fmt.Sprintf(" and %d more", int(total)-len(names)))
 }
+
+func all(names []string) string { return list(names, uint32(len(names))) }
 
 func count[N int | uint32](n N, noun string) string {
 	return fmt.Sprintf("%d %s%s", n, noun, when(n != 1, "s"))

@@ -10,9 +10,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// maxHostsNamed is the most hosts that one problem names.
-const maxHostsNamed = 5
-
 func running(s *api.ServiceStatus) bool { return s.Rollout != nil && s.Rollout.Ending == nil }
 
 // tooMany reports whether a rollout could not do without so many of a service's hosts. A large fleet always lacks a few.
@@ -20,14 +17,12 @@ func tooMany(s *api.ServiceStatus, hosts *api.SomeHosts) bool {
 	return int(hosts.GetCount()) > fleet.MayBeMissing(int(s.Health.GetHosts()))
 }
 
-func hostList(names []string, total uint32) string {
-	return list(names[:min(len(names), maxHostsNamed)], int(total))
-}
-
 // silentHosts returns one problem for the silent hosts of all services, since a host usually belongs to several.
 func silentHosts(services []*api.ServiceStatus) []Problem {
-	p := Problem{Kind: Stuck, Subject: "hosts", Next: "`fleetwave hosts --troubled`; start each, or take it out of the count with `fleetwave hosts exclude`"}
-	var names, unseen, consequences []string
+	p := Problem{Kind: Stuck, Subject: "hosts", Next: "start the agent, or take the host out of the count with `fleetwave hosts exclude HOST`"}
+	// The services of which no host reports, whose rollout cannot finish, and whose next rollout could not succeed.
+	var unseen, rolling, blocked []string
+	var names, late []string
 	var total uint32
 	for _, s := range services {
 		silent := s.Health.GetSilent()
@@ -42,19 +37,17 @@ func silentHosts(services []*api.ServiceStatus) []Problem {
 		case !blocks:
 		case silent.Count == s.Health.Hosts && s.StableBuild != "":
 			unseen = append(unseen, s.Service)
-		case running(s):
-			consequences = append(consequences, fmt.Sprintf("The rollout of %s cannot finish: it may do without %d of its %s",
-				s.Service, fleet.MayBeMissing(int(s.Rollout.HostCount)), count(s.Rollout.HostCount, "host")))
+		case running(s) && int(s.Counts.GetHosts()-s.Counts.GetPresent()) > fleet.MayBeMissing(int(s.Rollout.HostCount)):
+			rolling = append(rolling, s.Service)
 		default:
-			consequences = append(consequences, fmt.Sprintf("No rollout of %s can succeed", s.Service)+
-				when(s.QueuedCommits > 0, ", with "+count(s.QueuedCommits, "commit")+" waiting"))
+			blocked = append(blocked, s.Service)
 		}
-		if blocks && !running(s) {
+		if s.LacksHosts != "" && blocks && !running(s) {
 			p.HoldsUp = append(p.HoldsUp, s.Service)
 		}
-		if late := s.Overdue; late.GetSilent() > 0 {
-			consequences = append(consequences, fmt.Sprintf("%s missed the rollback deadline of %s, and may still serve the bad release: %s",
-				count(late.Silent, "host"), s.Service, hostList(late.SilentNames, late.Silent)))
+		if o := s.Overdue; o.GetSilent() > 0 {
+			late = append(late, fmt.Sprintf("%s missed the rollback deadline of %s, and may still serve the bad release: %s",
+				count(o.Silent, "host"), s.Service, list(o.SilentNames, o.Silent)))
 		}
 	}
 	if len(p.Services) == 0 {
@@ -63,17 +56,18 @@ func silentHosts(services []*api.ServiceStatus) []Problem {
 
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	total = max(total, uint32(len(names)))
-	p.Title = fmt.Sprintf("%d hosts are silent: %s", total, hostList(names, total))
-	why := "Their agents do not report: the machines may be off, frozen or cut off"
-	if total == 1 {
-		p.Title, why = "Host "+hostList(names, total)+" is silent", "Its agent does not report: the machine may be off, frozen or cut off"
+	p.Title = "Host " + list(names, total) + " is silent"
+	why := "Its agent does not report: the machine may be off, frozen or cut off"
+	if total > 1 {
+		p.Title = fmt.Sprintf("%d hosts are silent: %s", total, list(names, total))
+		why, p.Next = "Their agents do not report: the machines may be off, frozen or cut off", "`fleetwave hosts --troubled`; "+p.Next
 	}
 	if len(unseen) > 0 {
-		p.Kind, p.Title, why = Outage, list(unseen, len(unseen))+" may be down: every host is silent", sentences(p.Title, why)
-	} else if i := slices.IndexFunc(services, func(s *api.ServiceStatus) bool { return running(s) && tooMany(s, s.Health.GetSilent()) }); i >= 0 {
-		p.Title += ", which holds up the rollout of " + services[i].Service
+		p.Kind, p.Title, why = Outage, all(unseen)+" may be down: every host is silent", sentences(p.Title, why)
+	} else if len(rolling) > 0 {
+		p.Title += ", which holds up the rollout of " + all(rolling)
 	}
-	p.Detail = sentences(append([]string{why}, consequences...)...)
+	p.Detail = sentences(append([]string{why, when(len(blocked) > 0, "No rollout of "+all(blocked)+" can succeed meanwhile")}, late...)...)
 	return []Problem{p}
 }
 
@@ -90,7 +84,7 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 	}
 	for trouble, i := range indexOf {
 		p := &problems[i]
-		services := list(p.Services, len(p.Services))
+		services := all(p.Services)
 		p.Title = "New commits of " + services + " go unseen"
 		if trouble == buildqueue.NoBuilder {
 			p.Kind, p.Subject, p.Title, p.Next = Node, "builders", "No builder is working", "start `fleetwave builder`"
@@ -120,12 +114,12 @@ func programsFailing(s *api.ServiceStatus) (problems []Problem) {
 	switch {
 	case isDown:
 		p := Problem{Kind: Outage, Grave: true, Next: logs, Detail: sentences(
-			"Nothing healthy runs on "+hostList(down.Names, down.Count), health.Error,
+			when(down.Count < health.Hosts, "Nothing healthy runs on "+list(down.Names, down.Count)), when(health.Error != "", "On "+health.Error),
 			when(ofPrograms, "The build had passed before, so this is an incident: no commit is blamed, and commits wait until it is over"),
 			when(s.LacksHosts != "", "No rollout can succeed until those hosts are mended, or excluded with `fleetwave hosts exclude`"),
 		)}
 		if p.Title = fmt.Sprintf("%s is down on %d of its %s", s.Service, down.Count, count(health.Hosts, "host")); health.Healthy == 0 {
-			p.Title = fmt.Sprintf("%s is down: 0 of its %s healthy", s.Service, count(health.Hosts, "host"))
+			p.Title = fmt.Sprintf("%s is down: no host is healthy (0 of %d)", s.Service, health.Hosts)
 		}
 		if !running(s) && (ofPrograms || s.LacksHosts != "") {
 			p.HoldsUp = []string{s.Service}
@@ -135,7 +129,7 @@ func programsFailing(s *api.ServiceStatus) (problems []Problem) {
 		problems = append(problems, Problem{
 			Kind: Stuck, Next: logs,
 			Title:  fmt.Sprintf("%s runs an earlier build on %d of its %s", s.Service, fallenBack.Count, count(health.Hosts, "host")),
-			Detail: sentences("The stable build has failed on "+hostList(fallenBack.Names, fallenBack.Count), health.Error),
+			Detail: sentences("The stable build has failed on "+list(fallenBack.Names, fallenBack.Count), when(health.Error != "", "On "+health.Error)),
 		})
 	}
 	if incident != nil && !(ofPrograms && isDown) {
@@ -170,7 +164,7 @@ func lateForRollback(s *api.ServiceStatus) []Problem {
 	}
 	return []Problem{{
 		Kind: Outage, Grave: true, Next: "`fleetwave hosts --troubled --service " + s.Service + "`",
-		Title:  fmt.Sprintf("%s missed the rollback deadline of %s: %s", count(late.Present, "host"), s.Service, hostList(late.PresentNames, late.Present)),
+		Title:  fmt.Sprintf("%s missed the rollback deadline of %s: %s", count(late.Present, "host"), s.Service, list(late.PresentNames, late.Present)),
 		Detail: "The release that was rolled back may still be serving there.",
 	}}
 }

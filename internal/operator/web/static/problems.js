@@ -5,7 +5,7 @@ import {orderButton} from './orders.js';
 import {link} from './place.js';
 import {rolloutState} from './rollouts.js';
 
-const kinds = {outage: 'Service down', node: 'Fleetwave itself', stuck: 'Changes held up'};
+const kinds = {outage: 'Service down', node: 'Fleetwave itself', stuck: 'Stuck'};
 
 export const affecting = (problems, service) => problems.filter(p => !p.services || p.services.includes(service));
 export const holdsUp = (problems, service) => problems.some(p => p.holdsUp?.includes(service));

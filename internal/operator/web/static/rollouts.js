@@ -22,4 +22,12 @@ const repeats = r => r.release.id && r.release.id === r.previous?.id;
 export const undoable = (status, history) => [status.rollout, ...history].find(r => r && !r.withdrawal &&
   (r.ending ? succeeded(r) && r.release.build === status.stableBuild : r === status.rollout && !repeats(r)));
 
+// toUndo returns a rollout with the release that undoing it leads back to as its previous one. It is null if the history
+// shows none. A release that succeeded twice in a row, as after a revert, is undone as a whole.
+export function toUndo(rollout, history) {
+  let first = rollout;
+  while (first?.ending && repeats(first)) first = history.find(r => r.id === first.previous.rollout && r !== first);
+  return rollout && (first?.previous || !rollout.ending) ? {...rollout, previous: first.previous} : null;
+}
+
 export const inEarlyBake = r => Boolean(r.waves.at(-1)?.reached) && r.waves.length < r.policy.wavesPercent.length;

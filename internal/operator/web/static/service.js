@@ -8,7 +8,7 @@ import {mapCard, phases, sizeOf, split} from './map.js';
 import {orderButton} from './orders.js';
 import {commitLink, link, over} from './place.js';
 import {affecting, holdsUp, problemList, serviceState} from './problems.js';
-import {causes, inEarlyBake, rolloutState, succeeded, undoable} from './rollouts.js';
+import {causes, inEarlyBake, rolloutState, succeeded, toUndo, undoable} from './rollouts.js';
 
 export function servicePage({status, problems, rollout, detail, shipped, now}) {
   const live = rollout?.id === status.rollout?.id, {service} = status;
@@ -45,7 +45,7 @@ function buttons(status, history) {
     orderButton('pause', !r?.pausedBy && running), orderButton('promote', running && inEarlyBake(r) && r), orderButton('abort', running),
     orderButton('freeze', !status.frozenBecause && {service: status.service}),
     // Just after a rollback, another would take out a build that has done nothing wrong. It gets neither a colour nor a key.
-    orderButton('rollback', target, target && target !== r ? {quiet: true} : {id: 'rollback'}));
+    orderButton('rollback', toUndo(target, history), target && target !== r ? {quiet: true} : {id: 'rollback'}));
 }
 
 const trafficTones = {good: 'good', bad: 'bad', undecided: 'idle'};
@@ -154,7 +154,7 @@ function stagesCard({service, stages, rollout}, history, now) {
   return stages.length > 0 && card('Stages', null, h('ol.stages', {id: 'stages'}, stages.map(stage => h('li',
     h('h3', stage.name, stage.rollout && stage.rollout === rollout?.id && badge(rolloutState(rollout)), h('small', count(stage.hosts, 'host'))),
     h('div.gate', h('span', stage.stableBuild ? ['Runs ', release(stage.stableBuild, stage.stableCommit)] : 'Runs nothing yet'),
-      !stage.rollout && inForce(stage) && orderButton('rollback', inForce(stage), {quiet: true})),
+      !stage.rollout && inForce(stage) && orderButton('rollback', toUndo(inForce(stage), history), {quiet: true})),
     stage.waiting.length > 0 && h('div.scroll', h('p.quiet', 'At its gate'), stage.waiting.map(gate => atGate(stage, gate)))))));
 }
 
