@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // secondRollout returns a fleet with a stable build, and a rollout whose first wave has one host and the full deadline.
@@ -187,4 +190,19 @@ func TestTheTrainPausesAfterAStalledRollout(t *testing.T) {
 	}
 	r.crashes = is()
 	r.runUntil("a success", func() bool { return r.Svc().Stable() != nil })
+}
+
+// A build that stops its supervisor can get the next start of the stable release refused, which the host counts as its own error.
+func TestAHostsOwnErrorIsNoFailureOfTheStableRelease(t *testing.T) {
+	r, v2 := secondRollout(t, 24, 5*time.Second)
+	r.crashes = is("v2")
+	r.lie = func(aggregate *api.Aggregate) {
+		refused := roaring.New()
+		for _, h := range r.exposed(v2) {
+			refused.Add(h.Number)
+		}
+		fact := &api.Fact{Kind: api.Fact_KIND_FAILURES, Subject: v2.Previous.Rollout, Count: 1}
+		aggregate.Facts = append(aggregate.Facts, &api.FactSet{Fact: fact, Hosts: fleet.EncodeHosts(refused)})
+	}
+	r.wantEnd(v2, api.Cause_CAUSE_VERDICT, 10*time.Second)
 }

@@ -68,6 +68,8 @@ func (p *progress) gatherEvidence() {
 	for i, hosts := range p.reports.failures(p.Service, p.Previous.Rollout) {
 		stableFailed.Or(roaring.And(e.healthyBefore, roaring.AndNot(hosts, e.failuresBefore[i])))
 	}
+	// The counts include the host's own errors, such as a start that was refused because the new build had stopped the supervisor.
+	stableFailed.And(p.reported(api.Fact_KIND_FAILED, p.Previous.Rollout))
 	e.fallbackFails.Or(roaring.And(p.failed, stableFailed))
 	e.controlFailed = e.controlFailed || p.controlIsFailing(stableFailed)
 }
