@@ -87,7 +87,7 @@ func (a *app) applyCommand() *cobra.Command {
 	return c
 }
 
-const namedNotReverted = "a commit that fails on hosts is named as the likely culprit, but is not reverted. Only one that breaks the build is"
+const namedNotReverted = "a commit that fails on hosts is named as the likely culprit, but is not reverted"
 
 // namesOnly reports whether a service asks for reverts, but lacks the canaries on which a program's trial is held.
 func namesOnly(service *api.Service) bool {
