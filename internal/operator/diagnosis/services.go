@@ -96,7 +96,8 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 
 // serviceProblems returns the problems that belong to one service alone.
 func serviceProblems(s *api.ServiceStatus) []Problem {
-	problems := slices.Concat(programsFailing(s), lateForRollback(s), deadCanaries(s), badCommits(s), waitingForOrders(s), rejectedSettings(s))
+	problems := slices.Concat(programsFailing(s), lateForRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s),
+		waitingForOrders(s), rejectedSettings(s))
 	for i := range problems {
 		problems[i].Subject, problems[i].Services = s.Service, []string{s.Service}
 	}
@@ -200,6 +201,25 @@ func badCommits(s *api.ServiceStatus) (problems []Problem) {
 	}
 	if s.NeedsFix && len(problems) > 0 {
 		problems[0].HoldsUp = []string{s.Service}
+	}
+	return problems
+}
+
+// forgeProblems returns the reverts that wait for somebody to merge them, and the failure to reach the forge.
+func forgeProblems(s *api.ServiceStatus) (problems []Problem) {
+	for _, c := range s.Culprits {
+		if proposal := c.Revert.GetProposal(); proposal.GetState() == api.Proposal_STATE_OPEN && c.RevertedBy == "" && c.Revert.Refusal == "" {
+			problems = append(problems, Problem{
+				Kind: Stuck, Next: "review and merge " + proposal.Url,
+				Title:  fmt.Sprintf("The revert of commit %s of %s, by %s, has yet to be merged", fleet.Short(c.Id), s.Service, c.Author),
+				Detail: sentences(fmt.Sprintf("%q is blamed because %s", c.Subject, c.CulpritBecause)),
+			})
+		}
+	}
+	if s.ForgeTrouble != "" {
+		problems = append(problems, Problem{
+			Kind: Stuck, Title: "The forge of " + s.Service + " may lack statuses or pull requests", Detail: sentences("The reason: " + s.ForgeTrouble),
+		})
 	}
 	return problems
 }
