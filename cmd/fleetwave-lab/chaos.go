@@ -31,6 +31,7 @@ func chaosCommand() *cobra.Command {
 	c.Flags().BoolVar(&options.UntidyGit, "untidy-git", false, "add reverts by hand, merge commits and force pushes")
 	canaries := c.Flags().Bool("canaries", false, "add a service with canaries, whose culprits are reverted")
 	stages := c.Flags().Bool("stages", false, "add a service with three stages, a soak and an approval")
+	memory := c.Flags().Float64("host-memory-mb", 0, "give hosts this much memory to assemble builds in; 20 is sometimes too little")
 	mixed := c.Flags().Bool("mixed", false, "short for --outages --settings --untidy-git --canaries --stages")
 	upgrade := c.Flags().String("upgrade-to", "", "the `binary` that the upgrade task installs (default: the one under test)")
 	c.RunE = func(*cobra.Command, []string) error {
@@ -48,6 +49,7 @@ func chaosCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		s.Fleet.HostMemoryMB = *memory
 		if slices.Contains(options.Tasks, "all") {
 			options.Tasks = chaos.TaskNames()
 		}

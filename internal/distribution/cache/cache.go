@@ -86,6 +86,8 @@ type Options struct {
 	// there keeps them on its disk as links.
 	MemoryDir   string
 	MemoryBytes int64
+	// MayBeRunning, if set, lets the cache take a build's files out of memory when it returns false, to make room for another's.
+	MayBeRunning func(build string) bool
 	// WriteProtect has Verify take the write permission off a build's files. It is for a host that cannot give programs
 	// a read-only mount.
 	WriteProtect bool
@@ -140,6 +142,11 @@ func Open(dir string, o Options) (*Cache, error) {
 	}
 	if err := errors.Join(atomicfile.MkdirAll(dir, mode), os.Chmod(dir, mode)); err != nil {
 		return nil, fmt.Errorf("opening the folder of builds: %w", err)
+	}
+	if o.MemoryDir != "" {
+		if err := os.Chmod(o.MemoryDir, mode); err != nil {
+			return nil, fmt.Errorf("opening the folder of builds in memory: %w", err)
+		}
 	}
 	entries, err := os.ReadDir(dir)
 	if err != nil {

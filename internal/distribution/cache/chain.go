@@ -54,6 +54,18 @@ func (c *Copy) Links() (n int) {
 	return n
 }
 
+// ChainBytes returns roughly how much Scrub reads.
+func (c *Copy) ChainBytes() (bytes int64) {
+	for ; c != nil; c = c.base() {
+		if l := c.link.Load(); l != nil {
+			bytes += l.size()
+		} else {
+			bytes += c.manifest.Size()
+		}
+	}
+	return bytes
+}
+
 // decodings returns the number of links through which a chunk would be read.
 func (c *Copy) decodings() (n int) {
 	for ; c != nil && c.assembled() == nil; c = c.base() {
@@ -145,10 +157,13 @@ func (d *Cache) isFutureBase(c *Copy) bool {
 	return ids != nil && slices.Contains(*ids, c.id())
 }
 
-// prepareAsBase makes c quick to decode against, and keeps its chain short. It blocks only if c could not be read otherwise.
+// prepareAsBase makes c quick to decode against, and keeps its chain short. On a store it does not block.
 func (c *Copy) prepareAsBase() {
 	d := c.cache
-	if c.decodings() > maxDecodings && c.AssembleInMemory() != nil {
+	if c.IsWhole() && c.claimMemory() != nil && c.decodings() > 0 {
+		_ = c.AssembleInMemory()
+	}
+	if c.decodings() > maxDecodings {
 		_ = c.assembleOnDisk() // If that fails too, whole chunks are fetched in place of deltas.
 	}
 	if c.IsWhole() && c.Links() >= max(d.maxLinks(), 1) {
@@ -236,12 +251,15 @@ func (c *Copy) fill(a *assembly) error {
 			return err
 		}
 	}
-	for i := range c.manifest.NumChunks() {
-		if l := c.link.Load(); l != nil && lacks(i) {
-			return cmp.Or(l.replay(write), a.writer.syncIfDue())
+	filled := func() bool {
+		for i := range c.manifest.NumChunks() {
+			if lacks(i) {
+				return false
+			}
 		}
+		return true
 	}
-	return a.writer.syncIfDue()
+	return cmp.Or(c.replay(filled, write), a.writer.syncIfDue())
 }
 
 // Scrub reads back all that is durable of the build, down its whole chain, and returns nil only if the build is whole.

@@ -341,6 +341,35 @@ func TestDamageInMemoryIsMendedFromTheDisk(t *testing.T) {
 	wantLinks(t, c, 4)
 }
 
+func TestIdleBuildsMakeRoomInMemory(t *testing.T) {
+	builds, options := relinks(t, 5, 16), withMemory(t)
+	options.MemoryBytes = 3 * 16 * chunk
+	options.MayBeRunning = func(build string) bool { return build == builds[1].Manifest.ID() }
+	d := open(t, t.TempDir(), options)
+	mustFetch(t, d, builds[0])
+	for n := 1; n < len(builds); n++ {
+		_, err := fetchOn(d, builds[n], builds[n-1])
+		check(t, err)
+	}
+	inMemory := func() (found []bool) {
+		for _, s := range builds[1:] {
+			_, err := os.Stat(filepath.Join(options.MemoryDir, s.Manifest.ID()))
+			found = append(found, err == nil)
+		}
+		return found
+	}
+	if want := []bool{true, false, true, true}; !slices.Equal(inMemory(), want) {
+		t.Fatalf("in memory: %v, want %v", inMemory(), want)
+	}
+	// One is running, and the other two are about to be.
+	wantRunnable(t, get(t, d, builds[4]), options.MemoryDir)
+	wantRunnable(t, get(t, d, builds[2]), options.MemoryDir)
+	wantRunnable(t, get(t, d, builds[3]), d.dir)
+	if want := []bool{true, true, false, true}; !slices.Equal(inMemory(), want) {
+		t.Fatalf("in memory: %v, want %v", inMemory(), want)
+	}
+}
+
 func TestAHostFallsBackToItsDisk(t *testing.T) {
 	builds := relinks(t, 6, 16)
 	for name, options := range map[string]Options{

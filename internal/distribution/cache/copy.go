@@ -21,6 +21,7 @@ type Copy struct {
 	link   atomic.Pointer[link]     // the durable form, or nil
 	memory atomic.Pointer[assembly] // the files in memory, or nil
 
+	use      memoryUse
 	watchers watchers
 	bases    baseList
 	encoder  encoder
@@ -102,7 +103,7 @@ func (c *Copy) begin(baseID string) error {
 	if err := c.layOut(base); err != nil {
 		return err
 	}
-	c.reserveMemory()
+	c.claimMemory()
 	for _, other := range c.cache.similarTo(c, baseID) {
 		if err := c.reuseChunksOf(other); err != nil {
 			return err
@@ -132,7 +133,7 @@ func (c *Copy) scan() {
 		}
 		if !l.scanned.Load() {
 			c.reserveMemory()
-			_ = l.replay(func(i int, plain []byte) error { c.cacheInMemory(i, plain); return nil })
+			_ = c.replay(l.scanned.Load, func(i int, plain []byte) error { c.cacheInMemory(i, plain); return nil })
 			l.scanned.Store(true)
 		}
 		if c.files.tree.exists() {

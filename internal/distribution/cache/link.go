@@ -27,6 +27,7 @@ func headBytes(m *artifact.Manifest) int { return baseIDBytes + entryBytes*m.Num
 // all that the chunk is decoded from.
 type link struct {
 	*chunkSet
+	copy    *Copy
 	tree    *tree // the build's files on disk, whose folder and record the link shares
 	path    string
 	base    *Copy       // nil if an earlier process left the link, and its base is gone
@@ -54,7 +55,7 @@ type recipe struct {
 
 func (c *Copy) newLink(base *Copy) *link {
 	t := c.files.tree
-	l := &link{chunkSet: c.newChunkSet(), tree: t, path: filepath.Join(t.dir, linkName), base: base, unwatch: func() {}}
+	l := &link{chunkSet: c.newChunkSet(), copy: c, tree: t, path: filepath.Join(t.dir, linkName), base: base, unwatch: func() {}}
 	l.writer = writer{disk: t.disk, dir: t.dir, layout: l, chunks: l.chunkSet}
 	l.recipes = make([]recipe, c.manifest.NumChunks())
 	l.head = make([]byte, headBytes(c.manifest))
@@ -188,11 +189,14 @@ func (l *link) savesLittle() bool {
 	return l.cost > max(held/2, l.manifest.Size()/8, 2*int64(l.manifest.ChunkBytes()))
 }
 
-func (l *link) hasPieces() bool {
+// size returns the length of the file.
+func (l *link) size() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.end > int64(len(l.head))
+	return l.end
 }
+
+func (l *link) hasPieces() bool { return l.size() > int64(headBytes(l.manifest)) }
 
 // readPiece returns the piece of chunk i, in buf, and drops the chunk if the piece has changed on disk.
 func (l *link) readPiece(i int, s slot, buf []byte) ([]byte, error) {

@@ -4,11 +4,24 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
+	"time"
 )
 
-// spareMemory is what assembling a build must leave available to the rest of the machine.
-const spareMemory = 256 << 20
+const (
+	// spareMemory is what assembling a build must leave available to the rest of the machine.
+	spareMemory = 256 << 20
+	// startWithin is how long a build's files stay in memory after they were verified, for its program to be started.
+	startWithin = 10 * time.Second
+)
+
+// memoryUse says whether a build's files may be taken out of memory, and in which order. Cache.admitting guards it.
+type memoryUse struct {
+	verifying int       // the calls of Verify and Untouched in progress
+	verified  time.Time // when the last one ended
+	needed    time.Time // when the build was last begun, verified or used as a base
+}
 
 var errNoMemory = errors.New("there is not enough memory for the build's files")
 
@@ -21,10 +34,69 @@ func (c *Copy) findMemory() {
 	}
 }
 
-// reserveMemory gives a link files in memory, if they fit. They stay until Keep leaves the build out, since a program may
-// be running from them. It returns nil if the build has none.
+// holdMemory keeps the build's files in memory until a while after done is called.
+func (c *Copy) holdMemory() (done func()) {
+	c.changeUse(func(u *memoryUse) { u.verifying++ })
+	return func() { c.changeUse(func(u *memoryUse) { u.verifying, u.verified = u.verifying-1, time.Now() }) }
+}
+
+func (c *Copy) changeUse(change func(*memoryUse)) {
+	if d := c.cache; d.options.MemoryBytes > 0 {
+		d.admitting.Lock()
+		defer d.admitting.Unlock()
+		c.use.needed = time.Now()
+		change(&c.use)
+	}
+}
+
+// claimMemory is reserveMemory for a build that is needed now. It may take the memory of builds that are not.
+func (c *Copy) claimMemory() *assembly {
+	c.changeUse(func(*memoryUse) {
+		if c.memory.Load() == nil && c.link.Load() != nil {
+			c.cache.evict(c.manifest.Size())
+		}
+	})
+	return c.reserveMemory()
+}
+
+// evict frees the memory of the idle builds that were needed longest ago, if that makes room for this many bytes. They
+// remain whole. The caller holds admitting.
+func (d *Cache) evict(bytes int64) {
+	used, _ := d.memoryInUse()
+	excess := used + bytes - d.options.MemoryBytes
+	idle := slices.DeleteFunc(d.all(), func(c *Copy) bool { return excess <= 0 || !c.isIdleInMemory() })
+	slices.SortFunc(idle, func(a, b *Copy) int { return a.use.needed.Compare(b.use.needed) })
+	for n, c := range idle {
+		if excess -= c.manifest.Size(); excess > 0 {
+			continue
+		}
+		for _, c := range idle[:n+1] {
+			_ = d.disk.remove(c.releaseMemory().tree.dir) // What stays is written over, or removed by Keep.
+		}
+		return
+	}
+}
+
+func (c *Copy) isIdleInMemory() bool {
+	d, arriving := c.cache, func(c *Copy) bool { return c.begun.Load() && c.missingBytes() > 0 }
+	return c.memory.Load() != nil && c.use.verifying == 0 && time.Since(c.use.verified) > startWithin &&
+		d.options.MayBeRunning != nil && !d.options.MayBeRunning(c.id()) &&
+		!arriving(c) && !slices.ContainsFunc(d.restingOn(c), arriving)
+}
+
+// memoryInUse returns the size of the builds that have files in memory, and how much of that has yet to be written.
+func (d *Cache) memoryInUse() (used, unwritten int64) {
+	for _, c := range d.all() {
+		if m := c.memory.Load(); m != nil {
+			used, unwritten = used+m.manifest.Size(), unwritten+m.missingBytes()
+		}
+	}
+	return used, unwritten
+}
+
+// reserveMemory gives a link files in memory, if they fit. It returns nil if the build has none.
 func (c *Copy) reserveMemory() *assembly {
-	d := c.cache
+	d, size := c.cache, c.manifest.Size()
 	if d.options.MemoryBytes == 0 || c.link.Load() == nil {
 		return c.memory.Load()
 	}
@@ -33,13 +105,7 @@ func (c *Copy) reserveMemory() *assembly {
 	if m := c.memory.Load(); m != nil || c.isClosed() {
 		return m
 	}
-	used, unwritten := c.manifest.Size(), c.manifest.Size()
-	for _, other := range d.all() {
-		if m := other.memory.Load(); m != nil {
-			used, unwritten = used+m.manifest.Size(), unwritten+m.missingBytes()
-		}
-	}
-	if used <= d.options.MemoryBytes && d.machineHasMemory(unwritten) {
+	if used, unwritten := d.memoryInUse(); used+size <= d.options.MemoryBytes && d.machineHasMemory(unwritten+size) {
 		c.memory.Store(c.newAssembly(d.options.MemoryDir))
 	}
 	return c.memory.Load()
@@ -95,10 +161,11 @@ func (c *Copy) mendFromMemory() error {
 	})
 }
 
-// releaseMemory stops using the files in memory, and leaves them for the caller to remove. The caller holds admitting.
-func (c *Copy) releaseMemory() {
-	if m := c.memory.Swap(nil); m != nil {
+// releaseMemory stops using the files in memory, and returns them for the caller to remove. The caller holds admitting.
+func (c *Copy) releaseMemory() *assembly {
+	m := c.memory.Swap(nil)
+	if m != nil {
 		m.writer.close()
-		c.runnable.CompareAndSwap(m, nil)
 	}
+	return m
 }

@@ -9,18 +9,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// replay passes every chunk that the link holds to use, however long its chain is. It starts from the nearest build that
-// is assembled, and decodes each link in between exactly once, from one scratch file into another.
-func (l *link) replay(use func(i int, plain []byte) error) error {
-	if l.base == nil {
-		return l.each(1, nil, use)
+// replay passes every chunk that c's link holds to use, however long its chain is, unless done says that there is no
+// need. It starts from the nearest build that is assembled, and decodes each link in between exactly once, from one
+// scratch file into another. Those that have files in memory get them filled on the way.
+func (c *Copy) replay(done func() bool, use func(i int, plain []byte) error) error {
+	d, l := c.cache, c.link.Load()
+	if l == nil || done() {
+		return nil
 	}
-	d := l.base.cache
 	between, start := l.below()
 	if len(between) > 0 {
 		d.replaying.Lock()
 		defer d.replaying.Unlock()
-		between, start = l.below() // The replay that this one waited for may have assembled one of them.
+		// The replay that this one waited for may have done some of its work, or all.
+		if between, start = l.below(); done() {
+			return nil
+		}
 	}
 	workers := runtime.GOMAXPROCS(0) // Mostly this follows a reboot, when nothing else runs.
 	read := start.read
@@ -32,7 +36,10 @@ func (l *link) replay(use func(i int, plain []byte) error) error {
 		if err := into.grow(d, m.Size()); err != nil {
 			return err
 		}
-		err := below.each(workers, read, func(i int, plain []byte) error { return into.write(plain, m.ChunkOffset(i)) })
+		err := below.each(workers, read, func(i int, plain []byte) error {
+			below.copy.cacheInMemory(i, plain)
+			return into.write(plain, m.ChunkOffset(i))
+		})
 		if err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 // link first: in memory if that fits, and else on the disk. It repairs modes, links and sizes. It drops damaged chunks so
 // that they are fetched again, and then fails with ErrMissing.
 func (c *Copy) Verify(ctx context.Context) error {
+	defer c.holdMemory()()
 	a, err := c.verifiedFiles(ctx)
 	if err = cmp.Or(err, c.durable().chunks.errUnlessWhole()); err != nil {
 		return fmt.Errorf("verifying build %.12s: %w", c.manifest.ID(), err)
@@ -40,7 +41,7 @@ func (c *Copy) verifiedFiles(ctx context.Context) (*assembly, error) {
 
 // verifyInMemory returns the files in memory if they can be made to match, or else nil.
 func (c *Copy) verifyInMemory(ctx context.Context) *assembly {
-	m := c.reserveMemory()
+	m := c.claimMemory()
 	// What the first round finds damaged, the second makes again.
 	for round := 0; m != nil && round < 2 && c.fill(m) == nil; round++ {
 		if m.verify(ctx, c.cache.options.WriteProtect) == nil {
@@ -125,6 +126,7 @@ const maxRereadBytes = 32 << 20
 // A file also looks changed when another build gains or loses a link to it. So if only a few files look changed, they
 // are read again, and count as untouched if they match.
 func (c *Copy) Untouched() bool {
+	defer c.holdMemory()()
 	a := c.runnable.Load()
 	return a != nil && a.untouched() && c.IsWhole()
 }

@@ -2,7 +2,8 @@
 // Package reconcile decides what to do and package supervisor runs the programs. This package connects them to the
 // relay, the swarm and the disk.
 //
-// In the agent's data folder, builds/ is the cache. services/NAME/ holds what the host remembers about a service, its
+// In the agent's data folder, builds/ is the cache, and memory leads to the builds that are assembled in memory.
+// services/NAME/ holds what the host remembers about a service, its
 // encrypted secrets, its supervisor's socket and its programs' log. users/ says which service has which user, and holds
 // their home folders. volumes/NAME/ holds the folders that a service names in run.data, which are never removed.
 // ports/ says which service has which fixed ports.
@@ -40,6 +41,7 @@ import (
 
 const (
 	buildsDir   = "builds"
+	memoryName  = "memory"
 	servicesDir = "services"
 	usersDir    = "users"
 	portsDir    = "ports"
@@ -60,9 +62,13 @@ type Config struct {
 	// AlsoListens has the other addresses on which this process listens. No program may take their ports while it restarts.
 	AlsoListens []string
 	// Bind replaces an empty host in a service's listen address, so that many hosts can share one loopback.
-	Bind    string
-	Log     *slog.Logger
-	Metrics *metrics.Registry // may be nil
+	Bind string
+	// BuildMemory is how many bytes of builds may be assembled in memory, in a folder that is made in BuildMemoryDir. The disk
+	// then gets only their deltas.
+	BuildMemory    int64
+	BuildMemoryDir string
+	Log            *slog.Logger
+	Metrics        *metrics.Registry // may be nil
 	// Progress is that of the Host.
 	Progress func()
 
@@ -90,11 +96,19 @@ func Run(ctx context.Context, config Config) error {
 			ports = filepath.Join(dir, portsDir)
 		}
 	}
+	memoryDir, err := openBuildMemory(dir, config)
+	if err != nil {
+		lacks = append(lacks, "builds cannot be assembled in memory, so each is written to the disk: "+err.Error())
+	}
 	for _, lack := range lacks {
 		log.Warn(lack)
 	}
 	hasViews := contain.CanViewReadOnly()
-	options := cache.Options{WriteProtect: !hasViews, Private: hasViews}
+	programs := new(runningBuilds)
+	options := cache.Options{WriteProtect: !hasViews, Private: hasViews, MemoryDir: memoryDir, MayBeRunning: programs.mayInclude}
+	if memoryDir != "" {
+		options.MemoryBytes = config.BuildMemory
+	}
 	if config.beforeStep != nil {
 		options.BeforeStep = func(step cache.Step, _ string) error { return config.beforeStep(string(step) + " build") }
 	}
@@ -102,6 +116,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	defer builds.Close()
 	server, err := wire.Listen(config.Listen, config.Identity)
 	if err != nil {
 		return err
@@ -115,7 +130,7 @@ func Run(ctx context.Context, config Config) error {
 	payload := newSwarmPayload(transfer.New(transfer.Config{
 		Identity: config.Identity, Cache: builds, Log: log,
 		Listener: server.Stream(wire.Swarm, api.Role_ROLE_HOST, api.Role_ROLE_STORE),
-	}), builds, log)
+	}), builds, programs, log)
 	host := Host{
 		Identity:   config.Identity,
 		Payload:    payload,
@@ -124,7 +139,10 @@ func Run(ctx context.Context, config Config) error {
 		PortsDir:   ports,
 		VolumesDir: filepath.Join(dir, volumesDir),
 		Supervisor: func(ctx context.Context, service string, tell func(*api.SupervisorState)) Supervisor {
-			return supervisor.Connect(ctx, filepath.Join(services, service), tell)
+			return followedSupervisor{supervisor.Connect(ctx, filepath.Join(services, service), func(state *api.SupervisorState) {
+				programs.report(service, state)
+				tell(state)
+			}), service, programs}
 		},
 		Bind:     config.Bind,
 		Log:      log,
@@ -138,6 +156,7 @@ func Run(ctx context.Context, config Config) error {
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return payload.Node.Run(running) })
 	group.Go(func() error { payload.run(running); return nil })
+	group.Go(func() error { payload.lookAfterLinks(running); return nil })
 	group.Go(func() error { return host.Run(running) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
@@ -189,8 +208,8 @@ func lockData(path string) (abs string, unlock func() error, err error) {
 	return abs, lock.Close, nil
 }
 
-// StopPrograms drains and stops the programs that an agent has left running in a data folder, and their supervisors. An
-// agent that is started there afterwards starts them again.
+// StopPrograms drains and stops the programs that an agent has left running in a data folder, and their supervisors, and
+// frees the memory that held their builds. An agent that is started there afterwards starts them again.
 func StopPrograms(dataDir string) error {
 	if _, err := os.Stat(dataDir); os.IsNotExist(err) {
 		return nil
@@ -210,7 +229,10 @@ func StopPrograms(dataDir string) error {
 	for _, service := range services {
 		group.Go(func() error { return supervisor.Stop(ctx, filepath.Join(dir, servicesDir, service.Name())) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return releaseBuildMemory(dir)
 }
 
 // hostAPI answers operators' questions about this host.

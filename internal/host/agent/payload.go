@@ -19,20 +19,29 @@ type swarmPayload struct {
 	cache *cache.Cache
 	log   *slog.Logger
 
-	changed  chan struct{}
-	keep     chan []string // the newest list of builds to keep, until run has removed the others
-	scanning sync.Map      // the builds that an earlier process left, while the cache hashes them
+	programs *runningBuilds
+
+	changed chan struct{}
+	keep    chan []string // the newest list of builds to keep, until run has removed the others
+	kept    chan []string // the same list after that, for lookAfterLinks
+	// unscanned has the builds that an earlier process left, until the cache has hashed them, and for each a function that
+	// starts that. A build that is only part of a chain is never asked for, and is hashed on the way to those that are.
+	unscanned sync.Map
 }
 
-func newSwarmPayload(node *transfer.Node, d *cache.Cache, log *slog.Logger) *swarmPayload {
-	p := &swarmPayload{Node: node, cache: d, log: log, changed: make(chan struct{}, 1), keep: make(chan []string, 1)}
+func newSwarmPayload(node *transfer.Node, d *cache.Cache, programs *runningBuilds, log *slog.Logger) *swarmPayload {
+	p := &swarmPayload{
+		Node: node, cache: d, log: log, programs: programs,
+		changed: make(chan struct{}, 1), keep: make(chan []string, 1), kept: make(chan []string, 1),
+	}
 	for _, build := range d.List() {
-		p.scanning.Store(build, true)
-		go func() {
-			d.Get(build)
-			p.scanning.Delete(build)
-			wait.Nudge(p.changed)
-		}()
+		p.unscanned.Store(build, sync.OnceFunc(func() {
+			go func() {
+				d.Get(build)
+				p.unscanned.Delete(build)
+				wait.Nudge(p.changed)
+			}()
+		}))
 	}
 	return p
 }
@@ -47,9 +56,11 @@ func (p *swarmPayload) run(ctx context.Context) {
 	for {
 		select {
 		case builds := <-p.keep:
+			p.programs.with(func() { p.programs.complete = true }) // There is no list until every supervisor has reported.
 			if err := p.cache.Keep(builds); err != nil {
 				p.log.Warn("old builds are still taking up the disk", "error", err)
 			}
+			wait.SendLatest(p.kept, builds)
 		case <-ctx.Done():
 			return
 		}
@@ -61,7 +72,8 @@ func (p *swarmPayload) Changed() <-chan struct{} { return p.changed }
 func (p *swarmPayload) Keep(builds []string) { wait.SendLatest(p.keep, builds) }
 
 func (p *swarmPayload) Holding(build string) reconcile.Holding {
-	if _, scanning := p.scanning.Load(build); scanning {
+	if scan, ok := p.unscanned.Load(build); ok {
+		scan.(func())()
 		return reconcile.Holding{Scanning: true}
 	}
 	if held, ok := p.cache.Get(build); ok && held.IsWhole() {

@@ -48,8 +48,10 @@ func agentMain(identityDir, dataDir string) {
 	id := must(identity.Load(identityDir))
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	var steps atomic.Int64
+	memory, _ := strconv.ParseInt(os.Getenv(buildMemoryEnv), 10, 64)
 	err := Run(ctx, Config{
 		Identity: id, DataDir: dataDir, Listen: id.Node().Address, Log: slog.Default(),
+		BuildMemory: memory,
 		beforeStep: func(step string) error {
 			crash := filepath.Join(identityDir, "crash")
 			text, _ := os.ReadFile(crash)
@@ -66,6 +68,8 @@ func agentMain(identityDir, dataDir string) {
 	}
 	syscall.Exit(0)
 }
+
+const buildMemoryEnv = "TEST_BUILD_MEMORY"
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -86,6 +90,8 @@ type rig struct {
 	place              *api.Neighbourhood
 	dir, data, address string
 	epoch              uint64
+	buildMemory        int64  // for the next agent that is started
+	noise              []byte // if set, the large file that every build has
 
 	agent  *exec.Cmd
 	exited chan struct{}
@@ -132,7 +138,7 @@ func newRigOn(t *testing.T, data string) *rig {
 
 func (r *rig) startAgent() {
 	agent, exited := exec.Command(must(os.Executable()), "agent", r.dir, r.data), make(chan struct{})
-	agent.Stderr = r.Output()
+	agent.Stderr, agent.Env = r.Output(), append(os.Environ(), fmt.Sprint(buildMemoryEnv, "=", r.buildMemory))
 	r.relay.forget()
 	check(agent.Start())
 	go func() {
@@ -169,6 +175,9 @@ func (r *rig) programPID() (pid int) {
 func (r *rig) publish(name string, habits ...string) *api.Release {
 	dir, noise := r.TempDir(), make([]byte, 20_000)
 	rand.Read(noise)
+	if r.noise != nil {
+		noise = r.noise
+	}
 	check(os.WriteFile(filepath.Join(dir, "data"), noise, 0o644))
 	script := "#!/bin/sh\nexec " + strings.Join(supervisortest.Command(name, habits...), " ")
 	check(os.WriteFile(filepath.Join(dir, "run"), []byte(script), 0o755))

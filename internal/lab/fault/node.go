@@ -103,9 +103,10 @@ func (in *Injector) cutPower(a *Active, n *testbed.Node) error {
 		a.note("on loopback the kernel closes the connections of a node that loses power")
 		reconnect = func() error { return nil }
 	}
-	var before, after func() error
+	var before func() error
+	after := n.ClearMemory
 	if n.Disk != nil {
-		before, after = n.Disk.CutPower, n.Disk.Recover
+		before, after = n.Disk.CutPower, func() error { return errors.Join(n.Disk.Recover(), n.ClearMemory()) }
 	} else {
 		a.note("unsynced writes survived the power loss: %v", n.DiskErr)
 	}

@@ -170,6 +170,7 @@ func inside(s Sandbox, f func(context.Context, Sandbox) error) error {
 
 func clean(scratch string) {
 	removeThrottles(scratch)
+	RemoveAll(Sandbox{Scratch: scratch}.MemoryDir())
 	RemoveAll(scratch)
 }
 

@@ -24,6 +24,19 @@ var Bugs = []Bug{
 		Check: scenario("damage-after-an-early-reading"),
 	},
 	{
+		Name: "leave-the-pieces-unsynced", Promise: "P8", What: "a build that is kept as deltas is whole before they are synced",
+		Edits: []Edit{
+			{"internal/distribution/cache/link.go", "\tdirty.add(l.path, allChunks, 0)\n", ""},
+			{"internal/distribution/cache/link.go", "\tdefer l.writer.dirty.add(l.path, allChunks, len(piece))\n", ""},
+		},
+		Check: scenario("host-chains-cut-off"),
+	},
+	{
+		Name: "collect-a-base-in-use", Promise: "P8", What: "a build is removed although another rests on it",
+		Edits: []Edit{{"internal/distribution/cache/chain.go", "\t\t\tkept[c.id()] = true\n", ""}},
+		Check: scenario("host-chains-cut-off"),
+	},
+	{
 		Name: "break-before-make", Promise: "P3", What: "the old program is stopped before the new one is ready",
 		Edits: []Edit{{
 			"internal/host/reconcile/advance.go", "case p.Phase == api.Program_PHASE_SERVING || p.Phase",

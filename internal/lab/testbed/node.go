@@ -158,7 +158,17 @@ func (n *Node) setUp() (err error) {
 	if n.log, err = os.Create(filepath.Join(b.Out, "logs", n.Name+".log")); err != nil {
 		return err
 	}
-	return os.MkdirAll(n.DataDir, 0o755)
+	return errors.Join(os.MkdirAll(n.DataDir, 0o755), n.ClearMemory())
+}
+
+func (n *Node) memoryDir() string { return filepath.Join(n.bed.Sandbox.MemoryDir(), n.Name) }
+
+// ClearMemory drops the files that a host has in memory, as a reboot does. Pass it to Kill in the after function.
+func (n *Node) ClearMemory() error {
+	if n.Role != scenario.Host || n.bed.Scenario.Fleet.HostMemoryMB == 0 {
+		return nil
+	}
+	return errors.Join(machine.RemoveAll(n.memoryDir()), os.MkdirAll(n.memoryDir(), 0o755))
 }
 
 // diskBytes is the size of a node's disk: enough for every build that a run may keep. The image is sparse.
@@ -187,7 +197,7 @@ func (n *Node) command() (args, env []string) {
 			args = append(args, "--label", key+"="+value)
 		}
 		if memory := b.Scenario.Fleet.HostMemoryBytes(); memory > 0 {
-			args = append(args, "--build-memory", fmt.Sprint(memory))
+			args = append(args, "--build-memory", fmt.Sprint(memory), "--build-memory-dir", n.memoryDir())
 		}
 		share := max(minHostCores, hostsPerCore*runtime.NumCPU()/len(b.Nodes(scenario.Host)))
 		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(share, maxHostCores, runtime.NumCPU())))
@@ -351,5 +361,6 @@ func (n *Node) close() {
 	n.log.Close()
 	if n.bed.Multihost == nil {
 		machine.RemoveAll(n.DataDir)
+		machine.RemoveAll(n.memoryDir())
 	}
 }

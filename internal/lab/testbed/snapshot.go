@@ -112,9 +112,9 @@ func (s snapshot) copyFrom(dir string, last snapshot) (later []func() error, err
 	return later, err
 }
 
-// Wipe empties the node's disk. Pass it to Kill as the after function.
+// Wipe empties the node's disk and memory. Pass it to Kill as the after function.
 func (n *Node) Wipe() error {
-	return errors.Join(machine.RemoveAll(n.DataDir), os.MkdirAll(n.DataDir, 0o755), n.syncDisk())
+	return errors.Join(machine.RemoveAll(n.DataDir), os.MkdirAll(n.DataDir, 0o755), n.syncDisk(), n.ClearMemory())
 }
 
 // syncDisk keeps a later power loss from undoing what the lab has done to the disk.

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 	"runtime/debug"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -12,12 +14,30 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/controller"
 	"github.com/fleetwave/fleetwave/internal/distribution/store"
 	"github.com/fleetwave/fleetwave/internal/host/agent"
+	"github.com/fleetwave/fleetwave/internal/operator/servicefile"
 	"github.com/fleetwave/fleetwave/internal/relay"
 )
 
 // agentMemoryBytes is the agent's soft memory limit, near which Go collects garbage more often. An agent shares its
 // machine with the services, so it must stay under 128 MB, its code included, however many cores the machine has.
 const agentMemoryBytes = 72 << 20
+
+// byteSize is a flag such as 512MiB or 2GB, or a number of bytes.
+type byteSize int64
+
+func (s *byteSize) Type() string { return "SIZE" }
+
+func (s *byteSize) String() string { return strconv.FormatInt(int64(*s), 10) }
+
+func (s *byteSize) Set(text string) error {
+	n, err := strconv.ParseUint(text, 10, 63)
+	if *s = byteSize(n); err != nil {
+		if *s = byteSize(servicefile.ParseSize(text)); *s <= 0 {
+			return errors.New("it must be a size such as 512MiB or 2GB")
+		}
+	}
+	return nil
+}
 
 // roleCommands returns the commands that start the five roles, `drain` and `leave`.
 func (a *app) roleCommands() []*cobra.Command {
@@ -60,7 +80,8 @@ func (a *app) roleCommands() []*cobra.Command {
 	flags.StringVar(&building.WebhookSecretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
 	builderCommand.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")
 
-	var bind string
+	var bind, buildMemoryDir string
+	var buildMemory byteSize
 	agentCommand := a.nodeCommand("agent", api.Role_ROLE_HOST, "Run a host's agent, which fetches, shares and runs builds",
 		func(ctx context.Context, n node) error {
 			if os.Getenv("GOMEMLIMIT") == "" {
@@ -68,12 +89,17 @@ func (a *app) roleCommands() []*cobra.Command {
 			}
 			return agent.Run(ctx, agent.Config{
 				Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log, Metrics: n.metrics,
+				BuildMemory: int64(buildMemory), BuildMemoryDir: buildMemoryDir,
 				AlsoListens: []string{n.metricsAddress, n.debugAddress},
 				Progress:    feedWatchdog(ctx, n.log),
 			})
 		})
 	agentCommand.Flags().StringVar(&bind, "bind", "",
 		"the `IP` for services that listen on \":PORT\" (default: every interface)")
+	agentCommand.Flags().Var(&buildMemory, "build-memory",
+		"assemble builds in this much memory, such as 40GB, so that the disk gets only their deltas; allow for four builds (default: none)")
+	agentCommand.Flags().StringVar(&buildMemoryDir, "build-memory-dir", agent.DefaultBuildMemoryDir,
+		"the `folder` in which the agent makes its own for --build-memory")
 
 	var dataDir string
 	drainCommand := command("drain", "Stop the programs that a stopped agent has left serving",

@@ -215,15 +215,20 @@ func (v value) number() float64 {
 
 var size = regexp.MustCompile(`^(\d{1,6}(?:\.\d+)?) ?([KMGT])(i?)B?$`)
 
-// bytes reads a size, in which MB is a power of ten and MiB a power of two.
+// ParseSize reads a size, in which MB is a power of ten and MiB a power of two. It returns zero if the text is none.
+func ParseSize(text string) int64 {
+	parts := size.FindStringSubmatch(text)
+	if parts == nil {
+		return 0
+	}
+	number, _ := strconv.ParseFloat(parts[1], 64)
+	base := map[string]float64{"": 1000, "i": 1024}[parts[3]]
+	return int64(number * math.Pow(base, float64(1+strings.Index("KMGT", parts[2]))))
+}
+
 func (v value) bytes() int64 {
-	parts := size.FindStringSubmatch(v.text())
-	if parts != nil {
-		number, _ := strconv.ParseFloat(parts[1], 64)
-		base := map[string]float64{"": 1000, "i": 1024}[parts[3]]
-		if n := int64(number * math.Pow(base, float64(1+strings.Index("KMGT", parts[2])))); n > 0 {
-			return n
-		}
+	if n := ParseSize(v.text()); n > 0 {
+		return n
 	}
 	v.complain("is %q, and must be a size such as 512MiB or 2GB", v.text())
 	return 0
