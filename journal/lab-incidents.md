@@ -34,7 +34,7 @@ close by, and all had another bad commit within 300 s. No trial can be held duri
   release and the newest build, which may be bad itself. In seed 33 the outage ended at 763 s, and the incident at 855 s.
 - **A backlog that crashes on start is searched from its end, and not by halves.** A commit that fails at its start is a suspect even while
   its parent is untried, which saves a bake on an ordinary day. With 50 untried commits, each in turn is the suspect, until its parent fails too.
-  Seed 33 starts and cancels some twenty trials in 50 s, and keeps the builders busy with builds that leave out the wrong commit.
+  Seed 33 starts and cancels 16 trials in 50 s, and keeps the builders busy with builds that leave out the wrong commit.
 
 Neither has been changed. The second is the one to try first, and a change must be measured on `bad-day` too.
 
