@@ -59,7 +59,7 @@ In 1,700 seeds, with each finding fixed as it came:
 | 128 | A file seemed lost. | The checker: the file still had a change that an operator had rolled back. |
 | 997, 1272 | A build seemed to be off the branch, and a revert to lack its trial. | The checker: it did not follow builds that leave out a revert, or a revert that is built without a culprit. |
 
-No sound commit was reverted in them, of 953 reverts, and no trial barred a sound build. These excuses were used:
+Seeds 1,700 to 2,099 then had no violation. No sound commit was reverted in the first 1,700, of 953 reverts, and no trial barred a sound build. These excuses were used:
 
 | Excuse | In 1,700 seeds of `explore` | In 1,000 incidents |
 |---|---|---|
