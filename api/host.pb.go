@@ -1065,7 +1065,9 @@ type ReleaseTraffic struct {
 	Rollout string                 `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Total   *RequestCounts         `protobuf:"bytes,3,opt,name=total,proto3" json:"total,omitempty"`
 	// The last few thousand requests, roughly.
-	Recent        *RequestCounts `protobuf:"bytes,4,opt,name=recent,proto3" json:"recent,omitempty"`
+	Recent *RequestCounts `protobuf:"bytes,4,opt,name=recent,proto3" json:"recent,omitempty"`
+	// The digest of the release's build and settings, which a canary run's release shares with the one that later ships.
+	Contents      string `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,6 +1128,13 @@ func (x *ReleaseTraffic) GetRecent() *RequestCounts {
 		return x.Recent
 	}
 	return nil
+}
+
+func (x *ReleaseTraffic) GetContents() string {
+	if x != nil {
+		return x.Contents
+	}
+	return ""
 }
 
 type Program struct {
@@ -1574,12 +1583,13 @@ const file_host_proto_rawDesc = "" +
 	"\bprograms\x18\x04 \x03(\v2\x15.fleetwave.v1.ProgramR\bprograms\x12\"\n" +
 	"\funresponsive\x18\n" +
 	" \x01(\bR\funresponsive\x126\n" +
-	"\atraffic\x18F \x03(\v2\x1c.fleetwave.v1.ReleaseTrafficR\atraffic\"\xac\x01\n" +
+	"\atraffic\x18F \x03(\v2\x1c.fleetwave.v1.ReleaseTrafficR\atraffic\"\xc8\x01\n" +
 	"\x0eReleaseTraffic\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
-	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\"\x90\x05\n" +
+	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\x90\x05\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +

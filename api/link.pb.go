@@ -198,7 +198,7 @@ type HostTraffic struct {
 	Release string         `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
 	Rollout string         `protobuf:"bytes,3,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Total   *RequestCounts `protobuf:"bytes,4,opt,name=total,proto3" json:"total,omitempty"`
-	// The latest requests that a good release served on this host.
+	// The latest requests that this host served on a release that was good, or did no worse than the one before.
 	Past          *RequestCounts `protobuf:"bytes,5,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1414,6 +1414,10 @@ type TrafficArm struct {
 	// worse than in its own past.
 	HostsByFailureScore []uint32 `protobuf:"varint,4,rep,packed,name=hosts_by_failure_score,json=hostsByFailureScore,proto3" json:"hosts_by_failure_score,omitempty"`
 	HostsByLatencyScore []uint32 `protobuf:"varint,5,rep,packed,name=hosts_by_latency_score,json=hostsByLatencyScore,proto3" json:"hosts_by_latency_score,omitempty"`
+	// How many hosts have lately failed at least, and at most, each twentieth of their requests. These need no past. The first
+	// has every host, and the second those with enough requests to tell.
+	HostsByLeastFailing []uint32 `protobuf:"varint,6,rep,packed,name=hosts_by_least_failing,json=hostsByLeastFailing,proto3" json:"hosts_by_least_failing,omitempty"`
+	HostsByMostFailing  []uint32 `protobuf:"varint,7,rep,packed,name=hosts_by_most_failing,json=hostsByMostFailing,proto3" json:"hosts_by_most_failing,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1479,6 +1483,20 @@ func (x *TrafficArm) GetHostsByFailureScore() []uint32 {
 func (x *TrafficArm) GetHostsByLatencyScore() []uint32 {
 	if x != nil {
 		return x.HostsByLatencyScore
+	}
+	return nil
+}
+
+func (x *TrafficArm) GetHostsByLeastFailing() []uint32 {
+	if x != nil {
+		return x.HostsByLeastFailing
+	}
+	return nil
+}
+
+func (x *TrafficArm) GetHostsByMostFailing() []uint32 {
+	if x != nil {
+		return x.HostsByMostFailing
 	}
 	return nil
 }
@@ -2066,14 +2084,16 @@ const file_link_proto_rawDesc = "" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x126\n" +
 	"\tcandidate\x18\x03 \x01(\v2\x18.fleetwave.v1.TrafficArmR\tcandidate\x122\n" +
-	"\acontrol\x18\x04 \x01(\v2\x18.fleetwave.v1.TrafficArmR\acontrol\"\xbe\x01\n" +
+	"\acontrol\x18\x04 \x01(\v2\x18.fleetwave.v1.TrafficArmR\acontrol\"\xa6\x02\n" +
 	"\n" +
 	"TrafficArm\x12\x1a\n" +
 	"\brequests\x18\x01 \x01(\x04R\brequests\x12\x16\n" +
 	"\x06failed\x18\x02 \x01(\x04R\x06failed\x12\x12\n" +
 	"\x04slow\x18\x03 \x01(\x04R\x04slow\x123\n" +
 	"\x16hosts_by_failure_score\x18\x04 \x03(\rR\x13hostsByFailureScore\x123\n" +
-	"\x16hosts_by_latency_score\x18\x05 \x03(\rR\x13hostsByLatencyScore\"\xfc\x01\n" +
+	"\x16hosts_by_latency_score\x18\x05 \x03(\rR\x13hostsByLatencyScore\x123\n" +
+	"\x16hosts_by_least_failing\x18\x06 \x03(\rR\x13hostsByLeastFailing\x121\n" +
+	"\x15hosts_by_most_failing\x18\a \x03(\rR\x12hostsByMostFailing\"\xfc\x01\n" +
 	"\tAggregate\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12+\n" +
 	"\x05facts\x18\x02 \x03(\v2\x15.fleetwave.v1.FactSetR\x05facts\x12A\n" +

@@ -3,7 +3,8 @@
 // Hosts differ in speed and in load, and the requests of one host are not independent of each other. So the comparison
 // has two levels. Each host gets a score for how much worse it does than in its own past (score.go), which is limited so
 // that no host weighs more than another can. The leader then asks whether more of the candidate's hosts have high scores
-// than the hosts of a control explain (verdict.go). Fronts count, relays score and add up, and the leader judges.
+// than the hosts of a control explain (verdict.go). A build that fails a large share of its requests is caught more simply
+// (failing.go). Fronts count, relays score and add up, and the leader judges.
 package traffic
 
 import (
@@ -55,6 +56,16 @@ func Since(earlier, now *api.RequestCounts) *api.RequestCounts {
 		since.ByLatency[i] -= count
 	}
 	return since
+}
+
+// Follows reports whether a counter that read earlier can read now, without having started again.
+func Follows(earlier, now *api.RequestCounts) bool {
+	for i, count := range earlier.GetByLatency() {
+		if i >= len(now.GetByLatency()) || now.ByLatency[i] < count {
+			return false
+		}
+	}
+	return earlier.GetFailed() <= now.GetFailed()
 }
 
 // Plausible reports whether an honest host could have sent the counts.

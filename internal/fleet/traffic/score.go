@@ -40,8 +40,9 @@ const (
 // A test weighs two rates of bad requests against each other. The gap between them is the least effect that matters.
 type test struct{ tolerable, bad float64 }
 
+// newTest gives both the same rate, and so weighs nothing, if the past was nearly as bad as can be.
 func newTest(pastRate, leastRise float64) test {
-	return test{tolerable: min(1.25*pastRate, 0.9), bad: min(2*pastRate+leastRise, 0.99)}
+	return test{tolerable: min(1.25*pastRate, 0.99), bad: min(2*pastRate+leastRise, 0.99)}
 }
 
 func (t test) weigh(bad, requests uint64) float64 {
@@ -56,6 +57,9 @@ type tally struct {
 
 // A Score follows one host through one rollout or canary run.
 type Score struct {
+	lately failureShare
+
+	hasPast    bool // without one the host has no tests, and no scores
 	tests      [measures]test
 	slowBucket int // requests in later buckets are slow
 
@@ -64,14 +68,21 @@ type Score struct {
 	score   [measures]float64
 }
 
-// NewScore returns a score that measures a host by its past, and starts from its counters as they are now. It returns nil
-// if the past is too short.
+// NewScore returns a score that measures a host by its past, and starts from its counters as they are now.
 func NewScore(past, counters *api.RequestCounts) *Score {
+	s := &Score{slowBucket: Buckets}
+	s.Skip(counters)
+	s.OfferPast(past, counters)
+	return s
+}
+
+// OfferPast measures the host by a past from now on, unless it has one already or this one is too short.
+func (s *Score) OfferPast(past, counters *api.RequestCounts) {
 	requests := Requests(past)
-	if requests < MinPast {
-		return nil
+	if s.hasPast || requests < MinPast {
+		return
 	}
-	s := &Score{}
+	s.hasPast, s.slowBucket = true, 0
 	for slowerThan(past, s.slowBucket) > requests/10 {
 		s.slowBucket++
 	}
@@ -83,7 +94,6 @@ func NewScore(past, counters *api.RequestCounts) *Score {
 	s.tests[failed] = newTest(max(rate(failed), 0.001), 0.012)
 	s.tests[slow] = newTest(max(rate(slow), 0.015), 0.045)
 	s.Skip(counters)
-	return s
 }
 
 func (s *Score) tally(c *api.RequestCounts) tally {
@@ -105,8 +115,13 @@ func (s *Score) Add(counters *api.RequestCounts) {
 	for m := range measures {
 		bad := min(now.bad[m]-last.bad[m], requests)
 		s.counted.bad[m] += bad
-		step := min(s.tests[m].weigh(bad, requests), maxStep)
-		s.score[m] = min(max(s.score[m]+step, minScore), maxScore)
+		if m == failed {
+			s.lately.add(bad, requests)
+		}
+		if s.hasPast {
+			step := min(s.tests[m].weigh(bad, requests), maxStep)
+			s.score[m] = min(max(s.score[m]+step, minScore), maxScore)
+		}
 	}
 }
 
@@ -120,16 +135,23 @@ func (s *Score) AddTo(arm *api.TrafficArm) {
 	arm.Requests += s.counted.requests
 	arm.Failed += s.counted.bad[failed]
 	arm.Slow += s.counted.bad[slow]
-	arm.HostsByFailureScore[int(math.Round(s.score[failed]))-minScore]++
-	arm.HostsByLatencyScore[int(math.Round(s.score[slow]))-minScore]++
+	s.lately.addTo(arm)
+	if s.hasPast {
+		arm.HostsByFailureScore[int(math.Round(s.score[failed]))-minScore]++
+		arm.HostsByLatencyScore[int(math.Round(s.score[slow]))-minScore]++
+	}
 }
 
-// Worse is a host's own view of whether all of a release's requests, taken together, are worse than its past.
-func Worse(past, total *api.RequestCounts) bool {
+// Worse is a host's own view of a release: whether its requests, taken together, are plainly failing or are worse than the host's
+// past, which may be nil. Latency is judged only by the warm requests, because every program is slow as it starts.
+func Worse(past, all, warm *api.RequestCounts) bool {
+	var share failureShare
+	share.add(all.GetFailed(), Requests(all))
+	least, _ := share.bounds()
 	s := NewScore(past, nil)
-	if s == nil {
-		return false
+	if !s.hasPast {
+		return least >= failingShare
 	}
-	all := s.tally(total)
-	return max(s.tests[failed].weigh(all.bad[failed], all.requests), s.tests[slow].weigh(all.bad[slow], all.requests)) >= maxStep
+	weigh := func(m measure, t tally) float64 { return s.tests[m].weigh(t.bad[m], t.requests) }
+	return least >= aloneShare || max(weigh(failed, s.tally(all)), weigh(slow, s.tally(warm))) >= maxStep
 }

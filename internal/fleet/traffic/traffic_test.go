@@ -240,7 +240,7 @@ func TestWhatDecidesAVerdict(t *testing.T) {
 		relays [][]*api.TrafficSum
 		want   Result
 	}{
-		"one host alone":          {[][]*api.TrafficSum{relayWith(armOf(1, 0), armOf(0, 1000))}, Undecided},
+		"one host alone":          {[][]*api.TrafficSum{relayWith(armOf(1, 0), armOf(0, 1000))}, Bad},
 		"one host among several":  {[][]*api.TrafficSum{relayWith(armOf(1, 9), armOf(0, 1000))}, Good},
 		"a group of two canaries": {[][]*api.TrafficSum{relayWith(armOf(2, 0), armOf(0, 20))}, Bad},
 		"the past alone":          {[][]*api.TrafficSum{relayWith(armOf(8, 0), nil)}, Bad},

@@ -24,7 +24,7 @@ const (
 	// no place is suspect, with a factor above suspectFactor and a host that has reached suspectScore.
 	goodFactor                  = 20
 	suspectFactor, suspectScore = 0.2, 2
-	// minHosts must have become worse for a bad verdict.
+	// minHosts must have become worse for a bad verdict by their scores.
 	minHosts = 2
 )
 
@@ -71,7 +71,8 @@ const (
 // A Verdict is a result with its evidence.
 type Verdict struct {
 	Result Result
-	// Hosts is how many of the candidate's hosts have a score. With none, waiting will not decide anything.
+	// Hosts is how many of the candidate's hosts have a score, or may yet turn out to fail where the control does not. With
+	// none, waiting will not decide anything.
 	Hosts int
 	// Requests is how many of their requests have been weighed.
 	Requests float64
@@ -87,9 +88,13 @@ type arm struct {
 	requests float64
 	bad      [measures]float64
 	hosts    [measures][scores]float64
+
+	leastFailing, mostFailing hostsByShare
 }
 
 func (a *arm) add(sum *api.TrafficArm) {
+	a.leastFailing.add(sum.GetHostsByLeastFailing())
+	a.mostFailing.add(sum.GetHostsByMostFailing())
 	a.requests += float64(sum.GetRequests())
 	a.bad[failed] += float64(sum.GetFailed())
 	a.bad[slow] += float64(sum.GetSlow())
@@ -170,13 +175,23 @@ func judge(sums []*api.TrafficSum) Verdict {
 			c.control.add(sum.Control)
 		}
 	}
-	v := Verdict{Result: Good, Hosts: int(fleet.candidate.count(failed, minScore)), Requests: fleet.candidate.requests}
-	if v.Hosts == 0 {
-		return Verdict{Result: Undecided, Evidence: "no host on the new build has served enough requests on a good one"}
-	}
 	places := []*comparison{fleet}
 	for _, name := range slices.Sorted(maps.Keys(regions)) {
 		places = append(places, regions[name])
+	}
+	v := Verdict{Result: Good, Hosts: fleet.hostsThatCanDecide(), Requests: fleet.candidate.requests}
+	for _, c := range places {
+		switch hosts := c.census(); {
+		case c.plainlyFails():
+			v.Result, v.Controlled, v.Evidence = Bad, hosts.hasControl, c.describeFailing()
+			return v
+		case hosts.failing > hosts.working:
+			v.Result, v.Evidence = Undecided, cmp.Or(v.Evidence, c.describeFailing())
+		}
+	}
+	if fleet.candidate.count(failed, minScore) == 0 {
+		v.Result, v.Evidence = Undecided, cmp.Or(v.Evidence, "no host on the new build has served enough requests on a good one")
+		return v
 	}
 	for m := range measures {
 		if !fleet.candidate.seemsWell(m) {
@@ -198,6 +213,14 @@ func judge(sums []*api.TrafficSum) Verdict {
 	return v
 }
 
+func (c *comparison) hostsThatCanDecide() int {
+	scored, hosts := c.candidate.count(failed, minScore), c.census()
+	if !hosts.hasControl && c.control.count(failed, minScore) == 0 {
+		return int(scored)
+	}
+	return int(max(scored, c.candidate.leastFailing.from(0)-hosts.working))
+}
+
 // seemsWell reports whether the arm's hosts are probably as they were. A few hosts can show that only by all doing well.
 func (a *arm) seemsWell(m measure) bool {
 	fit := func(worse *share) float64 { return a.fit(m, worse) }
@@ -212,9 +235,14 @@ func (c *comparison) badFactor() float64 {
 }
 
 func (c *comparison) describe(m measure) string {
+	return c.describeAs(m, func(a *arm) string {
+		return fmt.Sprintf("%.0f of %.0f hosts worse than before", a.count(m, worseScore), a.count(m, minScore))
+	})
+}
+
+func (c *comparison) describeAs(m measure, hosts func(*arm) string) string {
 	of := func(a *arm) string {
-		return fmt.Sprintf("%.1f%% of %.0f requests, with %.0f of %.0f hosts worse than before",
-			100*a.bad[m]/max(a.requests, 1), a.requests, a.count(m, worseScore), a.count(m, minScore))
+		return fmt.Sprintf("%.1f%% of %.0f requests, with %s", 100*a.bad[m]/max(a.requests, 1), a.requests, hosts(a))
 	}
 	text := [measures]string{failed: "failed", slow: "slow"}[m]
 	if c.region != "" {

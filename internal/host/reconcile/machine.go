@@ -111,6 +111,7 @@ type Machine struct {
 	temporaryFallback temporaryFallback
 	challenges        []challenge
 	turn              turn
+	warmUp            warmUp
 
 	// The outcome of the last step.
 	now, wake     time.Duration
@@ -176,6 +177,7 @@ func (m *Machine) Saved(now time.Duration, err error) {
 func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration) {
 	m.now, m.wake, m.actions = now, 0, nil
 	m.reviewPermits()
+	m.noteWarmUp()
 	m.answerChallenges()
 	if m.goal == nil {
 		return m.actions, 0

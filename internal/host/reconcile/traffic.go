@@ -2,41 +2,81 @@ package reconcile
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 )
 
 // Traffic returns the requests of the release that is serving, or nil unless the goal asks for them.
 func (m *Machine) Traffic() *api.HostTraffic {
-	if m.goal.GetTraffic() == nil {
+	t := m.servingTraffic()
+	if t == nil || m.goal.GetTraffic() == nil {
 		return nil
 	}
+	return &api.HostTraffic{Service: m.goal.Service, Release: t.Release, Rollout: t.Rollout, Total: t.Total, Past: m.pastTraffic()}
+}
+
+func (m *Machine) servingTraffic() *api.ReleaseTraffic {
 	serving := m.serving().GetRelease()
 	for _, t := range m.supervisor.GetTraffic() {
 		if serving != nil && t.Release == serving.Id && t.Rollout == serving.Rollout {
-			return &api.HostTraffic{
-				Service: m.goal.Service, Release: t.Release, Rollout: t.Rollout, Total: t.Total, Past: m.pastTraffic(),
-			}
+			return t
 		}
 	}
 	return nil
 }
 
-// pastTraffic returns the recent requests of the newest good release that has served enough of them here, or nil. A
-// candidate's never count, since a bad one would make the next look good.
-func (m *Machine) pastTraffic() *api.RequestCounts {
-	for _, good := range slices.Concat([]*api.Release{m.stable()}, m.memory.Good) {
-		for _, t := range slices.Backward(m.supervisor.GetTraffic()) {
-			if t.Release == good.GetId() && traffic.Requests(t.Recent) >= traffic.MinPast {
-				return t.Recent
-			}
+// pastTraffic returns the recent requests of the newest release that is a fair standard for the serving one, or nil. That is a good
+// release, or one that did no worse here than the standard before it. A canary has little else, since it rarely runs the stable
+// release. One that did worse never counts, since it would make the next look good.
+func (m *Machine) pastTraffic() (past *api.RequestCounts) {
+	good, serving := m.good(), m.serving().Release
+	onTrial := !includes(good, serving) || m.hasCandidate() && serving.Rollout == m.assigned.Release.Rollout
+	var goodContents []string
+	for _, r := range good {
+		goodContents = append(goodContents, fleet.ReleaseID(r.Build, r.Run))
+	}
+	for _, t := range m.supervisor.Traffic { // oldest first
+		if onTrial && t.Rollout == serving.Rollout || traffic.Requests(t.Recent) < traffic.MinPast {
+			continue
+		}
+		if slices.Contains(goodContents, t.Contents) || !traffic.Worse(past, t.Recent, t.Recent) {
+			past = t.Recent
 		}
 	}
-	return nil
+	return past
+}
+
+// A warmUp holds the counters of a release as they stood when its warm-up ended.
+type warmUp struct {
+	rollout  string
+	counters *api.RequestCounts
+}
+
+// noteWarmUp runs in each step.
+func (m *Machine) noteWarmUp() {
+	t := m.servingTraffic()
+	if t.GetRollout() != m.warmUp.rollout || !traffic.Follows(m.warmUp.counters, t.GetTotal()) {
+		m.warmUp = warmUp{} // Another release serves, or a new supervisor has begun to count.
+	}
+	if t == nil || m.warmUp.rollout != "" {
+		return
+	}
+	if time.Duration(m.supervisor.AtNs-m.serving().ReadyNs) >= fleet.Millis(m.goal.GetTraffic().GetWarmUpMs()) {
+		m.warmUp = warmUp{t.Rollout, t.Total}
+	}
 }
 
 func (m *Machine) trafficIsWorse(rollout string) bool {
 	t := m.Traffic()
-	return t != nil && t.Rollout == rollout && traffic.Worse(t.Past, t.Total)
+	if t == nil || t.Rollout != rollout {
+		return false
+	}
+	var warm *api.RequestCounts
+	if m.warmUp.rollout == rollout {
+		warm = traffic.Since(m.warmUp.counters, t.Total)
+	}
+	return traffic.Worse(t.Past, t.Total, warm)
 }

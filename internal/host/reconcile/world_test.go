@@ -171,6 +171,15 @@ func (w *world) do(words []string) {
 			Release: args[0], Nonce: []byte("n"), HealthyForMs: w.duration(args[1]).Milliseconds(), NoFailureIn: args[2],
 		})
 		return
+	case "challenge-traffic": // RELEASE worse | no-worse
+		c := &api.Challenge{Release: args[0], Nonce: []byte("n"), ByTraffic: true, NoFailureIn: args[0]}
+		if args[1] == "worse" {
+			c.FailedIn, c.NoFailureIn = args[0], ""
+		}
+		w.m.Challenge(c)
+		return
+	case "requests": // BUILD fine | slow | PERCENT that fail, of 200 more
+		w.serveRequests(w.program(args[0]).Release, args[1])
 	case "wait":
 		for end := w.now + w.duration(args[0]); w.now < end; w.settle() {
 			w.now = min(end, cmp.Or(w.wake, end))
@@ -199,6 +208,24 @@ func (w *world) do(words []string) {
 	w.tell()
 }
 
+func (w *world) serveRequests(r *api.Release, how string) {
+	i := slices.IndexFunc(w.supervisor.Traffic, func(t *api.ReleaseTraffic) bool { return t.Rollout == r.Rollout })
+	if i < 0 {
+		i = len(w.supervisor.Traffic)
+		counts := &api.RequestCounts{ByLatency: make([]uint64, 31)}
+		w.supervisor.Traffic = append(w.supervisor.Traffic, &api.ReleaseTraffic{
+			Release: r.Id, Rollout: r.Rollout, Contents: fleet.ReleaseID(r.Build, r.Run), Total: counts, Recent: counts,
+		})
+	}
+	counts, bucket := w.supervisor.Traffic[i].Total, 10
+	if how == "slow" {
+		bucket = 30
+	}
+	percent, _ := strconv.Atoi(strings.TrimSuffix(how, "%"))
+	counts.ByLatency[bucket] += 200
+	counts.Failed += 2 * uint64(percent)
+}
+
 func (w *world) duration(text string) time.Duration {
 	d, err := time.ParseDuration(text)
 	if err != nil {
@@ -211,7 +238,7 @@ func (w *world) duration(text string) time.Duration {
 // release of the same build. A build whose name ends in "!" is run stop-first.
 func parseGoal(words []string) *api.Goal {
 	epoch, _ := strconv.ParseUint(words[0], 10, 64)
-	goal := &api.Goal{Service: "s", Epoch: epoch}
+	goal := &api.Goal{Service: "s", Epoch: epoch, Traffic: &api.TrafficPolicy{WarmUpMs: 1000}}
 	for _, word := range words[1:] {
 		key, value, _ := strings.Cut(word, "=")
 		id, _, _ := strings.Cut(value, "/")

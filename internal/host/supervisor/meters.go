@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
 )
@@ -23,7 +24,7 @@ type meters []*releaseMeter
 
 type releaseMeter struct {
 	proxy.Meter
-	release, rollout string
+	release, rollout, contents string
 
 	// The meter's readings when the previous period and this one began, and the time of the latter.
 	previous, current *api.RequestCounts
@@ -35,7 +36,7 @@ func (all *meters) of(release *api.Release) *proxy.Meter {
 	if release.GetRun().GetFront() != api.Run_FRONT_HTTP {
 		return nil
 	}
-	m := &releaseMeter{release: release.Id, rollout: release.Rollout}
+	m := &releaseMeter{release: release.Id, rollout: release.Rollout, contents: fleet.ReleaseID(release.Build, release.Run)}
 	if i := slices.IndexFunc(*all, func(o *releaseMeter) bool { return o.release == m.release && o.rollout == m.rollout }); i >= 0 {
 		m = (*all)[i]
 		*all = slices.Delete(*all, i, i+1)
@@ -53,7 +54,7 @@ func (all meters) read(now time.Duration) (readings []*api.ReleaseTraffic) {
 			m.previous, m.current, m.periodBegan = m.current, total, now
 		}
 		readings = append(readings, &api.ReleaseTraffic{
-			Release: m.release, Rollout: m.rollout, Total: total, Recent: traffic.Since(m.previous, total),
+			Release: m.release, Rollout: m.rollout, Contents: m.contents, Total: total, Recent: traffic.Since(m.previous, total),
 		})
 	}
 	return readings

@@ -72,11 +72,13 @@ func (p *part) score(now time.Duration, t *api.HostTraffic) {
 			} else {
 				s.Skip(t.Total)
 			}
+			s.OfferPast(t.Past, t.Total)
 			s.warm = now >= s.warmAt
 			p.scores = append(p.scores, s)
-		} else if score := traffic.NewScore(t.Past, t.Total); score != nil {
+		} else {
 			p.scores = append(p.scores, hostScore{
-				Score: score, candidate: candidate, serves: t.Rollout, warmAt: now + fleet.Millis(goal.Traffic.WarmUpMs),
+				Score: traffic.NewScore(t.Past, t.Total), candidate: candidate, serves: t.Rollout,
+				warmAt: now + fleet.Millis(goal.Traffic.WarmUpMs),
 			})
 		}
 	}
