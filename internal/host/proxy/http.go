@@ -7,6 +7,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/http/httputil"
 	"strings"
 	"sync"
@@ -94,11 +95,14 @@ func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 	var failedOn *Backend
 
 	taken := router.route(r.Context(), func(b *Backend) bool {
-		err := b.pass(w, r, body)
+		e := &exchange{backend: b, client: w, body: body, versions: &router.versions, began: time.Now()}
+		err := e.pass(r)
 		var op *net.OpError
 		refused := errors.As(err, &op) && op.Op == "dial" && !body.touched.Load()
 		switch {
 		case err == nil:
+		case e.malformed:
+			http.Error(w, "the request is malformed", http.StatusBadRequest)
 		case refused && !repeatable:
 			return false
 		case repeatable && (failedOn == nil || failedOn == b) && (refused || !repeated):
@@ -117,15 +121,31 @@ func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 	batchWrites() // The server writes a short response when this function returns.
 }
 
+// An exchange is one attempt to pass a request to a program, and its answer to the client.
+type exchange struct {
+	backend  *Backend
+	client   http.ResponseWriter
+	body     *requestBody
+	versions *versions
+
+	began  time.Time
+	answer *http.Response // nil until the program has begun it
+	// The time until then is divided into that spent waiting for the client's body, and the rest.
+	waitedForClient, latency time.Duration
+
+	rejected  bool // the transport would not send the request
+	malformed bool // there is no answer, and no program could have given one
+}
+
 // pass passes one request to the program. It returns an error only if nothing has been written to the client.
-func (b *Backend) pass(w http.ResponseWriter, r *http.Request, body *requestBody) error {
+func (e *exchange) pass(r *http.Request) error {
+	b := e.backend
 	if b.run.GetFront() != api.Run_FRONT_HTTP {
 		// The service has changed its front since this client connected. Have it connect again.
-		w.Header().Set("Connection", "close")
+		e.client.Header().Set("Connection", "close")
 	}
-	w.Header()["Content-Type"] = nil // the program's answer is passed on as it is, with no guessed type
-	e := &exchange{backend: b, client: w, body: body, began: time.Now()}
-	defer e.count(r) // It is deferred because a response that breaks off ends in a panic.
+	e.client.Header()["Content-Type"] = nil // the program's answer is passed on as it is, with no guessed type
+	defer e.finish(r)                       // It is deferred because a response that breaks off ends in a panic.
 	if isPlainGet(r) && !b.http1.DisableKeepAlives {
 		return e.passGet(r)
 	}
@@ -135,27 +155,23 @@ func (b *Backend) pass(w http.ResponseWriter, r *http.Request, body *requestBody
 	return e.passThrough(b.http1, r)
 }
 
-// An exchange is one attempt to pass a request to a program, and its answer to the client.
-type exchange struct {
-	backend *Backend
-	client  http.ResponseWriter
-	body    *requestBody
-
-	began   time.Time
-	answer  *http.Response // nil until the program has begun it
-	latency time.Duration
-}
-
 func (e *exchange) answered(response *http.Response) {
-	e.answer, e.latency = response, time.Since(e.began)
+	e.answer, e.waitedForClient = response, e.body.timeWaiting()
+	e.latency = time.Since(e.began) - e.waitedForClient
 }
 
-func (e *exchange) count(r *http.Request) {
+// finish counts the exchange, unless it failed and the client may be to blame.
+func (e *exchange) finish(r *http.Request) {
 	if e.answer == nil {
-		e.latency = time.Since(e.began)
+		e.answered(nil)
+		e.malformed = e.isMalformed(r)
+	} else {
+		e.versions.note(r)
 	}
-	// A client that hangs up is not the program's failure, though it may show that the program was slow.
-	e.backend.Meter.count(e.latency, isFailure(e.answer) && r.Context().Err() == nil)
+	if failed := isFailure(e.answer); !failed || !e.mayBeClientsFault(r) {
+		// A client that hangs up is not the program's failure, though it may show that the program was slow.
+		e.backend.Meter.count(e.latency, failed && r.Context().Err() == nil)
+	}
 }
 
 // passThrough can pass any request, in the version of HTTP that the transport speaks.
@@ -181,7 +197,10 @@ func (e *exchange) passThrough(transport http.RoundTripper, r *http.Request) (er
 		ErrorLog:     discard,
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) { err = cause },
 	}
-	proxy.ServeHTTP(e.client, r)
+	var connecting atomic.Bool
+	trace := &httptrace.ClientTrace{GetConn: func(string) { connecting.Store(true) }}
+	proxy.ServeHTTP(e.client, r.WithContext(httptrace.WithClientTrace(r.Context(), trace)))
+	e.rejected = !connecting.Load() && r.Context().Err() == nil
 	return err
 }
 
@@ -212,27 +231,6 @@ func (b streamBody) Close() error {
 	b.request.Close()
 	return b.ReadCloser.Close()
 }
-
-// A requestBody stays open after an attempt that never reached a program, so that the next attempt can send it.
-type requestBody struct {
-	source  io.ReadCloser
-	touched atomic.Bool
-	ended   atomic.Bool
-}
-
-func (b *requestBody) Read(p []byte) (int, error) {
-	b.touched.Store(true)
-	// The transport reads once more after the last byte. By then the server may have begun the response and closed the
-	// body, and the error from that read would make the transport cut the response short.
-	if b.ended.Load() {
-		return 0, io.EOF
-	}
-	n, err := b.source.Read(p)
-	b.ended.Store(err == io.EOF)
-	return n, err
-}
-
-func (b *requestBody) Close() error { return nil }
 
 type copyBuffers struct{}
 

@@ -28,6 +28,8 @@ type Router struct {
 	named   bool
 	// closed is set when that front has closed. Its last clients do not wait for a backend.
 	closed atomic.Bool
+
+	versions versions
 }
 
 // routes is what the routers of a service's fronts share, so that one switch moves all of its ports.
