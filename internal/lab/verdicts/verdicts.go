@@ -16,14 +16,14 @@ import (
 // FullShape is the fleet of the benchmark.
 var FullShape = Shape{Regions: 9, HostsPerRegion: 8, RequestsPerSecond: 4000}
 
-// Every row has the same settings.
+// Every row but CanaryRow has the same settings.
 const (
 	settings = "rollout: {waves: [25, 50, 100], bake: 5s, traffic: judge}"
 	waves    = 3
 )
 
 // Rows are the kinds of build.
-var Rows = []string{"same", "errors", "tail", "errors-in-region", "tail-in-region"}
+var Rows = []string{"same", "errors", "tail", "errors-in-region", "tail-in-region", CanaryRow}
 
 // A Trial is one rollout of one kind of build.
 type Trial struct {
@@ -53,8 +53,26 @@ func (t Trial) behaviour(regions []string) Behaviour {
 }
 
 // Run starts a fleet, makes the trials on it one after another, and passes each to done. The first trial's seed decides
-// which hosts are busy or slow.
+// which hosts are busy or slow. The trials of CanaryRow come last, on a fleet of their own.
 func Run(ctx context.Context, fleetwave string, shape Shape, trials []Trial, done func(Trial)) (err error) {
+	var inWaves, onCanaries []Trial
+	for _, t := range trials {
+		if t.Row == CanaryRow {
+			onCanaries = append(onCanaries, t)
+		} else {
+			inWaves = append(inWaves, t)
+		}
+	}
+	if len(inWaves) > 0 {
+		err = runInWaves(ctx, fleetwave, shape, inWaves, done)
+	}
+	if len(onCanaries) > 0 && err == nil {
+		err = runOnCanaries(ctx, fleetwave, onCanaries, done)
+	}
+	return err
+}
+
+func runInWaves(ctx context.Context, fleetwave string, shape Shape, trials []Trial, done func(Trial)) (err error) {
 	f, err := startFleet(ctx, fleetwave, shape, trials[0].Seed)
 	if err != nil {
 		return err

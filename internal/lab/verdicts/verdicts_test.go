@@ -70,20 +70,14 @@ func TestABuildWhoseRequestsFailIsRolledBackUnlessVerdictsAreOnlyObserved(t *tes
 
 func TestACommitWhoseRequestsFailIsCaughtOnTheCanaries(t *testing.T) {
 	f := smallFleet(t)
-	repository := filepath.Join(f.work, "repository")
-	must(t, Behaviour{Name: "failing", Failing: 0.5}.write(filepath.Join(repository, "out")))
-	for _, args := range []string{"init -b main", "add .", "-c user.name=a -c user.email=a@example.com commit -m failing"} {
-		devtest.Run(t, "git", append([]string{"-C", repository}, strings.Fields(args)...)...)
-	}
-	must(t, f.apply(t.Context(), "source: {repository: "+repository+", build: 'true', output: out}\n"+
+	commit, err := f.commit(t.Context(), Behaviour{Name: "failing", Failing: 0.5})
+	must(t, err)
+	must(t, f.apply(t.Context(), "source: {repository: "+f.repository()+", build: 'true', output: out}\n"+
 		"rollout: {bake: 5m, traffic: {warm_up: 1s}, canary: {hosts: {name: [region1-1, region2-1, region3-1]}, group_size: 3}}"))
 
 	var run *api.CanaryRun
 	eventually(t, "the canary run ends", func() bool {
-		list, _ := f.api.ListCommits(t.Context(), &api.ListCommitsRequest{Service: service})
-		for _, c := range list.GetCommits() {
-			run = c.GetCanary()
-		}
+		run = f.canaryRunOf(t.Context(), commit)
 		return run.GetEnded() != nil
 	})
 	if run.Result != api.CanaryRun_RESULT_FAILED || !strings.Contains(run.Reason, "its traffic is bad") || len(run.FailedOn) < 2 {
