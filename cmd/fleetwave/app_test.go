@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log"
@@ -30,9 +31,17 @@ const (
 	appPort  = "17400"
 )
 
-// serve is the app's server. It answers with $PAGE, and is unhealthy while the file $WORLD/sick exists.
+// serve is the app's server. It answers with $PAGE, or with a 500 if $BROKEN is set. It is unhealthy while the file $WORLD/sick exists.
 func serve() {
-	http.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, os.Getenv("PAGE")) })
+	http.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if io.Copy(io.Discard, r.Body); os.Getenv("BROKEN") != "" {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+		fmt.Fprint(w, os.Getenv("PAGE"))
+	})
+	http.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(w, "complaints", cmp.Or(os.Getenv("COMPLAINTS"), "1"))
+	})
 	http.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) {
 		if _, err := os.Stat(filepath.Join(os.Getenv("WORLD"), "sick")); err == nil {
 			w.WriteHeader(http.StatusServiceUnavailable)

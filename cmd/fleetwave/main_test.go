@@ -45,6 +45,8 @@ func TestScripts(t *testing.T) {
 			"blamed": blamed, "reverted": reverted, "occupy": occupy,
 			// This is in forge_test.go.
 			"forge": startForge,
+			// These are in signals_test.go.
+			"clients": clients, "prometheus": startPrometheus,
 		},
 	})
 }

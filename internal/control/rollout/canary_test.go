@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -185,6 +186,59 @@ func TestARelayCannotFailACanaryRun(t *testing.T) {
 	r.land("sound")
 	r.untilShipped("sound")
 	r.settle()
+}
+
+// compareCanaries gives the service a comparison that fails if the new hosts' value is more than twice that of the old.
+func (r *rig) compareCanaries(value func(rollout.Cohort) int) {
+	r.Svc().Spec.Policy.Comparisons = []*api.Comparison{{Name: "errors", Command: []string{"check"}, IntervalMs: 1000}}
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		if value(q.New) > 2*value(q.Old) {
+			return rollout.Finding{Result: rollout.Bad}
+		}
+		return rollout.Finding{Result: rollout.Good}
+	}
+}
+
+func highFor(build string) func(rollout.Cohort) int {
+	return func(c rollout.Cohort) int {
+		if c.Build == statetest.BuildID(build) {
+			return 9
+		}
+		return 1
+	}
+}
+
+func TestAComparisonConvictsACommitOnTheCanaries(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.compareCanaries(highFor("bad"))
+	r.land("bad")
+	r.settle("bad")
+}
+
+func TestATrialComparesTheSuspectWithItsParent(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.compareCanaries(func(c rollout.Cohort) int { // The canaries do worse than the other hosts, whatever they run.
+		if slices.Contains(c.Hosts, "h1") || slices.Contains(c.Hosts, "h2") {
+			return 9
+		}
+		return 1
+	})
+	r.land("sound")
+	r.untilShipped("sound")
+	r.settle()
+}
+
+func TestAComparisonCountsOnlyAgainstHostsThatProveWhatTheyRun(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.compareCanaries(highFor("sound"))
+	r.hosts[0].mute, r.hosts[1].mute = true, true // So it is only the relay that says so.
+	r.land("sound")
+	r.runFor(20 * canaryBake)
+	for _, run := range r.runsOf("sound") {
+		if run.Result == api.CanaryRun_RESULT_FAILED {
+			t.Errorf("a run has failed: %v", run)
+		}
+	}
 }
 
 func TestTheTrainGoesOnWithoutCanaries(t *testing.T) {

@@ -45,8 +45,9 @@ type canaryRun struct {
 	live, doubted *roaring.Bitmap
 
 	healthySince map[uint32]time.Duration // when each host was first seen healthy
-	// The hosts' proofs: of a whole bake, of a failure, of worse traffic, and of having outlasted a suspect.
-	health, failure, worseTraffic, outlasting *proofs
+	// The hosts' proofs: of a whole bake, of a failure, of worse traffic, of serving the release that a comparison has found bad,
+	// and of having outlasted a suspect.
+	health, failure, worseTraffic, compared, outlasting *proofs
 	// failedAt is when the run was first known to have failed, and failedBecause says how. Both are zero until then.
 	failedAt      time.Duration
 	failedBecause string
@@ -64,6 +65,7 @@ func newCanaryRound(t *term, svc *state.Service, record *api.CanaryRound) *canar
 		}
 		r.failure = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id})
 		r.worseTraffic = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id, ByTraffic: true})
+		r.compared = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id})
 		round.runs = append(round.runs, r)
 	}
 	return round
@@ -108,7 +110,7 @@ func (c *canaryRound) decide(svc *state.Service) (d decision) {
 			result = r.decide(first)
 		}
 		end.Sides = append(end.Sides, result)
-		d.analyses = append(d.analyses, r.analysesDue(svc, first)...)
+		d.analyses = append(d.analyses, c.analysesDue(svc, r)...)
 		for _, proofs := range r.allProofs() {
 			d.challenges = append(d.challenges, proofs.due(c.now())...)
 		}
@@ -184,11 +186,10 @@ func (r *canaryRun) provenFailures() *roaring.Bitmap {
 	if r.traffic.whyBad() != "" || r.traffic.decides() && r.record.Round > 0 {
 		r.worseTraffic.want(r.healthy)
 	}
-	failed := roaring.Or(r.failure.proven, r.worseTraffic.proven)
 	if r.failedComparison() != "" {
-		failed.Or(r.hosts)
+		r.compared.want(r.healthy)
 	}
-	return roaring.And(failed, r.hosts)
+	return roaring.And(roaring.FastOr(r.failure.proven, r.worseTraffic.proven, r.compared.proven), r.hosts)
 }
 
 func (r *canaryRun) describeFailure(failed *roaring.Bitmap) string {
@@ -318,24 +319,32 @@ func (r *canaryRun) bakeEnds() (at time.Duration) {
 	return at
 }
 
-// analysesDue returns the comparisons to make now. The control is the counted hosts, on whichever release most of them have.
-func (r *canaryRun) analysesDue(svc *state.Service, first *canaryRun) []*Analysis {
+// analysesDue returns the comparisons to make now for one of the round's runs.
+func (c *canaryRound) analysesDue(svc *state.Service, r *canaryRun) []*Analysis {
 	ends := r.bakeEnds()
-	if len(r.comparisons) == 0 || ends == 0 || r.failedAt != 0 {
+	if len(r.comparisons) == 0 || ends == 0 || r.failedAt != 0 || r.failedComparison() != "" {
 		return nil
 	}
-	return r.dueAnalyses(0, ends-fleet.Millis(r.policy.BakeMs), cmp.Or(first.failedAt, ends), func() Cohort {
-		var control *api.Release
-		hosts := roaring.New()
-		for _, release := range []*api.Release{svc.Stable(), svc.Running().GetRelease()} {
-			if healthy := roaring.And(r.state.Counted(svc), r.reported(api.Fact_KIND_HEALTHY, release.GetId())); count(healthy) > count(hosts) {
-				control, hosts = release, healthy
-			}
+	return r.dueAnalyses(0, ends-fleet.Millis(r.policy.BakeMs), cmp.Or(c.runs[0].failedAt, ends), func() Cohort { return c.control(svc) })
+}
+
+// control returns the hosts that the round's runs are compared with. In a trial those are the parent's, so the parent itself can fail
+// only an absolute limit. Otherwise they are the counted hosts, on whichever release most of them have.
+func (c *canaryRound) control(svc *state.Service) Cohort {
+	r := c.runs[len(c.runs)-1]
+	if len(c.runs) > 1 {
+		return r.cohort(r.release, r.healthy)
+	}
+	var control *api.Release
+	hosts := roaring.New()
+	for _, release := range []*api.Release{svc.Stable(), svc.Running().GetRelease()} {
+		if healthy := roaring.And(c.state.Counted(svc), r.reported(api.Fact_KIND_HEALTHY, release.GetId())); count(healthy) > count(hosts) {
+			control, hosts = release, healthy
 		}
-		return r.cohort(control, hosts)
-	})
+	}
+	return r.cohort(control, hosts)
 }
 
 func (r *canaryRun) allProofs() []*proofs {
-	return []*proofs{r.health, r.failure, r.worseTraffic, r.outlasting}
+	return []*proofs{r.health, r.failure, r.worseTraffic, r.compared, r.outlasting}
 }

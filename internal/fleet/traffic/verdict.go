@@ -190,7 +190,10 @@ func judge(sums []*api.TrafficSum) Verdict {
 		}
 	}
 	if fleet.candidate.count(failed, minScore) == 0 {
-		v.Result, v.Evidence = Undecided, cmp.Or(v.Evidence, "no host on the new build has served enough requests on a good one")
+		v.Result, v.Evidence = Undecided, "no host on the new build has served enough requests on a good one"
+		if v.Requests > 0 {
+			v.Evidence += "; " + fleet.describeFailing()
+		}
 		return v
 	}
 	for m := range measures {

@@ -30,15 +30,13 @@ func comparedCandidates(goal *api.Goal) (rollouts []string) {
 	return rollouts
 }
 
-// controlFor returns the release that a candidate is compared with, which is the stable one of the candidate's stage.
-func controlFor(goal *api.Goal, candidate string) string {
-	for _, a := range goal.Assignments {
-		if a.Release.GetRollout() == candidate {
-			stable, _ := fleet.Good(goal, a)
-			return stable.GetId()
-		}
-	}
-	return ""
+// isControl reports whether a candidate is compared with a release. It is with the stable one of its stage. A canary run is also
+// compared with whatever is being rolled out, because on a busy train that may leave no host on the stable release.
+func isControl(goal *api.Goal, candidate, release string) bool {
+	i := slices.IndexFunc(goal.Assignments, func(a *api.Assignment) bool { return a.Release.GetRollout() == candidate })
+	stable, _ := fleet.Good(goal, goal.Assignments[i])
+	rollsOut := func(a *api.Assignment) bool { return !fleet.IsCanaryGroup(a.Group) && a.Release.GetId() == release }
+	return release == stable.GetId() || fleet.IsCanaryGroup(goal.Assignments[i].Group) && slices.ContainsFunc(goal.Assignments, rollsOut)
 }
 
 func (r *Relay) takeTraffic(now time.Duration, h *Host, reports []*api.HostTraffic) error {
@@ -61,7 +59,7 @@ func (p *part) score(now time.Duration, t *api.HostTraffic) {
 	goal, earlier := p.service.goal, p.scores
 	p.scores = nil
 	for _, candidate := range p.service.candidates {
-		if t.Rollout != candidate && t.Release != controlFor(goal, candidate) {
+		if t.Rollout != candidate && !isControl(goal, candidate, t.Release) {
 			continue
 		}
 		i := slices.IndexFunc(earlier, func(s hostScore) bool { return s.candidate == candidate && s.serves == t.Rollout })

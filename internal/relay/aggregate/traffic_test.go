@@ -1,10 +1,12 @@
 package aggregate
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func TestTrafficIsAddedUpAfterTheWarmUpAndTravelsOnlyInHeartbeats(t *testing.T) {
@@ -45,5 +47,20 @@ func TestTrafficIsAddedUpAfterTheWarmUpAndTravelsOnlyInHeartbeats(t *testing.T) 
 	impossible := &api.HostTraffic{Service: "web", Total: counts(1, 2)}
 	if b.FromHost(b.now, hosts[0], &api.HostToRelay{Traffic: []*api.HostTraffic{impossible}}) == nil {
 		t.Error("more failures than requests were accepted")
+	}
+}
+
+func TestACanaryRunIsComparedWithTheReleaseThatIsBeingRolledOut(t *testing.T) {
+	g := &api.Goal{Stable: &api.Release{Id: "stable"}, Assignments: []*api.Assignment{
+		{Group: fleet.CanaryPermitGroup(1), Release: &api.Release{Id: "tried", Rollout: "run"}},
+		{Group: fleet.CanaryPermitGroup(2), Release: &api.Release{Id: "also tried", Rollout: "other run"}},
+		{Release: &api.Release{Id: "rolling", Rollout: "rollout"}},
+	}}
+	for candidate, controls := range map[string][]string{"run": {"stable", "rolling"}, "rollout": {"stable"}} {
+		for _, release := range []string{"stable", "tried", "also tried", "rolling"} {
+			if got := isControl(g, candidate, release); got != slices.Contains(controls, release) {
+				t.Errorf("whether %s is a control for the %s: %v", release, candidate, got)
+			}
+		}
 	}
 }
