@@ -143,9 +143,10 @@ func New(cfg Config, memories []*api.HostMemory) *Agent {
 func (a *Agent) Step() time.Duration {
 	a.noticeNewLabels()
 	// The link asks for no step on account of a blocked service, so steps are never far apart.
-	wake := earliest(a.Env.Now()+2*fleet.ReportEvery, a.stepServices(), a.stepLink(), a.stepSearch(), a.report())
+	now := a.Env.Now() // Each reading is a system call.
+	wake := earliest(now+2*fleet.ReportEvery, a.stepServices(now), a.stepLink(now), a.stepSearch(now), a.report(now))
 	if a.link.stale {
-		return a.Env.Now()
+		return now
 	}
 	return wake
 }

@@ -62,7 +62,7 @@ func FuzzReceive(f *testing.F) {
 		}
 		a := New(Config{Env: inert{}, Identity: id, Builds: inert{}, Entropy: rand.Reader, Log: slog.New(slog.DiscardHandler)}, nil)
 		_ = a.receive(m)
-		a.stepServices()
+		a.stepServices(a.Env.Now())
 		signed := slices.ContainsFunc(m.Goals, func(g *api.Signed) bool { return bytes.Equal(g.Body, goal.Body) })
 		if len(a.services) > 0 && !signed {
 			t.Fatalf("the host is in service %q", a.services[0].name)

@@ -64,8 +64,8 @@ type linkConn struct {
 	relay *api.Node
 }
 
-func (a *Agent) stepLink() (wake time.Duration) {
-	l, now := &a.link, a.Env.Now()
+func (a *Agent) stepLink(now time.Duration) (wake time.Duration) {
+	l := &a.link
 	var host failover.Situation
 	for _, s := range a.services {
 		host.Blocked = host.Blocked || s.machine.NeedsAnotherRelay()

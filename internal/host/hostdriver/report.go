@@ -23,7 +23,7 @@ type reports struct {
 
 // report tells the relay at once of anything that a decision may wait for, and otherwise keeps the last report fresh.
 // It returns when the next is due.
-func (a *Agent) report() (wake time.Duration) {
+func (a *Agent) report(now time.Duration) (wake time.Duration) {
 	if a.link.current == nil {
 		return 0
 	}
@@ -33,7 +33,7 @@ func (a *Agent) report() (wake time.Duration) {
 		gap /= progressReports
 	}
 
-	r, now := &a.reports, a.Env.Now()
+	r := &a.reports
 	switch {
 	case r.sentAt != 0 && now < r.sentAt+gap && slices.EqualFunc(services, r.last, sameNews):
 	case r.sentAt != 0 && !fetching && slices.Equal(services, r.last):

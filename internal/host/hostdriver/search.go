@@ -22,8 +22,8 @@ type spareConn struct {
 	usable bool
 }
 
-func (a *Agent) stepSearch() (wake time.Duration) {
-	s, now := &a.search, a.Env.Now()
+func (a *Agent) stepSearch(now time.Duration) (wake time.Duration) {
+	s := &a.search
 	host := reconcile.Situation{Region: a.Identity.Node().Region, Relays: a.link.Preferred}
 	if c := a.link.current; c != nil {
 		host.Linked = c.relay.Name

@@ -81,8 +81,8 @@ func (a *Agent) newNonce() []byte {
 }
 
 // stepServices steps only the machines that are due, since most events concern one service or none.
-func (a *Agent) stepServices() (wake time.Duration) {
-	now, stepped := a.Env.Now(), false
+func (a *Agent) stepServices(now time.Duration) (wake time.Duration) {
+	stepped := false
 	for _, s := range a.services {
 		if now >= s.wakeAt {
 			a.stepService(s)

@@ -153,6 +153,9 @@ func (s sum) replace(host *api.Node, old, next *api.ServiceReport) urgency {
 	}
 	if !slices.EqualFunc(old.GetFacts(), next.GetFacts(), sameFact) {
 		for _, f := range old.GetFacts() {
+			if slices.ContainsFunc(next.GetFacts(), func(kept *api.Fact) bool { return sameFact(f, kept) }) {
+				continue // Taking a host out of a large set, and putting it back, would move half of the set twice.
+			}
 			if set := s.facts[factOf(f)]; set != nil && set.CheckedRemove(host.Number) && set.IsEmpty() {
 				delete(s.facts, factOf(f))
 			}
