@@ -108,6 +108,7 @@ type Command struct {
 	//	*Command_RevokeTokens
 	//	*Command_RotateKeys
 	//	*Command_RetireKeys
+	//	*Command_ExtendPermits
 	//	*Command_ApplyService
 	//	*Command_DeleteService
 	//	*Command_Freeze
@@ -365,6 +366,15 @@ func (x *Command) GetRetireKeys() uint32 {
 		}
 	}
 	return 0
+}
+
+func (x *Command) GetExtendPermits() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ExtendPermits); ok {
+			return x.ExtendPermits
+		}
+	}
+	return false
 }
 
 func (x *Command) GetApplyService() *Service {
@@ -758,6 +768,11 @@ type Command_RetireKeys struct {
 	RetireKeys uint32 `protobuf:"varint,61,opt,name=retire_keys,json=retireKeys,proto3,oneof"`
 }
 
+type Command_ExtendPermits struct {
+	// Sets the snapshot's extends_permits.
+	ExtendPermits bool `protobuf:"varint,62,opt,name=extend_permits,json=extendPermits,proto3,oneof"`
+}
+
 type Command_ApplyService struct {
 	ApplyService *Service `protobuf:"bytes,20,opt,name=apply_service,json=applyService,proto3,oneof"`
 }
@@ -939,6 +954,8 @@ func (*Command_RevokeTokens) isCommand_Kind() {}
 func (*Command_RotateKeys) isCommand_Kind() {}
 
 func (*Command_RetireKeys) isCommand_Kind() {}
+
+func (*Command_ExtendPermits) isCommand_Kind() {}
 
 func (*Command_ApplyService) isCommand_Kind() {}
 
@@ -2133,8 +2150,10 @@ type Snapshot struct {
 	Access  *Access   `protobuf:"bytes,14,opt,name=access,proto3" json:"access,omitempty"`
 	// Numbers up to this one may have been given to hosts that the log has lost.
 	SpentHostNumbers uint32 `protobuf:"varint,13,opt,name=spent_host_numbers,json=spentHostNumbers,proto3" json:"spent_host_numbers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Extended permits may be granted. While this is false, none is alive.
+	ExtendsPermits bool `protobuf:"varint,15,opt,name=extends_permits,json=extendsPermits,proto3" json:"extends_permits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -2270,6 +2289,13 @@ func (x *Snapshot) GetSpentHostNumbers() uint32 {
 		return x.SpentHostNumbers
 	}
 	return 0
+}
+
+func (x *Snapshot) GetExtendsPermits() bool {
+	if x != nil {
+		return x.ExtendsPermits
+	}
+	return false
 }
 
 type ServiceRecord struct {
@@ -3549,7 +3575,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x8f\x19\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xb8\x19\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -3579,7 +3605,8 @@ const file_log_proto_rawDesc = "" +
 	"\vrotate_keys\x18< \x01(\v2\x12.fleetwave.v1.KeysH\x00R\n" +
 	"rotateKeys\x12!\n" +
 	"\vretire_keys\x18= \x01(\rH\x00R\n" +
-	"retireKeys\x12<\n" +
+	"retireKeys\x12'\n" +
+	"\x0eextend_permits\x18> \x01(\bH\x00R\rextendPermits\x12<\n" +
 	"\rapply_service\x18\x14 \x01(\v2\x15.fleetwave.v1.ServiceH\x00R\fapplyService\x12C\n" +
 	"\x0edelete_service\x18\x15 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\rdeleteService\x124\n" +
 	"\x06freeze\x18\x16 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\x06freeze\x120\n" +
@@ -3727,7 +3754,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\xf9\x04\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\xa2\x05\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
@@ -3745,7 +3772,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12.\n" +
 	"\asecrets\x18Z \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\x12,\n" +
 	"\x06access\x18\x0e \x01(\v2\x14.fleetwave.v1.AccessR\x06access\x12,\n" +
-	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\"\x8f\n" +
+	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\x12'\n" +
+	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\"\x8f\n" +
 	"\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -4083,6 +4111,7 @@ func file_log_proto_init() {
 		(*Command_RevokeTokens)(nil),
 		(*Command_RotateKeys)(nil),
 		(*Command_RetireKeys)(nil),
+		(*Command_ExtendPermits)(nil),
 		(*Command_ApplyService)(nil),
 		(*Command_DeleteService)(nil),
 		(*Command_Freeze)(nil),

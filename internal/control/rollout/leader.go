@@ -69,6 +69,7 @@ func NewLeader(state *state.State, now *api.Stamp, cfg Config) *Leader {
 	t.reports = newReports(state, t.began)
 	t.stores = newStores()
 	t.durability = &durability{term: t, behindSince: t.began}
+	t.extension = newExtension(state, cfg.Begin, t.began)
 	t.builds = buildqueue.New(state, t.began, t.stores.missing)
 	return &Leader{
 		term: t, reports: t.reports, stores: t.stores, durability: t.durability, Queue: t.builds, statusReader: statusReader{t},
@@ -89,6 +90,7 @@ func (l *Leader) Step(now *api.Stamp) (out Effects) {
 	}
 
 	l.reports.advanceWindow(l.now())
+	l.extension.step(&out, now, l.state)
 	for _, svc := range l.state.Services() {
 		l.service(svc.Name()).step(&out, svc)
 	}

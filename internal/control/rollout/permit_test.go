@@ -13,6 +13,13 @@ func (r *rig) ask(release *api.Release, extended bool) *api.Grant {
 	return r.leader.Grant(r.Stamp(), &api.AskBatch{Wanted: []*api.Activation{wanted}})
 }
 
+// askExtended asks twice, as a slow host does. The first request only makes the log allow extended permits.
+func (r *rig) askExtended(release *api.Release) *api.Grant {
+	r.ask(release, true)
+	r.step()
+	return r.ask(release, true)
+}
+
 func (r *rig) succeed(build string) *api.Rollout {
 	rollout := r.ship(build)
 	r.ending(rollout)
@@ -31,16 +38,22 @@ func (r *rig) rollBack(release *api.Release) time.Duration {
 func TestAWithdrawalOutwaitsExtendedPermitsOnlyIfThereMayBeAny(t *testing.T) {
 	for name, c := range map[string]struct {
 		extended, failover bool
-		wait               time.Duration
+		pause, wait        time.Duration
 	}{
 		"ordinary":   {wait: fleet.PermitDrain},
 		"extended":   {extended: true, wait: fleet.ExtendedPermitDrain},
-		"new leader": {failover: true, wait: fleet.ExtendedPermitDrain},
+		"new leader": {extended: true, failover: true, wait: fleet.ExtendedPermitDrain},
+
+		"new leader, and no slow host":      {failover: true, wait: fleet.PermitDrain},
+		"new leader, long after a slow one": {extended: true, pause: time.Minute, failover: true, wait: fleet.PermitDrain},
 	} {
 		r := newRig(t, 3, &api.Policy{})
 		r.succeed("v1")
 		v2 := r.succeed("v2").Release
-		r.ask(v2, c.extended)
+		if c.extended {
+			r.askExtended(v2)
+		}
+		r.runFor(c.pause)
 		r.ask(v2, false) // A later, shorter permit must not shorten the wait.
 		if c.failover {
 			r.elect()
@@ -51,13 +64,41 @@ func TestAWithdrawalOutwaitsExtendedPermitsOnlyIfThereMayBeAny(t *testing.T) {
 	}
 }
 
+func TestNoPermitIsExtendedUnlessTheLogSaysSoAndWillGoOnSayingSo(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{})
+	v1 := r.succeed("v1").Release
+	wantOrdinary := func(when string) {
+		if grant := r.ask(v1, true); fleet.Life(grant, r.goal, fleet.Scope{Release: v1.Id}) != fleet.PermitLife || len(grant.Changing) == 0 {
+			t.Errorf("%s the answer is %v", when, grant)
+		}
+	}
+	wantOrdinary("at first")
+	r.step()
+	r.Time += time.Minute
+	if proposals := r.leader.Step(r.Stamp()).Proposals; len(proposals) == 0 || !r.ExtendsPermits() {
+		t.Fatalf("the log allows extended permits: %v; the proposals are %v", r.ExtendsPermits(), proposals)
+	}
+	wantOrdinary("while the log is about to forbid them")
+}
+
+func TestATermThatHasLostEntriesTellsTheNextToOutwaitExtendedPermits(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{})
+	r.succeed("v1")
+	v2 := r.succeed("v2").Release
+	r.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true}}})
+	r.elect()
+	if took := r.rollBack(v2); took < fleet.ExtendedPermitDrain {
+		t.Errorf("the withdrawal took %v", took)
+	}
+}
+
 func TestACandidatesPermitIsNeverExtendedAndItsRollbackIsNoSlower(t *testing.T) {
 	for _, failover := range []bool{false, true} {
 		r := newRig(t, 3, &api.Policy{BakeMs: 60_000})
 		stable, candidate := r.succeed("v1").Release, r.ship("v2").Release
 		r.runFor(10 * time.Second)
 		for release, want := range map[*api.Release]time.Duration{stable: fleet.ExtendedPermitLife, candidate: fleet.PermitLife} {
-			if life := fleet.Life(r.ask(release, true), r.goal, fleet.Scope{Release: release.Id}); life != want {
+			if life := fleet.Life(r.askExtended(release), r.goal, fleet.Scope{Release: release.Id}); life != want {
 				t.Fatalf("a permit lasts %v, not %v", life, want)
 			}
 		}
@@ -74,7 +115,7 @@ func TestOnlyALeaderThatCanChangeTheGoalTellsHostsToWaitForThat(t *testing.T) {
 	r := newRig(t, 3, &api.Policy{})
 	r.succeed("v1")
 	v2 := r.succeed("v2").Release
-	r.ask(v2, true)
+	r.askExtended(v2)
 	r.order(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
 	r.cannotMakeDurable = true
 	for r.step(); fleet.Names(r.Svc().Goal, v2.Id); r.step() {

@@ -39,11 +39,11 @@ func (p *permits) publish(goal *api.Goal) {
 }
 
 // suspend stops granting permits in these scopes, and returns when the last of their permits will have expired. An
-// earlier leader may have granted any permit that the goal allows, up to the moment when this term began.
+// earlier leader may have granted any permit that the goal and the log allow, up to the moment when this term began.
 func (p *permits) suspend(goal *api.Goal, scopes []fleet.Scope) (expired time.Duration) {
 	p.suspended = append(p.suspended, scopes...)
 	for _, scope := range scopes {
-		expired = max(expired, p.began+drainTime(fleet.MayExtend(goal, scope)), p.expiries[scope])
+		expired = max(expired, p.began+drainTime(p.extension.inherited && fleet.MayExtend(goal, scope)), p.expiries[scope])
 	}
 	return expired
 }
@@ -74,14 +74,23 @@ func (p *permits) answer(grant *api.Grant, goal *api.Goal, want *api.Activation)
 	switch {
 	case unpublished && p.durability.stuck():
 	case unpublished || slices.Contains(p.suspended, scope):
-		if !slices.Contains(grant.Changing, want.Service) {
-			grant.Changing = append(grant.Changing, want.Service)
-		}
+		askToWait(grant, want.Service)
 	case slices.Contains(p.grantable, scope) && fleet.Life(grant, goal, scope) == 0:
 		extended := want.Extended && fleet.MayExtend(goal, scope)
+		if extended && !p.extension.request(p.now(), p.state) {
+			extended = false
+			askToWait(grant, want.Service)
+		}
 		p.expiries[scope] = max(p.expiries[scope], p.now()+drainTime(extended))
 		grant.Allowed = append(grant.Allowed, &api.Activation{
 			Service: want.Service, Group: scope.Group, Release: scope.Release, Epoch: epoch, Extended: extended,
 		})
+	}
+}
+
+// askToWait keeps a host that cannot use the grant from counting as cut off.
+func askToWait(grant *api.Grant, service string) {
+	if !slices.Contains(grant.Changing, service) {
+		grant.Changing = append(grant.Changing, service)
 	}
 }

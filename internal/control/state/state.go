@@ -147,6 +147,9 @@ func (s *State) Apply(index uint64, cmd *api.Command) Result {
 	return result
 }
 
+// ExtendsPermits reports whether extended permits may be granted. While it is false, none is alive.
+func (s *State) ExtendsPermits() bool { return s.data.ExtendsPermits }
+
 func (s *State) advanceClock(to *api.Stamp) {
 	s.data.Now = &api.Stamp{FleetMs: max(s.data.Now.GetFleetMs(), to.GetFleetMs()), WallUnixMs: to.GetWallUnixMs()}
 }
@@ -189,6 +192,8 @@ func (s *State) carryOut(cmd *api.Command) Result {
 		err = s.setSecret(cmd, kind.SetSecret)
 	case *api.Command_DeleteSecret:
 		err = s.deleteSecret(cmd.By, kind.DeleteSecret)
+	case *api.Command_ExtendPermits:
+		s.data.ExtendsPermits = kind.ExtendPermits
 	case *api.Command_Note:
 		s.record(cmd.By, "%s", kind.Note)
 	default:
@@ -310,6 +315,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	}
 	s.data.Serial = max(s.data.Serial+serialJump, begin.GetMinSerial())
 	s.data.JumpedTo = s.data.Serial
+	s.data.ExtendsPermits = true // A lost entry may have said so.
 	s.recoverMemberList(begin.GetMemberList())
 	s.data.SpentHostNumbers = max(s.data.MemberList.HostNumberLimit, begin.GetMemberList().GetHostNumberLimit())
 	s.reissueMemberList(func(r *api.MemberList) { r.HostNumberLimit = s.data.SpentHostNumbers })
