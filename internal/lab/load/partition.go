@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -23,6 +24,11 @@ type partition struct {
 	healed chan struct{}
 	// callerInside remembers the answer of isInside for each connection, because it is slow to find.
 	callerInside sync.Map
+
+	mu sync.Mutex
+	// files are those that the servers inside had open at listedAt, or a little later.
+	files    map[string]bool
+	listedAt time.Time
 }
 
 func newPartition(inside []*process) *partition {
@@ -51,14 +57,27 @@ func (p *partition) isInside(caller net.Conn) bool {
 	if err != nil {
 		return false // The caller has gone.
 	}
-	name := fmt.Sprintf("socket:[%d]", inode)
-	return slices.ContainsFunc(p.inside, func(server *process) bool {
-		files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", server.pid.Load()))
-		return slices.ContainsFunc(files, func(file string) bool {
-			target, _ := os.Readlink(file)
-			return target == name
-		})
-	})
+	// A relay has thousands of files, and thousands of callers come at once, so those that have waited together share a listing.
+	asked := time.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.listedAt.Before(asked) {
+		p.listedAt = time.Now()
+		p.files = openFiles(p.inside)
+	}
+	return p.files[fmt.Sprintf("socket:[%d]", inode)]
+}
+
+func openFiles(processes []*process) map[string]bool {
+	files := map[string]bool{}
+	for _, p := range processes {
+		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.pid.Load()))
+		for _, link := range links {
+			target, _ := os.Readlink(link)
+			files[target] = true
+		}
+	}
+	return files
 }
 
 // inodeOfOtherEnd asks the kernel about the socket at the other end of a local connection: see sock_diag(7). The library's
