@@ -72,8 +72,8 @@ func TestACommitWhoseRequestsFailIsCaughtOnTheCanaries(t *testing.T) {
 	f := smallFleet(t)
 	commit, err := f.commit(t.Context(), Behaviour{Name: "failing", Failing: 0.5})
 	must(t, err)
-	must(t, f.apply(t.Context(), "source: {repository: "+f.repository()+", build: 'true', output: out}\n"+
-		"rollout: {bake: 5m, traffic: {warm_up: 1s}, canary: {hosts: {name: [region1-1, region2-1, region3-1]}, group_size: 3}}"))
+	const rollout = "rollout: {bake: 5m, traffic: {warm_up: 1s}, canary: {hosts: {name: [region1-1, region2-1, region3-1]}, group_size: 3}}"
+	must(t, f.apply(t.Context(), "source: {repository: "+f.repository()+", build: 'true', output: out}\n"+rollout))
 
 	var run *api.CanaryRun
 	eventually(t, "the canary run ends", func() bool {
@@ -83,6 +83,7 @@ func TestACommitWhoseRequestsFailIsCaughtOnTheCanaries(t *testing.T) {
 	if run.Result != api.CanaryRun_RESULT_FAILED || !strings.Contains(run.Reason, "its traffic is bad") || len(run.FailedOn) < 2 {
 		t.Fatalf("the run is %v", run)
 	}
+	must(t, f.apply(t.Context(), rollout)) // With a source, the canaries would try the commit again and again, and not be idle.
 	must(t, f.settle(t.Context(), "sound"))
 
 	// This rollout's only wave is its last, so the canaries are the only hosts left on the stable build.
