@@ -38,7 +38,7 @@ nothing while it waits for permits to run out, and the host would start the very
 A new leader does not know what its predecessor granted. It can tell from the goal what may have been extended, because
 a release stops being eligible only through a command that waited for its permits. So a candidate's rollback waits 2.04
 s as before, even after a failover. The price is that a wave or a withdrawal in a term's first 5.1 s waits out the rest
-of them.
+of them. That made every failover 3 s slower, so the log now says whether any are in use ([swell](swell.md#slower-after-the-restructuring)).
 
 A slow host in a wave can get no permit for the candidate, but can for the stable build. It is therefore not cut off,
 and starts that with a permit. One ask names both, because a host that took turns between two asks would never pause.

@@ -92,3 +92,36 @@ which also means that no scenario of real hosts tries these waits. Only `swell` 
 **Still open.** An idle host costs 23 µs of a core each second, where it cost 80 on another machine, and a last wave
 still fills the machine for five seconds. While hosts enrol, the member list is issued again for every 4,096 or fewer,
 and checking those is a quarter of the hosts' CPU in that phase.
+
+## Slower after the restructuring
+
+At 9f67a15 two runs of 120,000 hosts failed the phase with 601 hosts off. Killing the leader cost 8.8 and 9.7 s, killing every relay 22
+and 27 s, and the last wave's goal was timed at 12 s. There were three causes.
+
+**The 12 s were a fault of the measurement.** It waited for the hosts of the earlier waves. Relays no longer send them a goal that changes
+nothing for them, so it ended only when the goal of the success came. Timed among the hosts that the wave adds, it takes 2.1 s.
+
+**Three computations were repeated**, at a cost that grew with the fleet (ce1120c). A relay compared two assignments for every message of
+a host that had been spared a goal, the leader counted every service's hosts at every step, and a host copied its whole report. With
+those mended, 32,000 hosts still took 12% more processor time than at 11320ea, of which perhaps half was the longer failover below. A
+host now also reads its clock less often, and a relay leaves a host in the sets of facts that still hold. No change was measured alone
+at full size. Together they bring killing every relay back to 14 s, and the phase with 601 hosts off passed three times of three.
+
+**Every failover waited for permits that nobody held.** The first guess was load. But killing the leader cost 6.5 s against 3.7 among 32,000
+hosts, and 6.3 against 3.5 among 400. The controllers' logs showed 5.1 s between a term's first entry and the next wave. That is the life of an
+[extended permit](answers-and-permits.md), which a new leader had to assume that its predecessor had granted.
+
+- *Opening a wave without waiting for the stable release's permits* would change what P4 means.
+- *No extended permits during a rollout* would cut off the slow hosts for which they exist.
+- *A time in the log until which they may be granted* would rest on the fleet's clock across a failover, which can jump.
+- *A flag in the log* (chosen). The first request gets an ordinary permit and is told to wait, while the flag is committed. The leader
+  clears it after ten seconds without a request. A term that may have lost entries sets it. A new leader waits long only if it is set.
+
+Killing the leader of 120,000 hosts now costs 4.2 s. `model/permit.pml` does not have the flag: it models a fleet in which it is always set.
+
+**What is left.** Hosts use about 7% more processor time in a rollout than at 11320ea, and relays and the leader about a quarter more. Starting
+all 50 services takes 2 s longer.
+
+**The partition failed**, in its one run at full size. The machine was 99% busy, of which the hosts had 5.8 cores and the leader none, and
+connections to the lab's proxy timed out. For each new connection the proxy read all the open files of three relays, some 13,000, to find
+out which side it came from. Callers now share a listing. That this was the cause has not been confirmed by another run of that size.

@@ -44,3 +44,20 @@ arm first, which is why a bad verdict must outlast the gap between reports.
 
 A relay could bar any build already. But a failed canary run can have a commit reverted, which takes the hosts' own proofs. So a canary run
 fails by its traffic only when two hosts attest that they do worse than before. A wave's verdict collects no such proofs, and reverts nothing.
+
+## Two canaries
+
+A build that answered 500 to everything passed two canaries as undecided: two hosts cannot reach the Bayes factor against four, and a canary
+with no past had no score. Lowering the factor would have raised the false alarms of every wave. So a plainer test stands beside it, which
+sets the share of failed requests against the control's and needs no past. With two canaries and four other hosts it stopped 20 of 20 builds
+that fail 30% of requests.
+
+A stranger could also have a sound commit reverted, by sending malformed requests: the front counted its own 502s. It now answers 400, and
+counts a failure only if the client cannot have caused it.
+
+## Comparisons in a trial
+
+At first both sides of a trial were compared with the counted hosts. Canaries that differ from those, whatever they run, then made an incident
+that never ended. Comparing each side with the other would fail the parent of a build that is quick because it fails. So the suspect is compared
+with its parent, and the parent with itself, which leaves it only the absolute limits. A bad comparison counts only against hosts that prove
+that they serve the release, because a relay could otherwise have another release's figures held against it.
