@@ -2,7 +2,6 @@ package verdicts
 
 import (
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
