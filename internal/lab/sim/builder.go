@@ -110,7 +110,13 @@ func (b *builder) Build(job *world.Job) {
 			control, _ = svc.buildWithout(parent, job.Without)
 		}
 		output, done.BuiltFrom = svc.buildWithout(c, job.Without)
-	}, func() { b.After(svc.Build.Duration(), run) })
+	}, func() {
+		if output == nil || parent != nil && control == nil {
+			run() // Git finds a conflict before anything is built.
+		} else {
+			b.After(svc.Build.Duration(), run)
+		}
+	})
 }
 
 // followBases fetches the service's base and the next one for as long as a job lasts.

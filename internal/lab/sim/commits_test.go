@@ -3,8 +3,10 @@ package sim
 import (
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/fleetwave/fleetwave/internal/lab/result"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
@@ -27,5 +29,34 @@ func TestCulpritsAreNamedAndReverted(t *testing.T) {
 			!slices.Equal(got.Reverted, want.reverted) {
 			t.Errorf("want %+v, but got %s", want, r.Summary())
 		}
+	}
+}
+
+func TestARelinkCostsWhatItsBaseTheCoresAndTheMemoryMakeIt(t *testing.T) {
+	const steps = `
+steps:
+  - commits: {service: search, count: 8, mean_gap_s: 3, content: {kind: relink, percent: 0.5, spots: 20, every_bytes: 256}}
+`
+	large := strings.NewReplacer("mbit: 100", "mbit: 10000", "mbit: 200", "mbit: 20000", "size_mb: 50", "size_mb: 1000").Replace(smallFleet)
+	with := func(old, new string) *result.Commits {
+		r, _ := play(t, parse(t, strings.Replace(large+steps, old, new, 1)), Resolution{Pieces: 64})
+		return r.Steps[0].Commits
+	}
+	plain := with("", "")
+	if *plain.WholeUploads != 0 || *plain.HostWrittenCopies < 1 || *plain.StoreWrittenCopies >= 1 {
+		t.Errorf("%v whole uploads, and %v and %v copies written", *plain.WholeUploads, *plain.HostWrittenCopies, *plain.StoreWrittenCopies)
+	}
+	if got := *with("disk_mb_s", "host_memory_mb: 5000\n  disk_mb_s").HostWrittenCopies; got > 0.1 {
+		t.Errorf("a host with memory wrote %v copies", got)
+	}
+	if got := *with("disk_mb_s", "host_memory_mb: 10\n  disk_mb_s").HostWrittenCopies; got < 1 {
+		t.Errorf("a host with too little memory wrote %v copies", got)
+	}
+	// On one core, hashing and encoding 1 GB take 3.5 s at least.
+	if got := *with("disk_mb_s", "cores: {builder: 1}\n  disk_mb_s").BuiltToReady; got < 3.5 || *plain.BuiltToReady > 2 {
+		t.Errorf("a build is ready after %v s on one core, and after %v s on 32", got, *plain.BuiltToReady)
+	}
+	if got := *with("bake_s: 3", "bake_s: 15").BuilderCopies; got <= *plain.BuilderCopies {
+		t.Errorf("an older base made an upload of %v copies, where a newer one made %v", got, *plain.BuilderCopies)
 	}
 }

@@ -79,7 +79,7 @@ func (h *host) Keep(builds []string) {
 func (h *host) VerifyTime(build string) time.Duration {
 	size := h.w.builds[build].size
 	took := h.bytes.Compute(swarmsim.Verifying.Of(size))
-	if slices.Contains(h.recent, build) {
+	if slices.Contains(h.recent, build) || h.bytes.InMemory(build) {
 		return took
 	}
 	return max(took, readTime(size, h.diskRate))

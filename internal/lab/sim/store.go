@@ -28,18 +28,30 @@ type store struct {
 	*machine
 	// linkFreeAt is when the uploads so far will have crossed the store's link.
 	linkFreeAt time.Duration
+	// bases are the builds that the catalogue calls so.
+	bases []string
 }
 
 func (w *run) addStore(m *machine) {
 	s := &store{machine: m}
 	node := w.world.AddStore(m.Process, s)
-	m.gained = func(*build) { s.After(syncTime, node.BuildsChanged) }
+	m.gained = func(*build) {
+		s.bytes.ExpectBases(s.bases)
+		s.After(syncTime, node.BuildsChanged)
+	}
 	w.stores = append(w.stores, s)
 }
 
 func (s *store) Whole() []string { return s.bytes.Whole() }
 
 func (s *store) Fetch(catalogue *api.Catalogue) {
+	s.bases = nil
+	for _, entry := range catalogue.Builds {
+		if entry.Base {
+			s.bases = append(s.bases, entry.Stage.Build)
+		}
+	}
+	s.bytes.ExpectBases(s.bases)
 	wanted := storerole.FetchOrder(catalogue, s.bytes.Flow)
 	for _, svc := range s.w.services {
 		s.bytes.WantStages(svc.Name, wanted[svc.Name])
@@ -166,7 +178,7 @@ func (u *upload) send() {
 func (u *upload) receive(batch []int, base string, bytes int) {
 	s, b := u.to, u.build
 	s.linkFreeAt = max(s.linkFreeAt, s.Now()) + transferTime(int64(bytes), s.w.Fleet.StoreMbit*1e6/8)
-	s.After(max(s.linkFreeAt-s.Now(), s.bytes.Accept(b.Build, base, len(batch))), func() {
+	s.After(max(s.linkFreeAt-s.Now(), s.bytes.Accept(b.Build, base, len(batch), bytes)), func() {
 		for _, piece := range batch {
 			s.bytes.Put(b.Build, piece, piece+1)
 		}

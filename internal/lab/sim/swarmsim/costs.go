@@ -1,7 +1,6 @@
 package swarmsim
 
 import (
-	"cmp"
 	"time"
 )
 
@@ -43,29 +42,6 @@ func (p *Processors) Run(now, work time.Duration) time.Duration {
 
 // Compute is Processors.Run on the machine's cores.
 func (m *Machine) Compute(work time.Duration) time.Duration { return m.cores.Run(m.clock.now, work) }
-
-// Accept queues the work on pieces that have arrived, and returns how long it is until they are stored. They are deltas against
-// base, unless that is "".
-func (m *Machine) Accept(b *Build, base string, pieces int) time.Duration {
-	took, _ := m.accept(b, base, pieces)
-	return took
-}
-
-func (m *Machine) accept(b *Build, base string, pieces int) (took, work time.Duration) {
-	bytes, cost := int64(pieces)*int64(b.ChunkBytes), Hashing
-	if base != "" {
-		cost = b.effort(base).Decoding
-	}
-	if m.uplink == nil {
-		cost += Indexing
-	}
-	if c := m.copies[b.ID]; c != nil {
-		c.deltasAgainst = cmp.Or(base, c.deltasAgainst)
-		took = c.file.Run(m.clock.now, Writing.Of(bytes))
-	}
-	work = (cost + Writing).Of(bytes)
-	return max(took, m.Compute(work), m.write(int(bytes))), work
-}
 
 func (b *Build) effort(base string) Effort {
 	if b.Effort == nil {

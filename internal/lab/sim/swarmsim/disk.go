@@ -52,11 +52,14 @@ func (m *Machine) delta(c *copyOf, piece int, base string) (bytes int, readyAt t
 	b := c.Build
 	switch {
 	case base == "" || b.DeltaBytes == nil:
-		return b.ChunkBytes, 0
+		return b.ChunkBytes, m.decoded(c)
 	case base == c.deltasAgainst:
 		return b.DeltaBytes(base, piece), 0
-	case m.uplink != nil || !m.Holds(base) || b.DeltaBytes(base, piece) == b.ChunkBytes:
-		return b.ChunkBytes, 0
+	case !m.isStore() || !m.Holds(base) || b.DeltaBytes(base, piece) == b.ChunkBytes:
+		return b.ChunkBytes, m.decoded(c)
+	}
+	if m.prepareAsBase(m.copies[base]); m.copies[base].restsOn != nil {
+		return b.ChunkBytes, m.decoded(c) // It has no index yet.
 	}
 	// The first request starts a pass over the whole build, on half the cores. It is queued piece by piece, so that it
 	// shares the cores with other work.
@@ -72,6 +75,14 @@ func (m *Machine) delta(c *copyOf, piece int, base string) (bytes int, readyAt t
 	return b.DeltaBytes(base, piece), m.encode(c, base, piece)
 }
 
+// decoded returns when a plain chunk of a build can be sent. One of a link must be made first.
+func (m *Machine) decoded(c *copyOf) time.Duration {
+	if cost := c.reading(); cost > 0 {
+		return m.clock.now + m.Compute(cost.Of(int64(c.ChunkBytes)))
+	}
+	return 0
+}
+
 // An encoding is the making of one build's deltas against one base.
 type encoding struct {
 	readyAt []time.Duration // by piece; zero until it has been queued
@@ -82,7 +93,7 @@ type encoding struct {
 func (m *Machine) encode(c *copyOf, base string, piece int) time.Duration {
 	pass := c.encodings[base]
 	if pass.readyAt[piece] == 0 {
-		work := c.effort(base).Encoding.Of(int64(c.ChunkBytes))
+		work := (c.reading() + c.effort(base).Encoding).Of(int64(c.ChunkBytes))
 		pass.readyAt[piece] = m.clock.now + max(m.Compute(work), pass.threads.Run(m.clock.now, work))
 	}
 	return pass.readyAt[piece]

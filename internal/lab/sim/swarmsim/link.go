@@ -136,17 +136,13 @@ func (l *link) sendAnswer(p *payload) {
 
 // arrive is called when the last byte has been received. An answer is delivered only once it has been written to disk.
 func (p *payload) arrive() {
-	m, base := p.to, ""
-	switch {
+	switch m := p.to; {
 	case p.kind != answer:
 		p.run()
 	case p.written == 0:
 		m.clock.after(storeTime, p)
 	default:
-		if p.bytes < p.written {
-			base = p.base
-		}
-		took, work := m.accept(p.build, base, 1)
+		took, work := m.accept(p.build, p.base, 1, p.bytes)
 		m.clock.after(max(storeTime, took, m.receivers.Run(m.clock.now, work)), p)
 	}
 }

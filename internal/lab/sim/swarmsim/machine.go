@@ -55,6 +55,12 @@ type copyOf struct {
 	encodings     map[string]*encoding
 	// file is the one core at a time that can write to the build's file.
 	file Processors
+
+	// restsOn is the base of a link, or nil. A host has the files of a link in memory.
+	restsOn  *copyOf
+	inMemory bool
+	// begun is set once the copy's form has been chosen, and preparing once it is being made fit to be a base.
+	begun, preparing bool
 }
 
 func (c *copyOf) has(piece int) bool { return c.have[piece/64]>>(piece%64)&1 == 1 }
