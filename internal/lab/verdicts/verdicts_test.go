@@ -82,7 +82,10 @@ func TestACommitWhoseRequestsFailIsCaughtOnTheCanaries(t *testing.T) {
 	if run.Result != api.CanaryRun_RESULT_FAILED || !strings.Contains(run.Reason, "its traffic is bad") || len(run.FailedOn) < 2 {
 		t.Fatalf("the run is %v", run)
 	}
-	must(t, f.apply(t.Context(), rollout)) // With a source, the canaries would try the commit again and again, and not be idle.
+	// The canaries would try that commit again and again, and not be idle. So it is replaced by one that has nothing to build.
+	for _, args := range []string{"rm -rq out", "-c user.name=a -c user.email=a@example.com commit --amend --allow-empty -m empty"} {
+		devtest.Run(t, "git", append([]string{"-C", f.repository()}, strings.Fields(args)...)...)
+	}
 	must(t, f.settle(t.Context(), "sound"))
 
 	// This rollout's only wave is its last, so the canaries are the only hosts left on the stable build.
