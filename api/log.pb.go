@@ -3508,7 +3508,9 @@ type CanaryRound_Side struct {
 	Release *Release               `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
 	Hosts   []byte                 `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// As in Assignment.
-	Follows       string `protobuf:"bytes,4,opt,name=follows,proto3" json:"follows,omitempty"`
+	Follows string `protobuf:"bytes,4,opt,name=follows,proto3" json:"follows,omitempty"`
+	// How long the hosts must stay healthy for the run to pass.
+	BakeMs        int64 `protobuf:"varint,5,opt,name=bake_ms,json=bakeMs,proto3" json:"bake_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3569,6 +3571,13 @@ func (x *CanaryRound_Side) GetFollows() string {
 		return x.Follows
 	}
 	return ""
+}
+
+func (x *CanaryRound_Side) GetBakeMs() int64 {
+	if x != nil {
+		return x.BakeMs
+	}
+	return 0
 }
 
 var File_log_proto protoreflect.FileDescriptor
@@ -3723,15 +3732,16 @@ const file_log_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
 	"\rhealthy_hosts\x18\x03 \x01(\fR\fhealthyHosts\x12!\n" +
 	"\ffailed_hosts\x18\x04 \x01(\fR\vfailedHosts\x12&\n" +
-	"\x0ffailed_at_start\x18\x05 \x01(\bR\rfailedAtStart\"\xf0\x01\n" +
+	"\x0ffailed_at_start\x18\x05 \x01(\bR\rfailedAtStart\"\x89\x02\n" +
 	"\vCanaryRound\x124\n" +
 	"\x05sides\x18\x01 \x03(\v2\x1e.fleetwave.v1.CanaryRound.SideR\x05sides\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\rR\x06groups\x1a\x92\x01\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\x1a\xab\x01\n" +
 	"\x04Side\x12)\n" +
 	"\x03run\x18\x01 \x01(\v2\x17.fleetwave.v1.CanaryRunR\x03run\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x14\n" +
 	"\x05hosts\x18\x03 \x01(\fR\x05hosts\x12\x18\n" +
-	"\afollows\x18\x04 \x01(\tR\afollows\"\xca\x01\n" +
+	"\afollows\x18\x04 \x01(\tR\afollows\x12\x17\n" +
+	"\abake_ms\x18\x05 \x01(\x03R\x06bakeMs\"\xca\x01\n" +
 	"\vCanaryGroup\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12%\n" +
 	"\x0epassed_release\x18\x05 \x01(\tR\rpassedRelease\x12)\n" +

@@ -85,7 +85,7 @@ const (
 const AskToUploadEvery = 100 * time.Millisecond
 
 // ProbePause is the gap between two looks at whether trouble outside a build is over, given how long it has lasted.
-func ProbePause(age time.Duration) time.Duration { return min(max(age/8, time.Second), time.Minute) }
+func ProbePause(age time.Duration) time.Duration { return min(max(age/30, time.Second), time.Minute) }
 
 // RetryPause is the gap between two tries of a commit that keeps failing and can have no trial. It doubles each time.
 func RetryPause(age time.Duration) time.Duration {

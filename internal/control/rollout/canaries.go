@@ -117,7 +117,7 @@ func (k *canaries) decide(svc *state.Service) (commands []*api.Command, work dec
 	if layout := k.newLayout(svc); layout != nil {
 		return []*api.Command{{Kind: &api.Command_GroupCanaries{GroupCanaries: layout}}}, work
 	}
-	// A group whose run is about to pass can take its next at once, and so is as good as free.
+	// A group whose run is about to pass can take its next at once, and so is as good as free, unless that pass makes a suspect.
 	passing := map[*canaryGroup]*api.EndCanaryRound{}
 	var available []*canaryGroup
 	for _, round := range k.rounds {
@@ -126,7 +126,11 @@ func (k *canaries) decide(svc *state.Service) (commands []*api.Command, work dec
 		if d.command != nil {
 			commands = append(commands, d.command)
 		}
-		if end := d.command.GetEndCanaryRound(); len(end.GetSides()) == 1 && end.Sides[0].Result == api.CanaryRun_RESULT_PASSED {
+		end := d.command.GetEndCanaryRound()
+		if len(end.GetSides()) != 1 || end.Sides[0].Result != api.CanaryRun_RESULT_PASSED {
+			continue
+		}
+		if e := svc.Line().Entry(svc.CommitByID(round.Sides[0].Run.Commit)); e == nil || e.Urgency != state.Blocking {
 			g := k.groups[round.Groups[0]-1]
 			passing[g], available = end, append(available, g)
 		}

@@ -309,15 +309,26 @@ func TestEveryKeepsRolloutsApart(t *testing.T) {
 	}
 }
 
-func TestAProgramThatCannotStartIsTriedBeforeItsParentsBakeIsOver(t *testing.T) {
+// The parent may have a fault that shows late, and that its child has fixed only to uncover another.
+func TestNoTrialIsHeldBeforeTheParentHasPassed(t *testing.T) {
 	r := newCanaryRig(t, 6, 3)
 	r.crashes = is("bad")
 	r.land("parent", "bad")
 	r.runUntil("a trial", func() bool { return r.Svc().CommitByID("bad").Canary.GetRound() > 0 })
-	if runs := r.runsOf("parent"); runs != nil {
-		t.Errorf("the trial waited for %v", runs)
+	if runs := r.runsOf("parent"); runs == nil {
+		t.Error("the parent is still untried")
 	}
 	r.settle("bad")
+}
+
+func TestALongBacklogIsSearchedByHalves(t *testing.T) {
+	r := newCanaryRig(t, 8, 2)
+	r.crashes = is(commits(9, 60)...)
+	r.land(commits(1, 60)...)
+	r.runUntil("a culprit", func() bool { return r.Culprits() != nil })
+	if r.wantCulprits("c9"); len(r.Svc().CanaryRuns) > 40 {
+		t.Errorf("it took %d runs", len(r.Svc().CanaryRuns))
+	}
 }
 
 func TestARunEndsForACommitThatShippedLongBefore(t *testing.T) {

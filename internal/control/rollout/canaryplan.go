@@ -197,37 +197,48 @@ func (k *canaries) groupsIn(incident *api.Incident) []*canaryGroup {
 	return slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return !g.live.Intersects(hosts) })
 }
 
-// probeIncident makes one run at a time where the incident showed. The stable release and the newest build take turns, since
-// the cure may be a commit.
+// probeIncident keeps trying two things where the incident showed: the stable release, and the newest build, since the cure may be
+// a commit. If only one group is there, they take turns.
 func (k *canaries) probeIncident(svc *state.Service, incident *api.Incident) []placement {
 	groups, failed := k.groupsIn(incident), k.state.HostsNamed(incident.FailedOn)
 	untouched := func(g *canaryGroup) bool { return !g.live.Intersects(failed) }
 	if svc.Spec.Run.Replace == api.Run_REPLACE_STOP_FIRST && slices.ContainsFunc(groups, func(g *canaryGroup) bool { return !untouched(g) }) {
 		groups = slices.DeleteFunc(groups, untouched) // A run there would stop programs that are healthy.
 	}
-	began, lastEnded := fleet.Millis(incident.Began.FleetMs), time.Duration(0)
-	var last *api.CanaryRun
-	if n := len(svc.CanaryRuns); n > 0 {
-		last = svc.CanaryRuns[n-1]
-		lastEnded = fleet.Millis(last.Ended.FleetMs)
-	}
-	probing := func(round *canaryRound) bool { return fleet.Millis(round.Sides[0].Run.Started.FleetMs) >= began }
 	groups = slices.DeleteFunc(groups, func(g *canaryGroup) bool { return !g.free })
-	if len(groups) == 0 || slices.ContainsFunc(k.rounds, probing) || k.now() < lastEnded+fleet.ProbePause(k.now()-began) {
+	if len(groups) == 0 {
 		return nil
 	}
 	g := slices.MinFunc(groups, func(a, b *canaryGroup) int { return cmp.Compare(a.Freed.GetFleetMs(), b.Freed.GetFleetMs()) })
-	first := firstToTry(svc, svc.Queue())
+	pause := fleet.ProbePause(k.now() - fleet.Millis(incident.Began.FleetMs))
+	stableDue, commitDue := k.lastProbe(svc, incident, false)+pause, k.lastProbe(svc, incident, true)+pause
+	hasStable, first := svc.StableIn(int(g.Stage)) != nil, firstToTry(svc, svc.Queue())
 	for _, e := range slices.Backward(svc.Line()) {
-		commitsTurn := svc.Stable() == nil || last.GetCommit() == "" && lastEnded >= began && g.Stage == 0
+		commitsTurn := k.now() >= commitDue && g.Stage == 0 && (commitDue < stableDue || !hasStable)
 		if commitsTurn && e.Seq > svc.ShippedSeq && e.Seq >= first && ready(svc, e) && e.Status >= state.Untried && e.Status != state.Barred && e.Canaries.Running == nil {
 			return []placement{runOn(svc, g, e)}
 		}
 	}
-	if svc.StableIn(int(g.Stage)) == nil {
+	if k.now() < stableDue || !hasStable {
 		return nil
 	}
 	return []placement{runOn(svc, g, nil)}
+}
+
+// lastProbe returns when an incident's last probe of a commit, or else of the stable release, ended. It is in the future while one runs.
+func (k *canaries) lastProbe(svc *state.Service, incident *api.Incident, ofCommit bool) time.Duration {
+	isProbe := func(run *api.CanaryRun) bool {
+		return run.Started.FleetMs >= incident.Began.FleetMs && (run.Commit != "") == ofCommit
+	}
+	if slices.ContainsFunc(k.rounds, func(round *canaryRound) bool { return isProbe(round.Sides[0].Run) }) {
+		return k.now() + time.Hour
+	}
+	for _, run := range slices.Backward(svc.CanaryRuns) {
+		if isProbe(run) {
+			return fleet.Millis(run.Ended.FleetMs)
+		}
+	}
+	return fleet.Millis(incident.Began.FleetMs)
 }
 
 // A prospect is a commit that the train could take, and when.

@@ -59,8 +59,10 @@ type canaryRun struct {
 func newCanaryRound(t *term, svc *state.Service, record *api.CanaryRound) *canaryRound {
 	round := &canaryRound{term: t}
 	for _, side := range record.Sides {
+		policy := fleet.ShallowCopy(svc.Spec.Policy)
+		policy.BakeMs = side.BakeMs
 		r := &canaryRun{
-			bake: newBake(t, svc.Name(), side.Release, svc.Spec.Policy), hosts: state.Hosts(side.Hosts),
+			bake: newBake(t, svc.Name(), side.Release, policy), hosts: state.Hosts(side.Hosts),
 			healthySince: map[uint32]time.Duration{}, progressedAt: t.now(),
 		}
 		r.failure = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id})
@@ -144,7 +146,7 @@ func (c *canaryRound) whyCancel(svc *state.Service) string {
 		return "its commit has left the branch, or is being built again"
 	case run.Commit != "" && run.Opened == nil && fleet.Millis(run.Started.FleetMs) > c.began && !c.builds.BuiltOrUploading(c.now(), svc, commit):
 		return "its builder has stopped uploading it"
-	case run.Commit != "" && !svc.HasNextSettings(run) || first.policy.BakeMs != svc.Spec.Policy.BakeMs:
+	case run.Commit != "" && (!svc.HasNextSettings(run) || first.policy.BakeMs != svc.Spec.Policy.BakeMs):
 		return "the settings or the bake have changed"
 	case len(c.runs) > 1 && !svc.OnTrial(c.CanaryRound):
 		return "its commit is no longer a suspect, or there is an incident"

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -160,7 +161,7 @@ func (s *State) startCanaryRound(svc *Service, start *api.StartCanaryRound) erro
 		if err != nil {
 			return err
 		}
-		round.Sides = append(round.Sides, s.newSide(round, release, side.Hosts, first.PassedRelease))
+		round.Sides = append(round.Sides, s.newSide(svc, round, release, side.Hosts, first.PassedRelease))
 	}
 
 	if len(round.Sides) == 2 {
@@ -187,15 +188,32 @@ func (svc *Service) releaseToTry(side *api.StartCanaryRound_Side, stage int) (*a
 }
 
 // newSide returns the next run of a round. Its release gets an id of its own, so hosts start it even if they serve the same build.
-func (s *State) newSide(round *api.CanaryRound, release *api.Release, hosts []byte, follows string) *api.CanaryRound_Side {
+func (s *State) newSide(svc *Service, round *api.CanaryRound, release *api.Release, hosts []byte, follows string) *api.CanaryRound_Side {
 	sum := sha256.Sum256(fmt.Appendf(nil, "canary %s %d %d %d", release.Build, len(round.Sides), s.data.Serial, s.data.Now.WallUnixMs))
 	id := hex.EncodeToString(sum[:6])
 	release = proto.CloneOf(release)
 	release.Id, release.Rollout = fleet.ReleaseID(release.Build+id, release.Run), id
-	return &api.CanaryRound_Side{Release: release, Hosts: hosts, Follows: follows, Run: &api.CanaryRun{
+	return &api.CanaryRound_Side{Release: release, Hosts: hosts, Follows: follows, BakeMs: svc.bakeMs(release), Run: &api.CanaryRun{
 		Id: id, Commit: release.Commit, Build: release.Build, Settings: settingsDigest(release.Run),
 		Group: round.Groups[0], Hosts: s.HostNames(Hosts(hosts)), Started: s.data.Now,
 	}}
+}
+
+// startProbeBake is how long the stable release must stay up, to show that programs can start again.
+const startProbeBake = 5 * time.Second
+
+// bakeMs returns the length of a run. A commit always gets the whole bake. The stable release only has to show that what stopped
+// sound releases is over, and if they could not even start, that is soon seen.
+func (svc *Service) bakeMs(release *api.Release) int64 {
+	for _, run := range slices.Backward(svc.CanaryRuns) {
+		if release.Commit != "" || run.HadPassed && !run.FailedAtStart {
+			break
+		}
+		if run.HadPassed {
+			return min(svc.Spec.Policy.BakeMs, startProbeBake.Milliseconds())
+		}
+	}
+	return svc.Spec.Policy.BakeMs
 }
 
 // roundOfRun returns the round that begins with this run, or an error if it has ended.
@@ -265,7 +283,7 @@ func (s *State) endedRun(svc *Service, side *api.CanaryRound_Side, end *api.EndC
 	run := proto.CloneOf(side.Run)
 	run.Result, run.Reason = end.Result, fleet.Clip(end.Reason, maxFailureBytes)
 	run.FailedOn, run.Regions = s.HostNames(failed), s.RegionsOf(failed)
-	baked := run.Opened != nil && s.data.Now.FleetMs >= run.Opened.FleetMs+svc.Spec.Policy.BakeMs
+	baked := run.Opened != nil && s.data.Now.FleetMs >= run.Opened.FleetMs+side.BakeMs
 	switch {
 	case end.Result == api.CanaryRun_RESULT_PASSED && baked && !healthy.IsEmpty():
 		run.Regions = s.RegionsOf(healthy)
@@ -328,7 +346,7 @@ func (s *State) continueTrial(svc *Service, cmd *api.Command, round *api.CanaryR
 		second := &api.CanaryRound{Groups: round.Groups}
 		for i, side := range round.Sides {
 			other := round.Sides[1-i]
-			next := s.newSide(second, side.Release, other.Hosts, other.Release.Id)
+			next := s.newSide(svc, second, side.Release, other.Hosts, other.Release.Id)
 			next.Run.Round, next.Run.Control, next.Run.Opened = 2, side.Run.Control, s.data.Now
 			second.Sides = append(second.Sides, next)
 		}

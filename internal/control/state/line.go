@@ -251,8 +251,7 @@ func (e *Entry) fixes(fault *Entry) bool {
 	return e.Status == Passed && e.Canaries.PassedIn(fault.Canaries.ConfinedTo())
 }
 
-// failedWhereItsParentDidNot reports whether a trial could convict a failing entry. A program that cannot even start is worse
-// than one that can, so its trial need not wait for the parent's whole bake.
+// failedWhereItsParentDidNot reports whether a trial could convict a failing entry.
 func (e *Entry) failedWhereItsParentDidNot() bool {
 	switch parent := e.Parent; {
 	case parent == nil:
@@ -261,7 +260,7 @@ func (e *Entry) failedWhereItsParentDidNot() bool {
 		// The two are built without the same commits, and the parent of a revert would then have the culprit again.
 		return parent.Status >= Untried && includes(e.without, parent.without)
 	case e.Status == Failed:
-		return parent.Status == Passed || parent.Status == Untried && e.Canaries.Failures[len(e.Canaries.Failures)-1].FailedAtStart
+		return parent.Status == Passed
 	}
 	return false
 }
@@ -305,7 +304,7 @@ func (l Line) order(shippedSeq uint64) []*Entry {
 }
 
 // suspicion returns the entries whose results would show where a failing entry's fault began. That is the entry itself if it is
-// a suspect. Otherwise it is those before it that have yet to take the same test, with the middle one first.
+// a suspect. Otherwise it is those before it that have yet to take the same test, in the order of a bisection.
 func (e *Entry) suspicion(shippedSeq uint64) (untested []*Entry) {
 	if e.Suspect {
 		return []*Entry{e}
@@ -315,8 +314,17 @@ func (e *Entry) suspicion(shippedSeq uint64) (untested []*Entry) {
 			break
 		}
 	}
-	middle := len(untested) / 2
-	return slices.Concat(untested[middle:], untested[:middle])
+	return halves(untested)
+}
+
+// halves returns the middle entry, then the middle of each half, and so on. However many are tried at once, they are spread evenly.
+func halves(entries []*Entry) (ordered []*Entry) {
+	for parts := [][]*Entry{entries}; len(parts) > 0; parts = parts[1:] {
+		if part, middle := parts[0], len(parts[0])/2; len(part) > 0 {
+			ordered, parts = append(ordered, part[middle]), append(parts, part[middle+1:], part[:middle])
+		}
+	}
+	return ordered
 }
 
 // showLine copies what has been derived into the commits, where the API shows it, and announces each new culprit.
@@ -397,7 +405,7 @@ func (svc *Service) accusation(e *Entry) (because string, provedBy []string) {
 		return fmt.Sprintf("it is the likely culprit: it failed both rounds of a trial beside the earlier commit %s: %s", parent, e.Canaries.Last.Reason), nil
 	case e.Status == Barred && svc.parentOutdid(e.Parent, e.bar):
 		return fmt.Sprintf("it is the likely culprit: its parent %s succeeded, and %s", parent, e.bar.Reason), nil
-	case e.Suspect && e.Parent.Status == Passed && len(alone) >= likelyAfter:
+	case e.Suspect && len(alone) >= likelyAfter:
 		return fmt.Sprintf("it is the likely culprit, though too few canaries are left for a trial: its parent %s passed, and %s",
 			parent, alone[len(alone)-1].Reason), nil
 	}
