@@ -94,3 +94,10 @@ These were left as they are:
 - At 100 columns `history` puts each outcome, and its heading, on a second line, and `commits` cuts subjects to 19 characters.
 - `history` lists the newest first and `commits` lists it last. The help now says so.
 - `where --wait` once said, for a moment, that a commit was built and that the train was waiting for it to be built.
+
+## Five outages, read by a stranger
+
+Somebody who had never seen the dashboard was given its first screen during five staged outages, and nothing else: every host of a service
+down, a frozen store, an incident, a silent host that held up a rollout, and a frozen controller. They named all five, and were 80 to 95% sure.
+They found "stop them all" and "mend what the error points to" vague, and those were reworded. They also missed the time at which each problem
+began, and an explanation of "store". Those remain.

@@ -2,6 +2,7 @@ package explore
 
 import (
 	"slices"
+	"time"
 	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -53,13 +54,20 @@ func (c *checker) checkCanaryEnding(run *api.CanaryRun, healthy *roaring.Bitmap)
 	}
 }
 
+// leastProbe is how long a probe of the stable release must last. It clears no commit, so it need not serve the whole bake.
+const leastProbe = 5 * time.Second
+
 func (c *checker) checkCanariesBaked(run *api.CanaryRun, hosts *roaring.Bitmap) {
+	bake := fleet.Millis(c.w.spec.Policy.BakeMs)
+	if run.Commit == "" {
+		bake = min(bake, leastProbe)
+	}
 	for _, h := range c.w.hosts {
 		baked := slices.ContainsFunc(c.periods[h], func(s period) bool {
 			if s.to == 0 {
 				s.to = c.w.now()
 			}
-			return s.build == run.Build && s.to-s.from >= fleet.Millis(c.w.spec.Policy.BakeMs)*98/100
+			return s.build == run.Build && s.to-s.from >= bake*98/100
 		})
 		if hosts.Contains(h.Number) && !(baked && (h.isCanary() || c.borrowed[h.Number])) {
 			c.w.violate("P6", "canary run %s counted %s, which is no canary or was not healthy through a bake", run.Id, h.Name)

@@ -111,7 +111,7 @@ var Bugs = []Bug{
 		Edits: []Edit{
 			{"internal/control/rollout/canaryrun.go", "r.askHealth(fleet.Millis(r.policy.BakeMs))", "r.askHealth(fleet.Millis(r.policy.BakeMs / 4))"},
 			{"internal/control/rollout/canaryrun.go", "r.healthyFor(fleet.Millis(r.policy.BakeMs))", "r.healthyFor(fleet.Millis(r.policy.BakeMs / 4))"},
-			{"internal/control/state/canaries.go", "+svc.Spec.Policy.BakeMs", "+svc.Spec.Policy.BakeMs/4"},
+			{"internal/control/state/canaries.go", "+side.BakeMs", "+side.BakeMs/4"},
 		},
 		Check: scenario("long-canary-bake"),
 	},
@@ -177,7 +177,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "believe-the-relay", Promise: "P11", What: "a canary run fails on a relay's word, without the hosts' proofs",
-		Edits: []Edit{{"internal/control/rollout/canaryrun.go", "roaring.Or(r.failure.proven, r.worseTraffic.proven)", "r.failed"}},
+		Edits: []Edit{{"internal/control/rollout/canaryrun.go", "roaring.FastOr(r.failure.proven, r.worseTraffic.proven, r.compared.proven)", "r.failed"}},
 		Check: []string{"explore", "--with", "canaries", "--seeds", "20"},
 	},
 	{

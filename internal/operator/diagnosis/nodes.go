@@ -151,7 +151,7 @@ func (s *Survey) noLeader() Problem {
 func (s *Survey) controllerProblems() (problems []Problem) {
 	voting, voters, majority := s.votes()
 	outlook := fmt.Sprintf("Rollouts go on, with %d of %d controllers voting", voting, voters) +
-		when(voting <= majority, ", but the loss of one more controller would stop them all")
+		when(voting <= majority, ", but the loss of one more controller would stop all rollouts")
 	for _, c := range s.Controllers {
 		if what, why, next := c.fault(); what != "" {
 			grave := c.Answer == s.Leader && c.Answer.UnsecuredBecause != ""

@@ -148,7 +148,7 @@ func incidentProblem(s *api.ServiceStatus) Problem {
 		Kind: Stuck, Grave: true, Title: "Incident in " + s.Service + ": " + what,
 		Detail: sentences("Something that they need is probably down, so no commit is blamed",
 			"Healthy programs keep running, and commits ship by themselves once it is over", "The evidence: "+s.Incident.Reason),
-		Next: "mend what the error points to",
+		Next: "repair what the error names, and do not restart healthy programs meanwhile",
 	}
 	if !running(s) {
 		p.HoldsUp = []string{s.Service}
