@@ -2,8 +2,8 @@ package explore
 
 import (
 	"slices"
-	"time"
 	"strings"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 

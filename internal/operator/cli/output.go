@@ -12,6 +12,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 // show prints an answer: with --json it prints the value, and otherwise it calls forPeople.
@@ -96,7 +97,7 @@ func when(at *api.Stamp) string { return time.UnixMilli(at.GetWallUnixMs()).Form
 // briefly is like when, for a narrow column: it gives the time for today, and otherwise the day and the minute.
 func briefly(at *api.Stamp) string {
 	t := time.UnixMilli(at.GetWallUnixMs())
-	if t.Format(time.DateOnly) == time.Now().Format(time.DateOnly) {
+	if t.Format(time.DateOnly) == clock.Wall().Format(time.DateOnly) {
 		return t.Format(time.TimeOnly)
 	}
 	return t.Format("Jan _2 15:04")
