@@ -53,6 +53,13 @@ func verdictsCommand() *cobra.Command {
 				shares[i%len(shares)] = append(shares[i%len(shares)], verdicts.Trial{Row: row, Seed: *first + i})
 			}
 		}
+		// The clients of all fleets share this process's open files, and after a stall they use every connection that they may.
+		var limit syscall.Rlimit
+		if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+			return err
+		}
+		shape.Connections = min(shape.Connections, int(limit.Cur/2)/len(shares))
+
 		var mu sync.Mutex
 		var made []verdicts.Trial
 		done := func(t verdicts.Trial) {

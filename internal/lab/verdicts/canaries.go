@@ -21,7 +21,7 @@ const canarySettings = `source: {repository: %s, build: 'true', output: out, pol
 rollout: {bake: 5s, traffic: judge, canary: {hosts: {name: [%s]}}}`
 
 var (
-	canaryShape = Shape{Regions: 3, HostsPerRegion: 2, RequestsPerSecond: 300}
+	canaryShape = Shape{Regions: 3, HostsPerRegion: 2, RequestsPerSecond: 300, Connections: 300}
 	canaries    = []string{"region1-1", "region2-1"}
 )
 

@@ -34,6 +34,8 @@ const (
 type Shape struct {
 	Regions, HostsPerRegion int
 	RequestsPerSecond       float64
+	// Connections bounds how many the clients have open at once. Each host gets a part in proportion to its requests.
+	Connections int
 }
 
 // A loadedFleet is a local fleet with one service, and that service's clients.
@@ -90,7 +92,7 @@ func startFleet(ctx context.Context, fleetwave string, shape Shape, seed int) (*
 	}
 	for _, host := range hosts {
 		weight, _ := hostTraits(f.seed, host.Name)
-		f.clients.Go(func() { f.load(ctx, host, shape.RequestsPerSecond*weight/total) })
+		f.clients.Go(func() { f.load(ctx, host, shape, weight/total) })
 	}
 	return f, nil
 }
@@ -108,10 +110,11 @@ func (f *loadedFleet) close() error {
 	return errors.Join(f.Stop(), os.RemoveAll(f.work))
 }
 
-// load sends a host requests at random moments, whether or not the earlier ones have been answered.
-func (f *loadedFleet) load(ctx context.Context, host *api.Node, perSecond float64) {
+// load sends a host its part of the requests at random moments, whether or not the earlier ones have been answered.
+func (f *loadedFleet) load(ctx context.Context, host *api.Node, shape Shape, part float64) {
 	ip, _, _ := net.SplitHostPort(host.Address)
-	transport := &http.Transport{MaxIdleConnsPerHost: 256, MaxConnsPerHost: 256}
+	perSecond, connections := shape.RequestsPerSecond*part, max(int(float64(shape.Connections)*part), 1)
+	transport := &http.Transport{MaxIdleConnsPerHost: connections, MaxConnsPerHost: connections}
 	defer transport.CloseIdleConnections()
 	for next := time.Now(); wait.Sleep(ctx, time.Until(next)); {
 		next = next.Add(time.Duration(rand.ExpFloat64() / perSecond * float64(time.Second)))

@@ -14,7 +14,7 @@ import (
 )
 
 // FullShape is the fleet of the benchmark.
-var FullShape = Shape{Regions: 9, HostsPerRegion: 8, RequestsPerSecond: 4000}
+var FullShape = Shape{Regions: 9, HostsPerRegion: 8, RequestsPerSecond: 4000, Connections: 4000}
 
 // Every row but CanaryRow has the same settings.
 const (

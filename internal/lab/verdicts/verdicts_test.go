@@ -1,6 +1,10 @@
 package verdicts
 
 import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
 	"os"
 	"strings"
 	"testing"
@@ -29,7 +33,7 @@ func must(t *testing.T, err error) {
 func smallFleet(t *testing.T) *loadedFleet {
 	t.Parallel()
 	program := devtest.Build(t, "fleetwave", t.TempDir())
-	f, err := startFleet(t.Context(), program, Shape{Regions: 3, HostsPerRegion: 3, RequestsPerSecond: 400}, 2)
+	f, err := startFleet(t.Context(), program, Shape{Regions: 3, HostsPerRegion: 3, RequestsPerSecond: 400, Connections: 400}, 2)
 	must(t, err)
 	t.Cleanup(func() { must(t, f.close()) })
 	must(t, f.install(t.Context(), Behaviour{Name: "sound"}))
@@ -93,5 +97,25 @@ func TestACommitWhoseRequestsFailIsCaughtOnTheCanaries(t *testing.T) {
 	must(t, err)
 	if !strings.Contains(r.Ending.Reason, "its traffic is bad") || !strings.Contains(r.Ending.Reason, "on the old:") {
 		t.Errorf("the idle canaries were not the control: %s", r.Ending.Reason)
+	}
+}
+
+func TestClientsOfAHostThatDoesNotAnswerKeepToTheirConnections(t *testing.T) {
+	address := fmt.Sprintf("127.%d.%d.1:%s", 1+rand.N(254), rand.N(256), port)
+	listener, err := net.Listen("tcp", address)
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	go new(loadedFleet).load(ctx, &api.Node{Address: address}, Shape{RequestsPerSecond: 2000, Connections: 20}, 0.5)
+	for open := 1; ; open++ {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		if open > 10 {
+			t.Fatal("a host that gets half of the requests has more than half of the connections")
+		}
 	}
 }
