@@ -2996,12 +2996,16 @@ func (x *ListHostsResponse) GetTotal() uint32 {
 }
 
 type HostStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Present       bool                   `protobuf:"varint,2,opt,name=present,proto3" json:"present,omitempty"`
-	Services      []*HostService         `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Node     *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Present  bool                   `protobuf:"varint,2,opt,name=present,proto3" json:"present,omitempty"`
+	Services []*HostService         `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
+	// These are empty while the host is silent. A supervisor keeps its version through upgrades of the agent.
+	Processor          string   `protobuf:"bytes,30,opt,name=processor,proto3" json:"processor,omitempty"`
+	AgentVersion       string   `protobuf:"bytes,31,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"`
+	SupervisorVersions []string `protobuf:"bytes,32,rep,name=supervisor_versions,json=supervisorVersions,proto3" json:"supervisor_versions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HostStatus) Reset() {
@@ -3051,6 +3055,27 @@ func (x *HostStatus) GetPresent() bool {
 func (x *HostStatus) GetServices() []*HostService {
 	if x != nil {
 		return x.Services
+	}
+	return nil
+}
+
+func (x *HostStatus) GetProcessor() string {
+	if x != nil {
+		return x.Processor
+	}
+	return ""
+}
+
+func (x *HostStatus) GetAgentVersion() string {
+	if x != nil {
+		return x.AgentVersion
+	}
+	return ""
+}
+
+func (x *HostStatus) GetSupervisorVersions() []string {
+	if x != nil {
+		return x.SupervisorVersions
 	}
 	return nil
 }
@@ -3690,8 +3715,13 @@ type DescribeResponse struct {
 	Voters []string `protobuf:"bytes,20,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Why this leader cannot make its decisions durable, and so cannot publish them. Empty if it can.
 	UnsecuredBecause string `protobuf:"bytes,21,opt,name=unsecured_because,json=unsecuredBecause,proto3" json:"unsecured_because,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The version of Fleetwave that this controller runs.
+	Version string `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`
+	// Set by the leader only: for each version, how many present hosts have such an agent, and how many such a supervisor.
+	AgentVersions      map[string]uint32 `protobuf:"bytes,31,rep,name=agent_versions,json=agentVersions,proto3" json:"agent_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	SupervisorVersions map[string]uint32 `protobuf:"bytes,32,rep,name=supervisor_versions,json=supervisorVersions,proto3" json:"supervisor_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
@@ -3813,6 +3843,27 @@ func (x *DescribeResponse) GetUnsecuredBecause() string {
 		return x.UnsecuredBecause
 	}
 	return ""
+}
+
+func (x *DescribeResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *DescribeResponse) GetAgentVersions() map[string]uint32 {
+	if x != nil {
+		return x.AgentVersions
+	}
+	return nil
+}
+
+func (x *DescribeResponse) GetSupervisorVersions() map[string]uint32 {
+	if x != nil {
+		return x.SupervisorVersions
+	}
+	return nil
 }
 
 type OverruleRequest struct {
@@ -6540,12 +6591,15 @@ const file_control_proto_rawDesc = "" +
 	"\x0eonly_restarted\x18\xb4\x01 \x01(\bR\ronlyRestarted\"Y\n" +
 	"\x11ListHostsResponse\x12.\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x18.fleetwave.v1.HostStatusR\x05hosts\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\rR\x05total\"\x85\x01\n" +
+	"\x05total\x18\x02 \x01(\rR\x05total\"\xf9\x01\n" +
 	"\n" +
 	"HostStatus\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\bR\apresent\x125\n" +
-	"\bservices\x18\x03 \x03(\v2\x19.fleetwave.v1.HostServiceR\bservices\"\xff\x01\n" +
+	"\bservices\x18\x03 \x03(\v2\x19.fleetwave.v1.HostServiceR\bservices\x12\x1c\n" +
+	"\tprocessor\x18\x1e \x01(\tR\tprocessor\x12#\n" +
+	"\ragent_version\x18\x1f \x01(\tR\fagentVersion\x12/\n" +
+	"\x13supervisor_versions\x18  \x03(\tR\x12supervisorVersions\"\xff\x01\n" +
 	"\vHostService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -6600,7 +6654,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04what\x18\x03 \x01(\tR\x04what\"\x11\n" +
-	"\x0fDescribeRequest\"\xb7\x03\n" +
+	"\x0fDescribeRequest\"\x9d\x06\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
@@ -6617,7 +6671,16 @@ const file_control_proto_rawDesc = "" +
 	" \x01(\rR\thostCount\x12,\n" +
 	"\x12present_host_count\x18\v \x01(\rR\x10presentHostCount\x12\x16\n" +
 	"\x06voters\x18\x14 \x03(\tR\x06voters\x12+\n" +
-	"\x11unsecured_because\x18\x15 \x01(\tR\x10unsecuredBecause\")\n" +
+	"\x11unsecured_because\x18\x15 \x01(\tR\x10unsecuredBecause\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\tR\aversion\x12X\n" +
+	"\x0eagent_versions\x18\x1f \x03(\v21.fleetwave.v1.DescribeResponse.AgentVersionsEntryR\ragentVersions\x12g\n" +
+	"\x13supervisor_versions\x18  \x03(\v26.fleetwave.v1.DescribeResponse.SupervisorVersionsEntryR\x12supervisorVersions\x1a@\n" +
+	"\x12AgentVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aE\n" +
+	"\x17SupervisorVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\")\n" +
 	"\x0fOverruleRequest\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\"\xfe\x01\n" +
 	"\x17ChangeControllerRequest\x12\x10\n" +
@@ -6906,7 +6969,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -7000,218 +7063,222 @@ var file_control_proto_goTypes = []any{
 	(*FinishCommitRequest)(nil),         // 89: fleetwave.v1.FinishCommitRequest
 	nil,                                 // 90: fleetwave.v1.FetchSecretsResponse.ValuesEntry
 	nil,                                 // 91: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 92: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 93: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	(*Service)(nil),                     // 94: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 95: fleetwave.v1.Stamp
-	(*Selector)(nil),                    // 96: fleetwave.v1.Selector
-	(*Release)(nil),                     // 97: fleetwave.v1.Release
-	(*Stage)(nil),                       // 98: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 99: fleetwave.v1.Signed
-	(*Node)(nil),                        // 100: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 101: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 102: fleetwave.v1.Commit
-	(Role)(0),                           // 103: fleetwave.v1.Role
-	(*Limits)(nil),                      // 104: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 105: fleetwave.v1.Incident
-	(*CanaryRun)(nil),                   // 106: fleetwave.v1.CanaryRun
-	(*Proposal)(nil),                    // 107: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 108: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 109: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 110: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 111: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 112: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 113: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 114: fleetwave.v1.ListProvidersResponse
+	nil,                                 // 92: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 93: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 94: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 95: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	(*Service)(nil),                     // 96: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 97: fleetwave.v1.Stamp
+	(*Selector)(nil),                    // 98: fleetwave.v1.Selector
+	(*Release)(nil),                     // 99: fleetwave.v1.Release
+	(*Stage)(nil),                       // 100: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 101: fleetwave.v1.Signed
+	(*Node)(nil),                        // 102: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 103: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 104: fleetwave.v1.Commit
+	(Role)(0),                           // 105: fleetwave.v1.Role
+	(*Limits)(nil),                      // 106: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 107: fleetwave.v1.Incident
+	(*CanaryRun)(nil),                   // 108: fleetwave.v1.CanaryRun
+	(*Proposal)(nil),                    // 109: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 110: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 111: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 112: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 113: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 114: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 115: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 116: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	94,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	96,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	95,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	97,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
 	90,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	94,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	96,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	67,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	96,  // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	97,  // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	97,  // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	97,  // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	98,  // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	98,  // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	99,  // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	99,  // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	99,  // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	100, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	16,  // 16: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	99,  // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	100, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	101, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	101, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	102, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	103, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 20: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	102, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	104, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	35,  // 22: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	102, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	104, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	36,  // 24: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	102, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	96,  // 26: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	104, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	98,  // 26: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	43,  // 27: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	100, // 28: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	102, // 28: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	44,  // 29: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 30: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
 	91,  // 31: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	103, // 32: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	96,  // 33: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	104, // 34: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	105, // 32: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	98,  // 33: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	106, // 34: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	52,  // 35: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	95,  // 36: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	100, // 37: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	2,   // 38: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	100, // 39: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	64,  // 40: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	95,  // 41: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	101, // 42: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	71,  // 43: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	72,  // 44: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	74,  // 45: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	19,  // 46: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	70,  // 47: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	69,  // 48: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	102, // 49: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	102, // 50: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	105, // 51: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	67,  // 52: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	65,  // 53: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	66,  // 54: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	66,  // 55: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	66,  // 56: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	68,  // 57: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	95,  // 58: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	106, // 59: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	71,  // 60: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	74,  // 61: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	73,  // 62: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	71,  // 63: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	100, // 64: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	99,  // 65: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	102, // 66: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	92,  // 67: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	93,  // 68: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	94,  // 69: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	102, // 70: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	83,  // 71: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	94,  // 72: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	83,  // 73: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	107, // 74: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	107, // 75: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	4,   // 76: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 77: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 78: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 79: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 80: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 81: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 82: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 83: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 84: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 85: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 86: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 87: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 88: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 89: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 90: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 91: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 92: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 93: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 94: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	39,  // 95: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	38,  // 96: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	37,  // 97: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	41,  // 98: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	45,  // 99: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	47,  // 100: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	46,  // 101: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	108, // 102: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	109, // 103: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	49,  // 104: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	50,  // 105: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	56,  // 106: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	58,  // 107: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	57,  // 108: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	57,  // 109: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	53,  // 110: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	55,  // 111: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	59,  // 112: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	61,  // 113: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	62,  // 114: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	62,  // 115: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	75,  // 116: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	110, // 117: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	111, // 118: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	76,  // 119: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	79,  // 120: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 121: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	78,  // 122: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	80,  // 123: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	81,  // 124: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	87,  // 125: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	89,  // 126: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	84,  // 127: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	86,  // 128: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 129: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 130: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 131: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 132: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 133: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 134: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 135: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 136: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 137: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 138: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	112, // 139: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	101, // 140: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	101, // 141: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 142: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	101, // 143: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 144: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	101, // 145: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	101, // 146: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 147: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	40,  // 148: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,   // 149: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 150: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	42,  // 151: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	100, // 152: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	48,  // 153: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 154: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 155: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	113, // 156: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 157: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	51,  // 158: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 159: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	59,  // 160: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 161: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 162: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	54,  // 163: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 164: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	60,  // 165: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 166: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	63,  // 167: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	63,  // 168: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	77,  // 169: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	114, // 170: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	77,  // 171: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	77,  // 172: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	99,  // 173: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 174: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 175: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 176: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	82,  // 177: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	88,  // 178: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 179: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	85,  // 180: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 181: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	129, // [129:182] is the sub-list for method output_type
-	76,  // [76:129] is the sub-list for method input_type
-	76,  // [76:76] is the sub-list for extension type_name
-	76,  // [76:76] is the sub-list for extension extendee
-	0,   // [0:76] is the sub-list for field type_name
+	97,  // 36: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	102, // 37: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	92,  // 38: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	93,  // 39: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	2,   // 40: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	102, // 41: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	64,  // 42: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	97,  // 43: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	103, // 44: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	71,  // 45: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	72,  // 46: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	74,  // 47: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	19,  // 48: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	70,  // 49: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	69,  // 50: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	104, // 51: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	104, // 52: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	107, // 53: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	67,  // 54: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	65,  // 55: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	66,  // 56: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	66,  // 57: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	66,  // 58: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	68,  // 59: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	97,  // 60: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	108, // 61: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	71,  // 62: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	74,  // 63: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	73,  // 64: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	71,  // 65: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	102, // 66: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	101, // 67: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	104, // 68: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	94,  // 69: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	95,  // 70: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	96,  // 71: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	104, // 72: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	83,  // 73: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	96,  // 74: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	83,  // 75: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	109, // 76: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	109, // 77: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	4,   // 78: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 79: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 80: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 81: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 82: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 83: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 84: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 85: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 86: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 87: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 88: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 89: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 90: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 91: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 92: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 93: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 94: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 95: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 96: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	39,  // 97: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	38,  // 98: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	37,  // 99: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	41,  // 100: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	45,  // 101: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	47,  // 102: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	46,  // 103: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	110, // 104: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	111, // 105: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	49,  // 106: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	50,  // 107: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	56,  // 108: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	58,  // 109: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	57,  // 110: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	57,  // 111: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	53,  // 112: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	55,  // 113: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	59,  // 114: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	61,  // 115: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	62,  // 116: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	62,  // 117: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	75,  // 118: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	112, // 119: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	113, // 120: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	76,  // 121: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	79,  // 122: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 123: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	78,  // 124: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	80,  // 125: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	81,  // 126: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	87,  // 127: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	89,  // 128: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	84,  // 129: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	86,  // 130: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 131: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 132: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 133: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 134: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 135: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 136: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 137: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 138: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 139: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 140: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	114, // 141: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	103, // 142: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	103, // 143: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 144: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	103, // 145: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 146: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	103, // 147: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	103, // 148: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 149: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	40,  // 150: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	3,   // 151: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 152: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	42,  // 153: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	102, // 154: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	48,  // 155: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 156: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 157: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	115, // 158: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 159: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	51,  // 160: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 161: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	59,  // 162: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 163: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 164: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	54,  // 165: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 166: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	60,  // 167: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 168: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	63,  // 169: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	63,  // 170: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	77,  // 171: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	116, // 172: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	77,  // 173: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	77,  // 174: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	101, // 175: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 176: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 177: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 178: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	82,  // 179: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	88,  // 180: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 181: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	85,  // 182: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 183: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	131, // [131:184] is the sub-list for method output_type
+	78,  // [78:131] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -7228,7 +7295,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   91,
+			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -982,9 +982,11 @@ type SupervisorState struct {
 	// Set by the agent when the supervisor has stopped answering. The rest is what it last said, with no program healthy.
 	Unresponsive bool `protobuf:"varint,10,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
 	// The requests of the releases that have served behind the http front, with the one that was started last at the end.
-	Traffic       []*ReleaseTraffic `protobuf:"bytes,70,rep,name=traffic,proto3" json:"traffic,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Traffic []*ReleaseTraffic `protobuf:"bytes,70,rep,name=traffic,proto3" json:"traffic,omitempty"`
+	// The version of Fleetwave that the supervisor runs.
+	FleetwaveVersion string `protobuf:"bytes,11,opt,name=fleetwave_version,json=fleetwaveVersion,proto3" json:"fleetwave_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SupervisorState) Reset() {
@@ -1057,6 +1059,13 @@ func (x *SupervisorState) GetTraffic() []*ReleaseTraffic {
 		return x.Traffic
 	}
 	return nil
+}
+
+func (x *SupervisorState) GetFleetwaveVersion() string {
+	if x != nil {
+		return x.FleetwaveVersion
+	}
+	return ""
 }
 
 type ReleaseTraffic struct {
@@ -1575,7 +1584,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
-	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xe3\x01\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\x90\x02\n" +
 	"\x0fSupervisorState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x13\n" +
@@ -1583,7 +1592,8 @@ const file_host_proto_rawDesc = "" +
 	"\bprograms\x18\x04 \x03(\v2\x15.fleetwave.v1.ProgramR\bprograms\x12\"\n" +
 	"\funresponsive\x18\n" +
 	" \x01(\bR\funresponsive\x126\n" +
-	"\atraffic\x18F \x03(\v2\x1c.fleetwave.v1.ReleaseTrafficR\atraffic\"\xc8\x01\n" +
+	"\atraffic\x18F \x03(\v2\x1c.fleetwave.v1.ReleaseTrafficR\atraffic\x12+\n" +
+	"\x11fleetwave_version\x18\v \x01(\tR\x10fleetwaveVersion\"\xc8\x01\n" +
 	"\x0eReleaseTraffic\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +

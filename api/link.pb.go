@@ -51,6 +51,10 @@ const (
 	Fact_KIND_FALLBACK_FAILS Fact_Kind = 10
 	// There is no subject. Nothing healthy runs here, because a fault of the host itself keeps every program from starting.
 	Fact_KIND_BLOCKED Fact_Kind = 11
+	// These are about the host, and not about a service. The subject is a processor, by Go's name for it, or a version of Fleetwave.
+	Fact_KIND_PROCESSOR          Fact_Kind = 30
+	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
+	Fact_KIND_SUPERVISOR_VERSION Fact_Kind = 32
 )
 
 // Enum value maps for Fact_Kind.
@@ -68,20 +72,26 @@ var (
 		9:  "KIND_FALLBACK_STARTS",
 		10: "KIND_FALLBACK_FAILS",
 		11: "KIND_BLOCKED",
+		30: "KIND_PROCESSOR",
+		31: "KIND_AGENT_VERSION",
+		32: "KIND_SUPERVISOR_VERSION",
 	}
 	Fact_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED":     0,
-		"KIND_HOLDS":           1,
-		"KIND_SERVES":          2,
-		"KIND_HEALTHY":         3,
-		"KIND_STARTED":         4,
-		"KIND_FAILED":          5,
-		"KIND_GAVE_UP":         6,
-		"KIND_KEEPS_FAILING":   7,
-		"KIND_FAILURES":        8,
-		"KIND_FALLBACK_STARTS": 9,
-		"KIND_FALLBACK_FAILS":  10,
-		"KIND_BLOCKED":         11,
+		"KIND_UNSPECIFIED":        0,
+		"KIND_HOLDS":              1,
+		"KIND_SERVES":             2,
+		"KIND_HEALTHY":            3,
+		"KIND_STARTED":            4,
+		"KIND_FAILED":             5,
+		"KIND_GAVE_UP":            6,
+		"KIND_KEEPS_FAILING":      7,
+		"KIND_FAILURES":           8,
+		"KIND_FALLBACK_STARTS":    9,
+		"KIND_FALLBACK_FAILS":     10,
+		"KIND_BLOCKED":            11,
+		"KIND_PROCESSOR":          30,
+		"KIND_AGENT_VERSION":      31,
+		"KIND_SUPERVISOR_VERSION": 32,
 	}
 )
 
@@ -375,9 +385,11 @@ func (x *RelayToHost) GetRenew() bool {
 
 // A host's complete state. Each report replaces the one before, and expires unless it is repeated.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Services      []*ServiceReport       `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Number   uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Services []*ServiceReport       `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty"`
+	// The facts about the host itself: its processor and its versions.
+	Facts         []*Fact `protobuf:"bytes,3,rep,name=facts,proto3" json:"facts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +434,13 @@ func (x *Report) GetNumber() uint64 {
 func (x *Report) GetServices() []*ServiceReport {
 	if x != nil {
 		return x.Services
+	}
+	return nil
+}
+
+func (x *Report) GetFacts() []*Fact {
+	if x != nil {
+		return x.Facts
 	}
 	return nil
 }
@@ -1231,7 +1250,7 @@ func (x *FromLeader) GetCatalogue() *Catalogue {
 type Summary struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	PresentHosts []byte                 `protobuf:"bytes,1,opt,name=present_hosts,json=presentHosts,proto3,oneof" json:"present_hosts,omitempty"`
-	// Each replaces the relay's last aggregate of that service.
+	// Each replaces the relay's last aggregate of that service. One that names no service has the facts about the hosts themselves.
 	Aggregates []*Aggregate `protobuf:"bytes,2,rep,name=aggregates,proto3" json:"aggregates,omitempty"`
 	// Replaces all of the relay's earlier sums. It travels only in heartbeats, and so never causes a message.
 	Traffic       *TrafficSums `protobuf:"bytes,70,opt,name=traffic,proto3" json:"traffic,omitempty"`
@@ -1984,20 +2003,21 @@ const file_link_proto_rawDesc = "" +
 	"leaderless\x18\x06 \x01(\bR\n" +
 	"leaderless\x12\x15\n" +
 	"\x06fan_in\x18\a \x01(\rR\x05fanIn\x12\x15\n" +
-	"\x05renew\x18\xa0\x01 \x01(\bR\x05renew\"Y\n" +
+	"\x05renew\x18\xa0\x01 \x01(\bR\x05renew\"\x83\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x127\n" +
-	"\bservices\x18\x02 \x03(\v2\x1b.fleetwave.v1.ServiceReportR\bservices\"\xad\x01\n" +
+	"\bservices\x18\x02 \x03(\v2\x1b.fleetwave.v1.ServiceReportR\bservices\x12(\n" +
+	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\"\xad\x01\n" +
 	"\rServiceReport\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xda\x02\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xa3\x03\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xf4\x01\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xbd\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2012,7 +2032,10 @@ const file_link_proto_rawDesc = "" +
 	"\x14KIND_FALLBACK_STARTS\x10\t\x12\x17\n" +
 	"\x13KIND_FALLBACK_FAILS\x10\n" +
 	"\x12\x10\n" +
-	"\fKIND_BLOCKED\x10\v\"\x8a\x01\n" +
+	"\fKIND_BLOCKED\x10\v\x12\x12\n" +
+	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
+	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
+	"\x17KIND_SUPERVISOR_VERSION\x10 \"\x8a\x01\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x128\n" +
 	"\n" +
@@ -2193,43 +2216,44 @@ var file_link_proto_depIdxs = []int32{
 	10, // 9: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
 	11, // 10: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
 	5,  // 11: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
-	6,  // 12: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
-	32, // 13: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
-	0,  // 14: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
-	8,  // 15: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
-	8,  // 16: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
-	8,  // 17: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
-	30, // 18: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
-	14, // 19: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
-	16, // 20: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
-	22, // 21: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
-	24, // 22: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
-	27, // 23: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	30, // 24: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	33, // 25: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	30, // 26: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	23, // 27: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	11, // 28: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	34, // 29: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	25, // 30: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	20, // 31: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	17, // 32: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
-	18, // 33: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
-	19, // 34: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
-	19, // 35: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
-	21, // 36: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	28, // 37: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	32, // 38: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	6,  // 39: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	8,  // 40: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	30, // 41: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	26, // 42: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	35, // 43: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	6,  // 12: fleetwave.v1.Report.facts:type_name -> fleetwave.v1.Fact
+	6,  // 13: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
+	32, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
+	0,  // 15: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
+	8,  // 16: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
+	8,  // 17: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
+	8,  // 18: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
+	30, // 19: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	14, // 20: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
+	16, // 21: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
+	22, // 22: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
+	24, // 23: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
+	27, // 24: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
+	30, // 25: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	33, // 26: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	30, // 27: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	23, // 28: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	11, // 29: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	34, // 30: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	25, // 31: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	20, // 32: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	17, // 33: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	18, // 34: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	19, // 35: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	19, // 36: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	21, // 37: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	28, // 38: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	32, // 39: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 40: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 41: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	30, // 42: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	26, // 43: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	35, // 44: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }

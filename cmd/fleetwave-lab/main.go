@@ -34,6 +34,7 @@ func main() {
 			simCommand(),
 			checkCommand(),
 			chaosCommand(),
+			upgradeCommand(),
 			mutationCommand(),
 			machinesCommand(),
 			loadTestCommand(),

@@ -119,6 +119,7 @@ func CheckService(s *api.Service) error {
 		}
 	}
 
+	need(s.GetName() != AgentService || s.GetSource() == nil, "source cannot be set for %s: no builder may feed it", AgentService)
 	if src := s.GetSource(); src != nil {
 		need(src.Repository != "" && !strings.HasPrefix(src.Repository, "-"),
 			"source.repository must be a URL or path that git can fetch")

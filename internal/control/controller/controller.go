@@ -41,6 +41,8 @@ type Config struct {
 	Listen  string
 	Log     *slog.Logger
 	Metrics *metrics.Registry // may be nil
+	// Version is that of Fleetwave.
+	Version string
 }
 
 type controller struct {

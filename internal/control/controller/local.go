@@ -30,12 +30,15 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 		Name: c.Identity.Node().Name, IsLeader: t != nil, Leader: status.Leader, Term: status.Term,
 		AppliedIndex: status.Applied, WaitingBecause: status.Waiting, UnsecuredBecause: status.NotDurable,
 		WallUnixMs: clock.Wall().UnixMilli(), Servers: c.Identity.MemberList().GetServers(), Voters: status.Voters,
+		Version: c.Version,
 	}
 	c.machine.Lock()
 	defer c.machine.Unlock()
 	d.HostCount = uint32(c.machine.state.AllHosts().GetCardinality())
 	if t != nil {
 		d.Linked, d.PresentHostCount = t.driver.Linked(), uint32(t.leader.Present().GetCardinality())
+		d.AgentVersions = t.leader.CountHosts(api.Fact_KIND_AGENT_VERSION)
+		d.SupervisorVersions = t.leader.CountHosts(api.Fact_KIND_SUPERVISOR_VERSION)
 	}
 	return d, nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/rights"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -35,6 +36,11 @@ var errNotDurable = errors.New("the answer is not yet safe on one more controlle
 func (t *term) order(ctx context.Context, cmd *api.Command) (state.Result, error) {
 	if err := rights.Require(caller(ctx), api.Role_ROLE_DEPLOY, cmd.Service); err != nil {
 		return state.Result{}, err
+	}
+	// Whoever chooses the agent runs code as root on every host, and can reach every service.
+	if who := caller(ctx); cmd.Service == fleet.AgentService && who.GetRole() != api.Role_ROLE_ADMIN {
+		return state.Result{}, wire.Refusal(connect.CodePermissionDenied, fmt.Errorf("%s has the role %s, but orders about %s need the role admin",
+			who.GetName(), fleet.RoleName(who.GetRole()), fleet.AgentService))
 	}
 	if err := t.admit(ctx, cmd); err != nil {
 		return state.Result{}, refusal(err)

@@ -24,6 +24,9 @@ const (
 
 	// maxAggregateEntries is the most facts, the most flows and the most host errors that one aggregate may have.
 	maxAggregateEntries = 1024
+
+	// aboutHosts takes the place of a service's name for the facts about hosts themselves, such as their versions.
+	aboutHosts = ""
 )
 
 // reports merges what the relays say about the hosts. Relays are not trusted: a lie here can delay a rollout or roll it
@@ -107,7 +110,7 @@ func (r *reports) Summary(relay string, s *api.Summary) error {
 		}
 	}
 	for _, t := range s.Aggregates {
-		if _, err := r.known.Service(t.Service); err != nil {
+		if _, err := r.known.Service(t.Service); err != nil && t.Service != aboutHosts {
 			continue
 		}
 		old := cmp.Or(report.aggregates[t.Service], &aggregate{})
@@ -197,6 +200,34 @@ func (r *reports) hostsWithAny(service string, kind api.Fact_Kind) *roaring.Bitm
 		}
 	}
 	return hosts
+}
+
+// CountHosts returns how many present hosts have each subject of a kind of fact about themselves.
+func (r *reports) CountHosts(kind api.Fact_Kind) map[string]uint32 {
+	counts := map[string]uint32{}
+	for _, report := range r.relays {
+		for f := range cmp.Or(report.aggregates[aboutHosts], &aggregate{}).facts {
+			if f.kind == kind {
+				counts[f.subject] = uint32(count(r.merge(aboutHosts, f)))
+			}
+		}
+	}
+	return counts
+}
+
+// subjectsOn returns the subjects of one host's facts of some kind about itself, in order.
+func (r *reports) subjectsOn(host uint32, kind api.Fact_Kind) (subjects []string) {
+	for _, report := range r.relays {
+		if t := report.aggregates[aboutHosts]; t != nil && report.present.Contains(host) {
+			for f, set := range t.facts {
+				if f.kind == kind && set.hosts.Contains(host) {
+					subjects = append(subjects, fleet.Line(f.subject, fleet.MaxTroubleBytes))
+				}
+			}
+		}
+	}
+	slices.Sort(subjects)
+	return slices.Compact(subjects)
 }
 
 // failures returns how often a rollout's release has failed on each present host.

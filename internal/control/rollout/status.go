@@ -253,6 +253,9 @@ func (t *term) hostsOffGoal(svc *state.Service) *roaring.Bitmap {
 // HostStatus says what one host is doing about each of its services.
 func (s statusReader) HostStatus(host *api.Node, services []*state.Service) *api.HostStatus {
 	status := &api.HostStatus{Node: host, Present: s.reports.Present().Contains(host.Number)}
+	status.Processor = cmp.Or(s.reports.subjectsOn(host.Number, api.Fact_KIND_PROCESSOR)...)
+	status.AgentVersion = cmp.Or(s.reports.subjectsOn(host.Number, api.Fact_KIND_AGENT_VERSION)...)
+	status.SupervisorVersions = s.reports.subjectsOn(host.Number, api.Fact_KIND_SUPERVISOR_VERSION)
 	for _, svc := range services {
 		if !fleet.Member(svc.Goal, host) {
 			continue

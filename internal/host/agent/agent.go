@@ -6,7 +6,7 @@
 // services/NAME/ holds what the host remembers about a service, its
 // encrypted secrets, its supervisor's socket and its programs' log. users/ says which service has which user, and holds
 // their home folders. volumes/NAME/ holds the folders that a service names in run.data, which are never removed.
-// ports/ says which service has which fixed ports.
+// ports/ says which service has which fixed ports. agents/ holds the agents that upgrades have brought.
 package agent
 
 import (
@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,6 +30,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/distribution/transfer"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/launcher"
 	"github.com/fleetwave/fleetwave/internal/host/portguard"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
@@ -69,8 +71,11 @@ type Config struct {
 	BuildMemoryDir string
 	Log            *slog.Logger
 	Metrics        *metrics.Registry // may be nil
-	// Progress is that of the Host.
+	// Progress and Version are those of the Host.
 	Progress func()
+	Version  string
+	// Launcher is what replaces this agent in an upgrade. If it is nil, the agent cannot be upgraded.
+	Launcher *launcher.Link
 
 	// beforeStep lets a test fail a step on the disk, or crash there.
 	beforeStep func(step string) error
@@ -131,14 +136,22 @@ func Run(ctx context.Context, config Config) error {
 		Identity: config.Identity, Cache: builds, Log: log,
 		Listener: server.Stream(wire.Swarm, api.Role_ROLE_HOST, api.Role_ROLE_STORE),
 	}), builds, programs, log)
+	hearsLeader := new(atomic.Bool)
+	upgrades := newUpgrader(dir, config.Launcher, hearsLeader.Load, log)
 	host := Host{
-		Identity:   config.Identity,
-		Payload:    payload,
-		Memory:     &diskMemory{dir: services, log: log, beforeStep: config.beforeStep},
-		SecretsDir: services,
-		PortsDir:   ports,
-		VolumesDir: filepath.Join(dir, volumesDir),
+		Version:     config.Version,
+		HearsLeader: hearsLeader,
+		Identity:    config.Identity,
+		Payload:     payload,
+		Memory:      upgraderMemory{&diskMemory{dir: services, log: log, beforeStep: config.beforeStep}, upgrades},
+		SecretsDir:  services,
+		PortsDir:    ports,
+		VolumesDir:  filepath.Join(dir, volumesDir),
 		Supervisor: func(ctx context.Context, service string, tell func(*api.SupervisorState)) Supervisor {
+			if service == fleet.AgentService && config.Launcher != nil {
+				go upgrades.run(ctx, tell)
+				return upgrades
+			}
 			return followedSupervisor{supervisor.Connect(ctx, filepath.Join(services, service), func(state *api.SupervisorState) {
 				programs.report(service, state)
 				tell(state)

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,10 @@ type Host struct {
 	Metrics    *metrics.Registry // may be nil
 	// Progress, if set, is called each time that the control loop has turned, which is every few seconds at least. It must not block.
 	Progress func()
+	// HearsLeader, if set, is kept up to date with whether the host's relay hears a leader.
+	HearsLeader *atomic.Bool
+	// Version is that of Fleetwave. It may be empty.
+	Version string
 }
 
 // Payload is the builds on the host's disk, and the swarm that fetches them. Only Verify and Untouched may block.
@@ -95,6 +100,7 @@ func (h Host) Run(ctx context.Context) error {
 	l.driver = hostdriver.New(hostdriver.Config{
 		Env: l, Identity: h.Identity, Builds: h.Payload, Secrets: l.secrets, Renew: l.renew, Log: h.Log,
 		Entropy: cryptorand.Reader, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Processor: runtime.GOARCH, Version: h.Version,
 	}, memories)
 	h.Metrics.AddRole(l.measure)
 
@@ -116,6 +122,9 @@ func (h Host) Run(ctx context.Context) error {
 		timer.Reset(l.driver.Step() - clock.Boot())
 		if h.Progress != nil {
 			h.Progress()
+		}
+		if h.HearsLeader != nil {
+			h.HearsLeader.Store(l.driver.HasLeader())
 		}
 	}
 }

@@ -101,6 +101,8 @@ type Config struct {
 	Random  *rand.Rand
 	Log     *slog.Logger
 	Tracer  Tracer // may be nil
+	// Processor and Version are reported, if they are set.
+	Processor, Version string
 }
 
 // An Agent is one run of a host's agent, from its start to its exit.
@@ -183,6 +185,9 @@ type Health struct {
 	Connected, HasLeader bool
 	Services             []*api.ServiceReport
 }
+
+// HasLeader reports whether the host is connected to a relay that, as far as it knows, hears a leader.
+func (a *Agent) HasLeader() bool { return a.link.HasLeader() }
 
 // Health says how the agent stands.
 func (a *Agent) Health() Health {

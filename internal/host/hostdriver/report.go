@@ -16,9 +16,10 @@ const (
 
 // reports records what the relay was last told.
 type reports struct {
-	number uint64
-	last   []*api.ServiceReport
-	sentAt time.Duration // zero on a new connection
+	number             uint64
+	last               []*api.ServiceReport
+	supervisorVersions []string
+	sentAt             time.Duration // zero if a whole report is due, as on a new connection
 }
 
 // report tells the relay at once of anything that a decision may wait for, and otherwise keeps the last report fresh.
@@ -34,6 +35,9 @@ func (a *Agent) report(now time.Duration) (wake time.Duration) {
 	}
 
 	r := &a.reports
+	if versions := a.supervisorVersions(); !slices.Equal(versions, r.supervisorVersions) {
+		r.supervisorVersions, r.sentAt = versions, 0
+	}
 	switch {
 	case r.sentAt != 0 && now < r.sentAt+gap && slices.EqualFunc(services, r.last, sameNews):
 	case r.sentAt != 0 && !fetching && slices.Equal(services, r.last):
@@ -42,13 +46,33 @@ func (a *Agent) report(now time.Duration) (wake time.Duration) {
 	default:
 		r.number++
 		r.last, r.sentAt = services, now
-		report := &api.Report{Number: r.number}
+		report := &api.Report{Number: r.number, Facts: a.hostFacts()}
 		for _, service := range services {
 			report.Services = append(report.Services, a.withFlows(service))
 		}
 		a.send(&api.HostToRelay{Report: report, Traffic: a.traffic()})
 	}
 	return r.sentAt + gap
+}
+
+func (a *Agent) supervisorVersions() (versions []string) {
+	for _, s := range a.services {
+		if a.Version != "" && s.supervisorVersion != "" && !slices.Contains(versions, s.supervisorVersion) {
+			versions = append(versions, s.supervisorVersion)
+		}
+	}
+	return versions
+}
+
+func (a *Agent) hostFacts() []*api.Fact {
+	if a.Version == "" {
+		return nil
+	}
+	facts := []*api.Fact{{Kind: api.Fact_KIND_PROCESSOR, Subject: a.Processor}, {Kind: api.Fact_KIND_AGENT_VERSION, Subject: a.Version}}
+	for _, version := range a.reports.supervisorVersions {
+		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_SUPERVISOR_VERSION, Subject: version})
+	}
+	return facts
 }
 
 func (a *Agent) traffic() (all []*api.HostTraffic) {

@@ -2,6 +2,7 @@ package hostdriver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -26,6 +27,8 @@ type service struct {
 	log        *slog.Logger
 	// goal is the last one that a relay brought.
 	goal *api.Signed
+	// supervisorVersion is the version of Fleetwave that the supervisor runs, or is empty if there is no supervisor.
+	supervisorVersion string
 
 	// The rest is the outcome of the last step.
 	wakeAt time.Duration
@@ -68,7 +71,12 @@ func (a *Agent) addService(name string, memory *api.HostMemory, goal *api.Goal) 
 		Host: a.Identity.Node(), ProofKey: a.Identity.ProofKey(), Nonce: a.newNonce, Holding: a.Builds.Holding,
 		MissingSecret: func(refs []*api.SecretRef) error { return a.Secrets.Missing(name, refs) },
 	}, memory, goal)
-	s.supervisor = a.Env.ConnectSupervisor(name, func(state *api.SupervisorState) { s.touch().Supervisor(state) })
+	s.supervisor = a.Env.ConnectSupervisor(name, func(state *api.SupervisorState) {
+		if s.supervisorVersion = ""; state.Version != 0 {
+			s.supervisorVersion = cmp.Or(state.FleetwaveVersion, "unknown")
+		}
+		s.touch().Supervisor(state)
+	})
 	i, _ := a.position(name)
 	a.services = slices.Insert(a.services, i, s)
 	return s

@@ -281,7 +281,7 @@ func (s *supervisor) notifyAgent() {
 
 func (s *supervisor) state() *api.SupervisorState {
 	now := s.now()
-	state := &api.SupervisorState{Version: protocolVersion, AtNs: int64(now), Traffic: s.meters.read(now)}
+	state := &api.SupervisorState{Version: protocolVersion, FleetwaveVersion: Version, AtNs: int64(now), Traffic: s.meters.read(now)}
 	for _, p := range s.programs {
 		status := proto.CloneOf(p.status)
 		if p == s.serving && status.Healthy && p.failures == 0 && !p.checkIsStale(now) {
@@ -321,3 +321,6 @@ func withRunningTimeout(parent context.Context, limit time.Duration) (context.Co
 	}()
 	return ctx, func() { cancel(nil) }
 }
+
+// Version is the version of Fleetwave that a supervisor reports. It is set before Main is called.
+var Version string

@@ -126,7 +126,20 @@ func (m *Machine) PIDs(s Scope) []int {
 	if m.main == 0 {
 		return nil
 	}
-	return []int{m.main}
+	return withLaunched(m.main)
+}
+
+// withLaunched returns a main process and, if it is a launcher, the agent that it runs. The two have the same arguments.
+func withLaunched(main int) []int {
+	arguments := func(pid int) string {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+		return string(text)
+	}
+	own := arguments(main)
+	if !strings.Contains(own, "\x00agent\x00") {
+		return []int{main}
+	}
+	return append([]int{main}, slices.DeleteFunc(children(main), func(pid int) bool { return arguments(pid) != own })...)
 }
 
 // InitPID is the process that all the others descend from.
@@ -150,13 +163,13 @@ func (m *Machine) Thaw(exceptMain bool) {
 func (m *Machine) Kill(s Scope) error {
 	m.Freeze(s)
 	m.Usage()
+	main := m.PIDs(Main)
 	m.mu.Lock()
-	main := m.main
 	m.main = 0
 	m.mu.Unlock()
 	return kill(func() (pids []int) {
 		for _, pid := range m.PIDs(Everything) {
-			if s == Everything || pid == main {
+			if s == Everything || slices.Contains(main, pid) {
 				pids = append(pids, pid)
 			}
 		}
@@ -169,29 +182,33 @@ type Usage struct {
 	// CPU is user and system time of the processes that run the main process's binary, and so not that of the programs
 	// and build commands that they start.
 	CPU time.Duration
-	// These are of the main process.
+	// These are of the main process, together with the agent that it runs if it is a launcher.
 	RSSBytes, PeakRSSBytes int64
 }
 
 // Usage looks at the living processes, and remembers them for when they are gone.
 func (m *Machine) Usage() (u Usage) {
-	pids := m.PIDs(Everything)
+	pids, main := m.PIDs(Everything), m.PIDs(Main)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, pid := range pids {
 		binary, err := os.Stat(fmt.Sprintf("/proc/%d/exe", pid))
-		if err != nil || !os.SameFile(binary, m.binary) {
+		if err != nil || !os.SameFile(binary, m.binary) && !slices.Contains(main, pid) && !isSupervisor(pid) {
 			continue
 		}
 		if s, ok := readStat(pid); ok {
 			m.cpu[s.processID] = s.cpu
 		}
 	}
-	m.peakRSSBytes = max(m.peakRSSBytes, memoryBytes(m.main, "VmHWM"))
+	var peak int64
+	for _, pid := range main {
+		u.RSSBytes, peak = u.RSSBytes+RSSBytes(pid), peak+memoryBytes(pid, "VmHWM")
+	}
+	m.peakRSSBytes = max(m.peakRSSBytes, peak)
 	for _, cpu := range m.cpu {
 		u.CPU += cpu
 	}
-	u.RSSBytes, u.PeakRSSBytes = RSSBytes(m.main), m.peakRSSBytes
+	u.PeakRSSBytes = m.peakRSSBytes
 	return u
 }
 

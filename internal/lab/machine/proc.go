@@ -21,17 +21,22 @@ const (
 func descendants(root int) []int {
 	found := []int{root}
 	for i := 0; i < len(found); i++ {
-		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", found[i]))
-		for _, thread := range threads {
-			children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", found[i], thread.Name()))
-			for child := range strings.FieldsSeq(string(children)) {
-				if pid, err := strconv.Atoi(child); err == nil {
-					found = append(found, pid)
-				}
+		found = append(found, children(found[i])...)
+	}
+	return found[1:]
+}
+
+func children(parent int) (found []int) {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", parent))
+	for _, thread := range threads {
+		list, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", parent, thread.Name()))
+		for child := range strings.FieldsSeq(string(list)) {
+			if pid, err := strconv.Atoi(child); err == nil {
+				found = append(found, pid)
 			}
 		}
 	}
-	return found[1:]
+	return found
 }
 
 // freeze stops the listed processes. It repeats until none is running, because a process can fork before its signal arrives.

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -105,7 +104,7 @@ func (n *Node) Restart(ctx context.Context, timeout time.Duration) error {
 	return Retry(ctx, timeout, n.Name+" to stop", func() error {
 		down := !n.Running()
 		return n.Locked(func(m *machine.Machine) error {
-			if now := m.PIDs(machine.Main); slices.Equal(now, old) && old != nil || now == nil && !down {
+			if now := m.PIDs(machine.Main); now != nil && old != nil && now[0] == old[0] || now == nil && !down {
 				return errors.New("it has had SIGTERM")
 			}
 			return nil

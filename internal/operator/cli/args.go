@@ -25,11 +25,11 @@ func bestEffort(ctx context.Context, call func(context.Context) error) {
 func argumentsOf(use string) cobra.PositionalArgs {
 	names := strings.Fields(use)[1:]
 	return func(_ *cobra.Command, args []string) error {
-		if len(args) > len(names) {
+		if len(args) > len(names) && !strings.HasSuffix(use, "...") {
 			return fmt.Errorf("did not expect %q", args[len(names)])
 		}
 		if len(args) < len(names) && !strings.HasPrefix(names[len(args)], "[") {
-			return fmt.Errorf("%s is missing", names[len(args)])
+			return fmt.Errorf("%s is missing", strings.TrimSuffix(names[len(args)], "..."))
 		}
 		return nil
 	}

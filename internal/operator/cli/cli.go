@@ -109,7 +109,7 @@ func (a *app) root() *cobra.Command {
 		[]*cobra.Command{a.rebuildCommand(), a.freezeCommand(), a.thawCommand(), a.unbarCommand(), a.deleteCommand()})...)
 	group("Run a fleet:", a.devCommand(), a.fleetCommand(), a.tokenCommand(), a.accessCommand(), a.loginCommand(), a.whoamiCommand(),
 		a.contextCommand(),
-		a.limitsCommand(), a.keysCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand())
+		a.upgradeCommand(), a.limitsCommand(), a.keysCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand())
 	group("Run a node:", a.roleCommands()...)
 	root.AddCommand(a.versionCommand())
 	return root
@@ -118,7 +118,7 @@ func (a *app) root() *cobra.Command {
 // An action is what a command does.
 type action func(ctx context.Context, args []string) error
 
-// command makes a command whose use line names its arguments: "watch [SERVICE]" takes none or one.
+// command makes a command whose use line names its arguments: "watch [SERVICE]" takes none or one, and "upgrade BINARY..." one or more.
 func command(use, short string, run action) *cobra.Command {
 	return &cobra.Command{
 		Use:   use,

@@ -91,6 +91,7 @@ func (a *app) doctorCommand() *cobra.Command {
 			if survey.Leader != nil {
 				c.servers(ctx, survey)
 				c.containment(ctx, hostName)
+				c.versions(survey.Leader)
 				c.hosts(ctx, survey.Leader, status.GetServices())
 			}
 

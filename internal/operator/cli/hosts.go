@@ -39,13 +39,13 @@ func (a *app) hostsCommand() *cobra.Command {
 				}
 				slices.SortFunc(list.Hosts,
 					func(a, b *api.HostStatus) int { return strings.Compare(a.Node.Name, b.Node.Name) })
-				t := newTable("HOST", "REGION", "RACK", "STATE", "SERVICES")
+				t := newTable("HOST", "REGION", "RACK", "STATE", "SERVICES", "AGENT")
 				for _, h := range list.Hosts {
 					var services []string
 					for _, s := range h.Services {
 						services = append(services, s.Service+": "+describeHostService(h, s))
 					}
-					t.add(h.Node.Name, h.Node.Region, h.Node.Rack, hostState(h), strings.Join(services, "; "))
+					t.add(h.Node.Name, h.Node.Region, h.Node.Rack, hostState(h), strings.Join(services, "; "), describeVersions(h))
 				}
 				a.printf("%s", t)
 				if int(list.Total) > len(list.Hosts) {
@@ -162,6 +162,9 @@ func (a *app) showHostCommand() *cobra.Command {
 		t := newTable()
 		t.addf("Host", "%s, number %d, at %s", h.Node.Name, h.Node.Number, h.Node.Address)
 		t.add("State", hostState(h))
+		if h.AgentVersion != "" {
+			t.addf("Agent", "%s, on %s", describeVersions(h), h.Processor)
+		}
 		labels := []string{"region=" + h.Node.Region, "rack=" + h.Node.Rack}
 		for _, key := range slices.Sorted(maps.Keys(h.Node.Labels)) {
 			labels = append(labels, key+"="+h.Node.Labels[key])

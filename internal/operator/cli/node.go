@@ -15,6 +15,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/launcher"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
@@ -28,6 +29,7 @@ type node struct {
 	metricsAddress, debugAddress string
 	log                          *slog.Logger
 	metrics                      *metrics.Registry
+	launcher                     *launcher.Link // set for a host
 }
 
 // nodeCommand makes the command that starts a role. The command enrols the node if it has no credentials, keeps its
@@ -44,6 +46,15 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		token = cmp.Or(hideArgument(token), os.Getenv(tokenEnv))
 		os.Unsetenv(tokenEnv) // Programs and build commands must not inherit it.
 
+		if role == api.Role_ROLE_HOST && !enrolOnly {
+			n.launcher, err = launcher.Enter(ctx, launcher.Config{
+				Folder: launcher.FolderIn(n.dataDir), Version: version(), Env: []string{tokenEnv + "=" + token}, Log: slog.Default(),
+				Progress: func() func() { return feedWatchdog(ctx, slog.Default()) },
+			})
+			if n.launcher == nil {
+				return err
+			}
+		}
 		// A node that only enrols may run as another user than the one who will own the data folder.
 		if role != api.Role_ROLE_RELAY && !enrolOnly {
 			if err := claimFormat(n.dataDir, role); err != nil {

@@ -45,7 +45,7 @@ func (a *app) roleCommands() []*cobra.Command {
 		api.Role_ROLE_CONTROLLER, "Run a controller, which decides with the other controllers what the fleet runs",
 		func(ctx context.Context, n node) error {
 			return controller.Run(ctx,
-				controller.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log, Metrics: n.metrics})
+				controller.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log, Metrics: n.metrics, Version: version()})
 		})
 
 	relayCommand := a.nodeCommand("relay",
@@ -87,11 +87,15 @@ func (a *app) roleCommands() []*cobra.Command {
 			if os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(agentMemoryBytes)
 			}
+			progress := feedWatchdog(ctx, n.log)
+			if n.launcher.Launched() {
+				progress = feed(ctx, n.launcher.Progress)
+			}
 			return agent.Run(ctx, agent.Config{
 				Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log, Metrics: n.metrics,
 				BuildMemory: int64(buildMemory), BuildMemoryDir: buildMemoryDir,
 				AlsoListens: []string{n.metricsAddress, n.debugAddress},
-				Progress:    feedWatchdog(ctx, n.log),
+				Progress:    progress, Version: version(), Launcher: n.launcher,
 			})
 		})
 	agentCommand.Flags().StringVar(&bind, "bind", "",

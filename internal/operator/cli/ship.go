@@ -34,40 +34,7 @@ func (a *app) shipCommand() *cobra.Command {
 				return usageError("give one of PATH, --image, --build and --commit")
 			}
 			request.Key = key
-			view := a.newProgress()
-			defer view.close()
-
-			var (
-				rollout     *api.Rollout
-				publication *publish.Publication
-				err         error
-			)
-			if request.Build == "" && request.Commit == "" {
-				defer program.cleanUp()
-				if publication, err = a.register(ctx, a.client, request.Service, args, &program, view); err != nil {
-					return err
-				}
-				request.Build = publication.Build
-			}
-
-			// Hosts can fetch a build while it is being uploaded, so the upload and the rollout start together.
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			uploaded := make(chan error, 1)
-			if publication == nil {
-				uploaded <- nil
-			} else {
-				go func() { uploaded <- uploadForRollout(ctx, publication, view) }()
-			}
-			if rollout, err = a.client.StartRollout(ctx, &request); err != nil {
-				return orderError(err, key)
-			}
-			view.begin(rollout)
-			// The saved member list may be out of date, so refresh it before warning.
-			if a.missingServers() != "" && a.client.RefreshMemberList(ctx) == nil && a.missingServers() != "" {
-				view.line("Warning: %s.", a.missingServers())
-			}
-			return a.follow(ctx, rollout, uploaded, detach, view)
+			return a.ship(ctx, &request, args, &program, detach)
 		})
 	a.serviceFlag(c, &request.Service, "the `service` to roll out")
 	program.addTo(c)
@@ -77,6 +44,44 @@ func (a *app) shipCommand() *cobra.Command {
 	c.Flags().BoolVar(&request.DespiteFreeze, "despite-freeze", false, "go ahead although the service is frozen")
 	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once the stores have the build, without waiting for the rollout to end")
 	return required(c, "service")
+}
+
+// ship starts a rollout and follows it. Unless the request names a build or a commit, it uploads the program meanwhile.
+func (a *app) ship(ctx context.Context, request *api.StartRolloutRequest, args []string, program *programFlags, detach bool) error {
+	view := a.newProgress()
+	defer view.close()
+
+	var (
+		rollout     *api.Rollout
+		publication *publish.Publication
+		err         error
+	)
+	if request.Build == "" && request.Commit == "" {
+		defer program.cleanUp()
+		if publication, err = a.register(ctx, a.client, request.Service, args, program, view); err != nil {
+			return err
+		}
+		request.Build = publication.Build
+	}
+
+	// Hosts can fetch a build while it is being uploaded, so the upload and the rollout start together.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	uploaded := make(chan error, 1)
+	if publication == nil {
+		uploaded <- nil
+	} else {
+		go func() { uploaded <- uploadForRollout(ctx, publication, view) }()
+	}
+	if rollout, err = a.client.StartRollout(ctx, request); err != nil {
+		return orderError(err, request.Key)
+	}
+	view.begin(rollout)
+	// The saved member list may be out of date, so refresh it before warning.
+	if a.missingServers() != "" && a.client.RefreshMemberList(ctx) == nil && a.missingServers() != "" {
+		view.line("Warning: %s.", a.missingServers())
+	}
+	return a.follow(ctx, rollout, uploaded, detach, view)
 }
 
 // missingServers says which servers must still be enrolled before any rollout can succeed, or is empty.

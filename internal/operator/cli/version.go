@@ -28,6 +28,9 @@ var formatOneFolders = []string{"raft", "witness", "services", "builds"}
 // release is the version of a packaged binary. deploy/debian/build sets it through the linker.
 var release string
 
+// Version returns the version of this binary.
+func Version() string { return version() }
+
 func version() string {
 	if info, ok := debug.ReadBuildInfo(); ok {
 		return cmp.Or(release, info.Main.Version, "unknown")

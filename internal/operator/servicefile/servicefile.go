@@ -64,7 +64,9 @@ func Parse(filename string, text []byte) (*api.Service, error) {
 	// Check the rules only if every value could be read: an unreadable one would be reported a second time, as missing.
 	if len(r.problems) == 0 {
 		fleet.FillDefaults(s)
-		if err := fleet.CheckService(s); err != nil {
+		if s.Name == fleet.AgentService {
+			r.problems = append(r.problems, problem{r.lineOfSubject("name "), "name " + s.Name + " is reserved for `fleetwave upgrade`: choose another"})
+		} else if err := fleet.CheckService(s); err != nil {
 			for message := range strings.SplitSeq(err.Error(), "\n") {
 				r.problems = append(r.problems, problem{r.lineOfSubject(message), message})
 			}

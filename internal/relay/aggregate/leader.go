@@ -37,6 +37,7 @@ type Leader struct {
 	// What has changed since the last summary.
 	change         urgency
 	presentChanged bool
+	factsChanged   bool // those about the hosts themselves
 	changed        map[*service]bool
 	summarisedAt   time.Duration
 	nextSummary    time.Duration
@@ -50,7 +51,7 @@ type Leader struct {
 // Link adds a session. Nothing is sent on it before the leader's first message, which brings the goals that summaries
 // depend on.
 func (r *Relay) Link() *Leader {
-	l := &Leader{change: urgent, presentChanged: true, changed: map[*service]bool{}}
+	l := &Leader{change: urgent, presentChanged: true, factsChanged: len(r.hostFacts.facts) > 0, changed: map[*service]bool{}}
 	for _, s := range r.services {
 		l.changed[s] = true
 	}
@@ -168,7 +169,10 @@ func (r *Relay) summarise(l *Leader) *api.Summary {
 			summary.Aggregates = append(summary.Aggregates, s.sum.aggregate(s.goal))
 		}
 	}
-	l.change, l.presentChanged = none, false
+	if l.factsChanged {
+		summary.Aggregates = append(summary.Aggregates, r.hostFacts.aggregate(&api.Goal{}))
+	}
+	l.change, l.presentChanged, l.factsChanged = none, false, false
 	clear(l.changed)
 	return summary
 }

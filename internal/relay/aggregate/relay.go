@@ -43,6 +43,7 @@ type Relay struct {
 	connected *roaring.Bitmap
 	present   *roaring.Bitmap // connected, with a fresh report
 	woken     []*Host
+	hostFacts sum // what the present hosts say about themselves
 
 	leaders []*Leader
 	term    uint64 // the highest term of any leader so far
@@ -76,6 +77,7 @@ func New(open Opener) *Relay {
 		serviceNamed: map[string]*service{},
 		fleet:        directory{absent: roaring.New()},
 		hosts:        map[uint32]*Host{},
+		hostFacts:    newSum(),
 		connected:    roaring.New(),
 		present:      roaring.New(),
 	}

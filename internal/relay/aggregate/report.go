@@ -34,7 +34,7 @@ func checkReport(report *api.Report) error {
 	if len(report.Services) > maxServices {
 		return fmt.Errorf("its report has %d services, and the limit is %d", len(report.Services), maxServices)
 	}
-	for _, s := range report.Services {
+	for _, s := range append([]*api.ServiceReport{{Facts: report.Facts}}, report.Services...) {
 		if len(s.Facts) > maxFacts || len(s.Flows) > maxFlows {
 			return fmt.Errorf("its report on %.128q has %d facts and %d flows, and the limits are %d and %d",
 				s.Service, len(s.Facts), len(s.Flows), maxFacts, maxFlows)
@@ -68,6 +68,11 @@ func (r *Relay) count(h *Host, report *api.Report) {
 		r.present.Flip(uint64(h.node.Number), uint64(h.node.Number)+1)
 		for _, l := range r.leaders {
 			l.presentChanged, l.change = true, urgent
+		}
+	}
+	if r.hostFacts.replace(h.node, &api.ServiceReport{Facts: h.report.GetFacts()}, &api.ServiceReport{Facts: report.GetFacts()}) != none {
+		for _, l := range r.leaders {
+			l.factsChanged, l.change = true, max(l.change, routine)
 		}
 	}
 	h.report = report

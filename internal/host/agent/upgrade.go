@@ -1,0 +1,360 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/launcher"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+const (
+	// proveWithin is how long a new agent has to reach a relay and get a permit. It allows for a dead relay and a failover.
+	proveWithin = 30 * time.Second
+	// A new agent that got no permit is blamed only if the old one hears a leader for heardFor, within listenFor of its return.
+	heardFor, listenFor = 3 * time.Second, 10 * time.Second
+	// keptConfirmed is how many agents a host can go back to, besides the installed one.
+	keptConfirmed = 2
+)
+
+// An upgrader is the Supervisor of fleet.AgentService, whose program is the agent itself. So the decisions about verifying,
+// permits, failures and falling back are package reconcile's, as for any service. The steps mean this:
+//
+//   - To start a release is to copy its binary to where the launcher finds it. It is then ready, although nothing runs yet.
+//   - To switch to it is to hand over to that binary, which is on trial until its rollout has succeeded.
+//   - An agent on trial begins by showing itself as ready, and the one before it as still serving. So it is switched to once more,
+//     which takes a permit, and proves that it reaches a relay and the leader.
+//
+// One goroutine does all the work.
+type upgrader struct {
+	folder launcher.Folder
+	link   *launcher.Link
+	log    *slog.Logger
+	// hearsLeader reports whether the host's relay hears a leader.
+	hearsLeader func() bool
+
+	orders chan *api.SupervisorOrder
+	goals  chan *api.Goal
+
+	record launcher.Record
+	goal   *api.Goal
+	// self is this process. It is among the programs, unless the goal assigns nothing.
+	self     *agentProgram
+	programs []*agentProgram
+}
+
+// An agentProgram is a binary of the agent, as a program of fleet.AgentService.
+type agentProgram struct {
+	*api.Program
+	binary launcher.Agent
+}
+
+// programOf is the reverse of agent. An installed agent that no rollout has brought has a release that no goal names.
+func programOf(a launcher.Agent) *agentProgram {
+	p := &agentProgram{Program: new(api.Program), binary: a}
+	if proto.Unmarshal(a.Program, p.Program) != nil || p.Release == nil {
+		p.Program = &api.Program{Id: 1, Release: &api.Release{Id: "installed"}}
+	}
+	return p
+}
+
+func (p *agentProgram) agent() launcher.Agent {
+	a := p.binary
+	a.Program, _ = proto.Marshal(&api.Program{Id: p.Id, Release: p.Release, StartedNs: p.StartedNs, ReadyNs: p.ReadyNs})
+	return a
+}
+
+func (p *agentProgram) is(a launcher.Agent) bool { return programOf(a).Release.Id == p.Release.Id }
+
+func (p *agentProgram) serve() {
+	p.Phase, p.Healthy, p.HealthySinceNs = api.Program_PHASE_SERVING, true, int64(clock.Boot())
+}
+
+func (p *agentProgram) fail(fault api.Program_Fault, why string) {
+	p.Phase, p.Fault, p.Why, p.FaultNs = api.Program_PHASE_ENDED, fault, why, int64(clock.Boot())
+}
+
+func newUpgrader(dataDir string, link *launcher.Link, hearsLeader func() bool, log *slog.Logger) *upgrader {
+	const maxQueuedOrders = 256
+	return &upgrader{
+		folder: launcher.FolderIn(dataDir), link: link, hearsLeader: hearsLeader, log: log.With("service", fleet.AgentService),
+		orders: make(chan *api.SupervisorOrder, maxQueuedOrders), goals: make(chan *api.Goal, 1),
+	}
+}
+
+func (u *upgrader) Send(order *api.SupervisorOrder) { wait.SendLatest(u.orders, order) }
+
+// run carries out orders until the context ends, or until this agent is replaced.
+func (u *upgrader) run(ctx context.Context, tell func(*api.SupervisorState)) {
+	u.begin(ctx)
+	for done := uint64(0); ; {
+		u.confirm()
+		state := &api.SupervisorState{Done: done, AtNs: int64(clock.Boot())}
+		for _, p := range u.programs {
+			state.Programs = append(state.Programs, proto.CloneOf(p.Program))
+		}
+		tell(state)
+
+		select {
+		case <-ctx.Done():
+			return
+		case u.goal = <-u.goals:
+		case order := <-u.orders:
+			done = order.Number
+			u.carryOut(ctx, order)
+		}
+	}
+}
+
+// begin works out the programs from the record, and from what the launcher has said.
+func (u *upgrader) begin(ctx context.Context) {
+	u.record, u.self = u.folder.Read(), programOf(u.link.Agent)
+	if u.link.OnTrial {
+		before := programOf(u.fallback())
+		before.Id, u.self.Phase = u.self.Id-1, api.Program_PHASE_READY
+		before.serve()
+		u.programs = []*agentProgram{before, u.self}
+		return
+	}
+
+	onTrial := u.record.OnTrial
+	for _, f := range u.link.Failures {
+		p := programOf(f.Agent)
+		wasOnTrial := onTrial != nil && p.is(*onTrial)
+		switch {
+		case f.NotStarted:
+			p.fail(api.Program_FAULT_HOST, f.Why)
+		case f.Unproved && !u.listenForLeader(ctx):
+			p.fail(api.Program_FAULT_HOST, f.Why+", but nor did the agent before it")
+		case wasOnTrial:
+			p.fail(api.Program_FAULT_NEVER_READY, f.Why) // After this fault a host does not try again.
+		default:
+			p.fail(api.Program_FAULT_CRASHED, f.Why)
+		}
+		if wasOnTrial {
+			onTrial = nil
+		} else {
+			p.Id = uint64(clock.Boot()) // A confirmed agent has had the same id at each of its starts.
+		}
+		u.programs = append(u.programs, p)
+	}
+	if onTrial != nil {
+		// The agent may itself be what took the machine down, so this is excused only a few times.
+		p := programOf(*onTrial)
+		p.fail(api.Program_FAULT_HOST, "was on trial when the host or its launcher was restarted")
+		p.Ran, u.programs = true, append(u.programs, p)
+	}
+	u.self.Id, u.self.StartedNs, u.self.ReadyNs = uint64(clock.Boot())+1, int64(clock.Boot()), int64(clock.Boot())
+	u.self.serve()
+	u.programs = append(u.programs, u.self)
+}
+
+// listenForLeader is the control for an agent that got no permit: it reports whether the control plane can be reached at all.
+func (u *upgrader) listenForLeader(ctx context.Context) bool {
+	const period = 100 * time.Millisecond
+	var heard time.Duration
+	for waited := period; waited < listenFor && heard < heardFor && wait.Sleep(ctx, period); waited += period {
+		if heard += period; !u.hearsLeader() {
+			heard = 0
+		}
+	}
+	return heard >= heardFor
+}
+
+// fallback is the agent that the launcher would start if this one, being on trial, failed.
+func (u *upgrader) fallback() launcher.Agent {
+	return append(slices.Clone(u.record.Confirmed), launcher.Agent{})[0].Given(u.link.Installed)
+}
+
+func (u *upgrader) carryOut(ctx context.Context, order *api.SupervisorOrder) {
+	find := func(id uint64) int {
+		return slices.IndexFunc(u.programs, func(p *agentProgram) bool { return p.Id == id })
+	}
+	if start := order.GetStart(); start != nil {
+		u.start(ctx, start)
+	} else if i := find(order.GetSwitch().GetProgram()); i >= 0 && order.GetSwitch() != nil {
+		u.switchTo(u.programs[i], time.Duration(order.GetSwitch().ByNs))
+	} else if i := find(order.GetStop()); i >= 0 && order.GetStop() != 0 {
+		u.stop(u.programs[i])
+	}
+}
+
+func (u *upgrader) start(ctx context.Context, start *api.StartProgram) {
+	if len(u.programs) == 0 {
+		u.programs = append(u.programs, u.self)
+	}
+	p := &agentProgram{Program: &api.Program{Id: start.Program, Release: start.Release, StartedNs: int64(clock.Boot())}}
+	u.programs = append(u.programs, p)
+	var err error
+	if p.binary, err = u.binaryIn(start.Dir); err != nil {
+		p.fail(api.Program_FAULT_HOST, "was not started: "+err.Error())
+		return
+	}
+	if p.binary.SHA256 != u.self.binary.SHA256 {
+		// The hand-over needs most of a permit's life, so this one is left to end.
+		wait.Sleep(ctx, time.Duration(start.ByNs)-fleet.PermitMargin-clock.Boot())
+	}
+	p.Phase, p.ReadyNs = api.Program_PHASE_READY, int64(clock.Boot())
+}
+
+// binaryIn returns the agent that a verified build means for this host, and makes sure that the launcher can start it.
+func (u *upgrader) binaryIn(dir string) (a launcher.Agent, err error) {
+	installed := a.Given(u.link.Installed)
+	if _, err := os.Stat(dir); err != nil {
+		return a, err
+	}
+	version, err := os.ReadFile(filepath.Join(dir, fleet.AgentVersionFile))
+	if a.Version = strings.TrimSpace(string(version)); errors.Is(err, fs.ErrNotExist) || err == nil && fleet.IsNewer(installed.Version, a.Version) {
+		return installed, nil
+	} else if err != nil {
+		return a, err
+	}
+	if a.SHA256, err = u.folder.Add(filepath.Join(dir, fleet.AgentBinary(runtime.GOARCH))); errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("it has no binary for %s", runtime.GOARCH)
+	}
+	return a, err
+}
+
+func (u *upgrader) switchTo(p *agentProgram, permitEnds time.Duration) {
+	if clock.Boot() >= permitEnds {
+		return
+	}
+	if p.binary.SHA256 == u.self.binary.SHA256 {
+		u.programs = slices.DeleteFunc(u.programs, func(old *agentProgram) bool { return old.Phase == api.Program_PHASE_SERVING })
+		u.self = p
+		p.serve()
+		u.link.Proved()
+		return
+	}
+
+	handover, record := launcher.Handover{To: p.agent(), PermitEnds: permitEnds}, u.record
+	var err error
+	if i := slices.IndexFunc(record.Confirmed, p.is); i >= 0 {
+		// Going back needs no trial, and a full disk must not prevent it.
+		u.writeOrWarn(launcher.Record{Confirmed: record.Confirmed[i:]})
+	} else {
+		handover.ProveWithin, record.OnTrial = proveWithin, &handover.To
+		err = u.write(record)
+	}
+	if err == nil {
+		err = u.handOver(handover)
+	}
+	p.fail(api.Program_FAULT_HOST, "was not started: "+err.Error())
+}
+
+// stop forgets a program. If that is this agent, its rollout has ended before it proved itself, or the service has been deleted.
+func (u *upgrader) stop(p *agentProgram) {
+	u.programs = slices.DeleteFunc(u.programs, func(other *agentProgram) bool { return other == p })
+	record := u.record
+	if record.OnTrial != nil && p.is(*record.OnTrial) {
+		record.OnTrial = nil
+	}
+	if p == u.self && p.Phase == api.Program_PHASE_SERVING {
+		record = launcher.Record{}
+	}
+	u.writeOrWarn(record)
+	if p != u.self {
+		return
+	}
+	back := programOf(u.fallback())
+	if back.binary.SHA256 != p.binary.SHA256 || p.Phase == api.Program_PHASE_READY {
+		u.log.Error("cannot go back to the agent before this one", "error", u.handOver(launcher.Handover{To: back.binary}))
+	}
+	u.self = back
+	back.serve()
+}
+
+func (u *upgrader) handOver(h launcher.Handover) error {
+	u.log.Info("handing over to another agent", "version", h.To.Version)
+	return u.link.HandOver(h)
+}
+
+// confirm brings the record into line with the goal. It confirms this agent once its release has succeeded, and takes out those
+// that have been withdrawn, so that no reboot starts them.
+func (u *upgrader) confirm() {
+	if u.goal == nil {
+		return
+	}
+	record, stable := u.record, u.goal.Stable
+	record.Confirmed = slices.DeleteFunc(slices.Clone(record.Confirmed), func(a launcher.Agent) bool {
+		r := programOf(a).Release
+		return r.Sequence > stable.GetSequence() || slices.Contains(u.goal.Withdrawn, r.Build)
+	})
+	succeeded := u.self.Release.Id == stable.GetId() || u.self.Release.Id == u.goal.Fallback.GetId()
+	if succeeded && u.self.Phase == api.Program_PHASE_SERVING && !slices.ContainsFunc(record.Confirmed, u.self.is) {
+		record.Confirmed = slices.Insert(record.Confirmed[:min(len(record.Confirmed), keptConfirmed-1)], 0, u.self.agent())
+		if record.OnTrial != nil && u.self.is(*record.OnTrial) {
+			record.OnTrial = nil
+		}
+	}
+	u.writeOrWarn(record)
+}
+
+func (u *upgrader) writeOrWarn(record launcher.Record) {
+	if err := u.write(record); err != nil {
+		u.record = record
+		u.log.Warn("cannot record which agent to start after a reboot", "error", err)
+	}
+}
+
+// write saves the record if the disk has another, and removes the binaries that are no longer needed.
+func (u *upgrader) write(record launcher.Record) error {
+	if len(record.Confirmed) == 0 {
+		record.Confirmed = nil
+	}
+	if !reflect.DeepEqual(record, u.folder.Read()) {
+		if err := u.folder.Write(record); err != nil {
+			return err
+		}
+	}
+	u.record = record
+	needed := slices.Clone(record.Confirmed)
+	for _, p := range u.programs {
+		needed = append(needed, p.binary)
+	}
+	u.folder.Keep(needed)
+	return nil
+}
+
+// upgraderMemory is a Memory that tells the upgrader of each goal of its service.
+type upgraderMemory struct {
+	Memory
+	upgrader *upgrader
+}
+
+func (m upgraderMemory) Load() ([]*api.HostMemory, error) {
+	memories, err := m.Memory.Load()
+	for _, memory := range memories {
+		m.passGoal(memory)
+	}
+	return memories, err
+}
+
+func (m upgraderMemory) Save(service string, memory *api.HostMemory) error {
+	if service == fleet.AgentService {
+		m.passGoal(memory)
+	}
+	return m.Memory.Save(service, memory)
+}
+
+// passGoal need not check the signature, since a goal is saved only after that has been done.
+func (m upgraderMemory) passGoal(memory *api.HostMemory) {
+	if goal := new(api.Goal); proto.Unmarshal(memory.Goal.GetBody(), goal) == nil && goal.Service == fleet.AgentService {
+		wait.SendLatest(m.upgrader.goals, goal)
+	}
+}

@@ -1,0 +1,245 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+)
+
+func (a *app) upgradeCommand() *cobra.Command {
+	var (
+		request = api.StartRolloutRequest{Service: fleet.AgentService, IfIdle: true}
+		waves   []float64
+		bake    time.Duration
+		detach  bool
+	)
+	c := a.order("upgrade BINARY...", "Roll out a new agent to every host, with one binary for each kind of processor",
+		func(ctx context.Context, key string, paths []string) error {
+			spec := fleet.AgentSpec(waves, bake)
+			fleet.FillDefaults(spec)
+			if err := fleet.CheckService(spec); err != nil {
+				return usageError("%s", strings.ReplaceAll(err.Error(), "rollout.", "--"))
+			}
+			scratch, err := os.MkdirTemp("", "fleetwave-upgrade")
+			if err != nil {
+				return err
+			}
+			defer os.RemoveAll(scratch)
+			build := filepath.Join(scratch, "agent")
+			binaries, err := gather(paths, build)
+			if err == nil {
+				err = a.checkUpgrade(ctx, binaries)
+			}
+			if err == nil {
+				err = a.recordInstalledAgents(ctx, filepath.Join(scratch, "installed"))
+			}
+			if err == nil {
+				_, err = a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key + "-waves", Service: spec})
+			}
+			if err != nil {
+				return refusedError(err)
+			}
+			request.Key = key
+			return a.ship(ctx, &request, []string{build}, &programFlags{}, detach)
+		})
+	c.Flags().Float64SliceVar(&waves, "waves", []float64{1, 10, 100}, "the `percentages` of hosts that each wave reaches, ending in 100")
+	c.Flags().Lookup("waves").DefValue = "1,10,100"
+	c.Flags().DurationVar(&bake, "bake", time.Minute, "how long the new agents of each wave must stay healthy")
+	c.Flags().BoolVar(&request.DespiteFreeze, "despite-freeze", false, "go ahead although upgrades are frozen, as they are after a rollback")
+	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once the stores have the binaries, without waiting for the rollout to end")
+	return c
+}
+
+// gather checks that the files are one version of Fleetwave for different processors, and makes a build of them in a new folder.
+func gather(paths []string, dir string) (binaries []binary, err error) {
+	if err := os.Mkdir(dir, 0o755); err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		b, err := inspect(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, other := range binaries {
+			if other.processor == b.processor {
+				return nil, fmt.Errorf("%s and %s are both for %s: give one binary for each kind of processor", other.path, path, b.processor)
+			} else if other.version != b.version {
+				return nil, fmt.Errorf("%s is version %s, but %s is %s", other.path, other.version, path, b.version)
+			}
+		}
+		if err := copyBinary(path, filepath.Join(dir, fleet.AgentBinary(b.processor))); err != nil {
+			return nil, err
+		}
+		binaries = append(binaries, b)
+	}
+	return binaries, os.WriteFile(filepath.Join(dir, fleet.AgentVersionFile), []byte(binaries[0].version+"\n"), 0o644)
+}
+
+func copyBinary(fromPath, toPath string) error {
+	from, err := os.Open(fromPath)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	to, err := os.OpenFile(toPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o755)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(to, from)
+	return errors.Join(err, to.Close())
+}
+
+// checkUpgrade compares the binaries with the controllers' versions and the hosts' processors.
+func (a *app) checkUpgrade(ctx context.Context, binaries []binary) error {
+	hosts, err := a.allHosts(ctx, &api.ListHostsRequest{}, 0)
+	if err != nil {
+		return err
+	}
+	version, controllers := binaries[0].version, a.id.Servers(api.Role_ROLE_CONTROLLER)
+	answers, errs := probeAll(ctx, probeTimeout, controllers, a.describeController)
+	if !slices.Contains(errs, nil) {
+		return fmt.Errorf("no controller says which version it has: %w", errs[0])
+	}
+	for i, n := range controllers {
+		if errs[i] != nil {
+			a.notef("Warning: %s does not answer. Make sure that it has version %s before it returns.", n.Name, version)
+		} else if fleet.IsNewer(version, answers[i].Version) {
+			return fmt.Errorf("version %s is newer than the controller %s, which has %s: upgrade the controllers first, by their package",
+				version, n.Name, describeVersion(answers[i].Version))
+		}
+	}
+	warnings, err := checkProcessors(binaries, hosts.Hosts)
+	for _, warning := range warnings {
+		a.notef("Warning: %s.", warning)
+	}
+	return err
+}
+
+// checkProcessors names the hosts that none of the binaries is for. They stay as they are, and count as missing from the rollout.
+func checkProcessors(binaries []binary, hosts []*api.HostStatus) (warnings []string, err error) {
+	byProcessor, counted, newer := map[string][]*api.Node{}, 0, []*api.Node(nil)
+	for _, h := range hosts {
+		if h.Node.ExcludedBecause == "" {
+			counted++
+		}
+		if h.Present {
+			byProcessor[h.Processor] = append(byProcessor[h.Processor], h.Node)
+		}
+		if fleet.IsNewer(h.AgentVersion, binaries[0].version) {
+			newer = append(newer, h.Node)
+		}
+	}
+	if !slices.ContainsFunc(binaries, func(b binary) bool { return byProcessor[b.processor] != nil }) {
+		err = fmt.Errorf("no host that is present can run %s, which is for %s", binaries[0].path, binaries[0].processor)
+	}
+	for _, b := range binaries {
+		delete(byProcessor, b.processor)
+	}
+	missing := 0
+	for _, processor := range slices.Sorted(maps.Keys(byProcessor)) {
+		nodes, what := byProcessor[processor], "none of the binaries is for "+processor+", the processor of "
+		if processor == "" {
+			what = "only a newer package can upgrade the agent of "
+		}
+		warnings = append(warnings, what+nameSome(nodes))
+		missing += len(slices.DeleteFunc(nodes, func(n *api.Node) bool { return n.ExcludedBecause != "" }))
+	}
+	if err == nil && missing > fleet.MayBeMissing(counted) {
+		err = fmt.Errorf("%d of %s cannot be upgraded, which is too many for a success: give a binary for each kind of processor, "+
+			"or see `fleetwave hosts exclude`", missing, count(counted, "host"))
+	}
+	if newer != nil {
+		warnings = append(warnings, "a newer agent runs on "+nameSome(newer)+". Where it came from the package, it stays")
+	}
+	return warnings, err
+}
+
+func nameSome(nodes []*api.Node) string {
+	var names []string
+	for _, n := range nodes[:min(len(nodes), maxMissingShown)] {
+		names = append(names, n.Name)
+	}
+	if len(nodes) > len(names) {
+		names = append(names, "and more")
+	}
+	return count(len(nodes), "host") + ": " + strings.Join(names, ", ")
+}
+
+func describeVersion(version string) string {
+	if version == "" {
+		return "an unknown version"
+	}
+	return version
+}
+
+// recordInstalledAgents comes before a fleet's first upgrade. It rolls out a build that stands for each host's installed agent, and
+// that changes nothing. The upgrade then has a good release to fall back on and to be rolled back to, like any other rollout.
+func (a *app) recordInstalledAgents(ctx context.Context, path string) error {
+	service, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: fleet.AgentService})
+	if connect.CodeOf(err) != connect.CodeNotFound && err != nil || service.GetGoal().GetStable() != nil {
+		return err
+	}
+	if _, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: client.NewKey(), Service: fleet.AgentSpec(nil, 0)}); err != nil {
+		return err
+	}
+	a.notef("This is the first upgrade, so the installed agents are first recorded as the release to go back to.")
+	if err := os.WriteFile(path, []byte("This build stands for the agent that is installed on each host.\n"), 0o644); err != nil {
+		return err
+	}
+	quiet := *a
+	quiet.stdout = io.Discard
+	request := &api.StartRolloutRequest{Key: client.NewKey(), Service: fleet.AgentService, DespiteFreeze: true}
+	if quiet.ship(ctx, request, []string{path}, &programFlags{}, false) != nil {
+		return fmt.Errorf("the installed agents could not be recorded: see `fleetwave history %s`", fleet.AgentService)
+	}
+	return nil
+}
+
+// describeVersions says which agent a host runs, and which supervisors if any of them differs.
+func describeVersions(h *api.HostStatus) string {
+	others := slices.DeleteFunc(slices.Clone(h.SupervisorVersions), func(v string) bool { return v == h.AgentVersion })
+	if len(others) == 0 {
+		return h.AgentVersion
+	}
+	return h.AgentVersion + " (supervisor " + strings.Join(others, ", ") + ")"
+}
+
+// versions reports which versions the hosts run.
+func (c *checkup) versions(leader *api.DescribeResponse) {
+	list := func(hosts map[string]uint32) string {
+		var parts []string
+		for _, version := range slices.Sorted(maps.Keys(hosts)) {
+			parts = append(parts, hostsSentence(version)+" on "+count(hosts[version], "host"))
+		}
+		return strings.Join(parts[:min(len(parts), maxProblemsShown)], ", ")
+	}
+	agents := slices.Collect(maps.Keys(leader.AgentVersions))
+	switch text := "the leader has " + describeVersion(leader.Version) + ", and agents have " + list(leader.AgentVersions); {
+	case len(agents) == 0:
+	case slices.ContainsFunc(agents, func(v string) bool { return fleet.IsNewer(v, leader.Version) }):
+		c.find(warning, "versions", "%s: upgrade the controllers, which must not be older than any agent", text)
+	case len(agents) > 1 || agents[0] != leader.Version:
+		c.find(note, "versions", "%s: see `fleetwave upgrade`", text)
+	default:
+		c.find(fine, "versions", "%s", text)
+	}
+	old := maps.Clone(leader.SupervisorVersions)
+	maps.DeleteFunc(old, func(version string, _ uint32) bool { return version == leader.Version })
+	if len(old) > 0 {
+		c.find(note, "versions", "supervisors have %s. A supervisor keeps its version until its host is rebooted or drained", list(old))
+	}
+}
