@@ -21,7 +21,7 @@ func upgradeCommand() *cobra.Command {
 	flags := addBedFlags(c)
 	var options upgrade.Options
 	c.Flags().Float64SliceVar(&options.Waves, "waves", []float64{5, 25, 100}, "the `PERCENTAGES` of the waves")
-	c.Flags().DurationVar(&options.Bake, "bake", 15*time.Second, "each wave's bake")
+	c.Flags().DurationVar(&options.Bake, "bake", 20*time.Second, "each wave's bake")
 	c.Flags().StringVar(&options.Source, "source", ".", "the repository's `DIR`, from which the agents are built")
 	c.Flags().StringVar(&options.Sound, "to", "", "the `BINARY` to upgrade to (default: the same source, with a higher version)")
 	c.RunE = func(_ *cobra.Command, args []string) error {

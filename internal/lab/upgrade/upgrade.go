@@ -9,7 +9,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -171,17 +170,18 @@ func (r *run) step(ctx context.Context, step string) (outcome string, err error)
 	defer cancel()
 	injected := r.Faults.Injected()
 	faults.Go(func() { r.inject(during, step, version) })
-	ending, err := r.rollOut(ctx, binary)
+	rollout, err := r.rollOut(ctx, binary)
 	if err != nil {
 		return "", err
 	}
 
 	hosts, starts := r.startsOf(version, r.Nodes(scenario.Host))
-	firstWave := max(2, int(math.Ceil(r.Waves[0]*float64(r.Result.Hosts)/100))) // A verdict needs two hosts.
-	outcome = fmt.Sprintf("%s (%s), with %d starts on %d hosts", ending.Outcome, ending.Reason, starts, len(hosts))
+	ending, wave := rollout.Ending, append(rollout.Waves, nil)[0]
+	firstWave := int(wave.GetSize() + min(wave.GetExtraHosts(), 1)) // Any wave may take a second host from the region of a failure.
+	outcome = fmt.Sprintf("%s in wave %d (%s), with %d starts on %d hosts", ending.Outcome, len(rollout.Waves), ending.Reason, starts, len(hosts))
 	switch {
-	case faulty && (ending.Cause != api.Cause_CAUSE_VERDICT || len(hosts) > firstWave || starts != len(hosts)):
-		return "", fmt.Errorf("want a verdict after one start on each of %d hosts at most, but got %s", firstWave, outcome)
+	case faulty && (ending.Cause != api.Cause_CAUSE_VERDICT || len(rollout.Waves) > 1 || len(hosts) > firstWave || starts != len(hosts)):
+		return "", fmt.Errorf("want a verdict in wave 1 after one start on each of %d hosts at most, but got %s", firstWave, outcome)
 	case faulty:
 		return outcome, nil
 	case ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED || starts != r.Result.Hosts+len(r.lostPower):
@@ -193,7 +193,7 @@ func (r *run) step(ctx context.Context, step string) (outcome string, err error)
 	return outcome, nil
 }
 
-func (r *run) rollOut(ctx context.Context, binary string) (*api.Ending, error) {
+func (r *run) rollOut(ctx context.Context, binary string) (*api.Rollout, error) {
 	waves := strings.ReplaceAll(strings.Trim(fmt.Sprint(r.Waves), "[]"), " ", ",")
 	out, _, err := r.Command(ctx, "upgrade", binary, "--waves", waves, "--bake", r.Bake.String(), "--detach", "--json", "--identity", r.Admin.Dir())
 	if err != nil {
@@ -210,7 +210,7 @@ func (r *run) rollOut(ctx context.Context, binary string) (*api.Ending, error) {
 		}
 		return err
 	})
-	return rollout.GetEnding(), err
+	return rollout, err
 }
 
 // startsOf reads in the launchers' logs where a version has been started, and how often.

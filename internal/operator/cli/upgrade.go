@@ -238,7 +238,9 @@ func (c *checkup) versions(leader *api.DescribeResponse) {
 		c.find(fine, "versions", "%s", text)
 	}
 	old := maps.Clone(leader.SupervisorVersions)
-	maps.DeleteFunc(old, func(version string, _ uint32) bool { return version == leader.Version })
+	maps.DeleteFunc(old, func(version string, _ uint32) bool {
+		return slices.Contains(agents, version) && !slices.ContainsFunc(agents, func(v string) bool { return fleet.IsNewer(v, version) })
+	})
 	if len(old) > 0 {
 		c.find(note, "versions", "supervisors have %s. A supervisor keeps its version until its host is rebooted or drained", list(old))
 	}

@@ -20,7 +20,10 @@ func init() { os.Setenv("COLUMNS", "10000") }
 type Fleet struct{ *dev.Fleet }
 
 // Start builds fleetwave, and starts a fleet with one host in each of three regions.
-func Start(t *testing.T) Fleet {
+func Start(t *testing.T) Fleet { return StartWith(t, Build(t, "fleetwave", t.TempDir())) }
+
+// StartWith is Start with a copy of a binary that is built already.
+func StartWith(t *testing.T, binary string) Fleet {
 	// Programs that run as nobody cannot enter a folder of t.TempDir's.
 	dir, err := os.MkdirTemp("", "fleet")
 	if err != nil {
@@ -30,8 +33,9 @@ func Start(t *testing.T) Fleet {
 	if err := os.Chmod(dir, 0o755); err != nil {
 		t.Fatal(err)
 	}
+	Run(t, "install", "-t", dir, binary)
 	fleet, err := dev.Start(t.Context(), dev.Config{
-		Dir: filepath.Join(dir, "fleet"), Program: Build(t, "fleetwave", dir), HostsPerRegion: 1, Log: slog.New(slog.DiscardHandler),
+		Dir: filepath.Join(dir, "fleet"), Program: filepath.Join(dir, filepath.Base(binary)), HostsPerRegion: 1, Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func TestAnUpgradeNamesTheHostsThatNoBinaryIsFor(t *testing.T) {
+	for _, c := range []struct {
+		given, warning, refusal string
+		excluded                bool
+	}{
+		{given: "amd64 arm64"},
+		{given: "amd64 arm64 riscv64"},
+		{given: "amd64", warning: "arm64, the processor of 1 host: small", refusal: "1 of 2 hosts cannot be upgraded"},
+		{given: "amd64", excluded: true, warning: "1 host: small"},
+		{given: "riscv64", warning: "1 host: big", refusal: "no host that is present can run"},
+	} {
+		hosts := []*api.HostStatus{
+			{Node: &api.Node{Name: "big"}, Present: true, Processor: "amd64"},
+			{Node: &api.Node{Name: "small"}, Present: true, Processor: "arm64"},
+		}
+		if c.excluded {
+			hosts[1].Node.ExcludedBecause = "it is a test"
+		}
+		var binaries []binary
+		for processor := range strings.FieldsSeq(c.given) {
+			binaries = append(binaries, binary{processor: processor})
+		}
+		warnings, err := checkProcessors(binaries, hosts)
+		if !strings.Contains(fmt.Sprint(warnings), c.warning) || (warnings == nil) != (c.warning == "") ||
+			!strings.Contains(fmt.Sprint(err), c.refusal) || (err == nil) != (c.refusal == "") {
+			t.Errorf("%+v: got %q and %v", c, warnings, err)
+		}
+	}
+}
