@@ -54,6 +54,7 @@ func TestAnUpgradeUnderARealSystemdWithARebootInTheMiddle(t *testing.T) {
 	load.Await(t, "v1")
 	fleet.Do(t, "upgrade", build("2.0.0"), "--waves", "100", "--bake", "10s", "--detach")
 	await("agent", "2.0.0 (supervisor 1.0.0)")
+	fleet.Do(t, "pause", "fleetwave-agent") // It must not succeed before the reboot.
 	lastPing := func() string { return m.do("systemctl show --value -p WatchdogTimestampMonotonic fleetwave-agent") }
 	first := lastPing()
 	eventually(t, "the launcher to tell the watchdog of the agent's progress", func() bool { return lastPing() != first })
@@ -61,6 +62,7 @@ func TestAnUpgradeUnderARealSystemdWithARebootInTheMiddle(t *testing.T) {
 		t.Error("systemd saw the agent restart")
 	}
 	reboot()
+	fleet.Do(t, "resume", "fleetwave-agent")
 	fleet.Do(t, "watch", "fleetwave-agent")
 	await("eu-west-1", "3.0.0")
 	if starts("true") != 2 || starts("false") != 0 {

@@ -13,9 +13,13 @@ import (
 // orders about it.
 const AgentService = "fleetwave-agent"
 
-// AgentVersionFile is the file in a build of AgentService that holds the version of its binaries. A build without it stands for
-// whatever agent is installed on each host, and is what the first upgrade is rolled back to.
-const AgentVersionFile = "version"
+// A build of AgentService has one of these two files.
+const (
+	// AgentVersionFile holds the version of the build's binaries.
+	AgentVersionFile = "version"
+	// AgentInstalledFile makes a build stand for whatever agent is installed on each host. The first upgrade is rolled back to one.
+	AgentInstalledFile = "installed"
+)
 
 // AgentBinary is the file in a build of AgentService that hosts with this processor run. Processors have Go's names.
 func AgentBinary(processor string) string { return "fleetwave-" + processor }

@@ -150,7 +150,7 @@ func Run(ctx context.Context, config Config) error {
 		Supervisor: func(ctx context.Context, service string, tell func(*api.SupervisorState)) Supervisor {
 			if service == fleet.AgentService && config.Launcher != nil {
 				go upgrades.run(ctx, tell)
-				return upgrades
+				return followedSupervisor{upgrades, service, programs}
 			}
 			return followedSupervisor{supervisor.Connect(ctx, filepath.Join(services, service), func(state *api.SupervisorState) {
 				programs.report(service, state)

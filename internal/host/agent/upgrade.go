@@ -215,14 +215,15 @@ func (u *upgrader) start(ctx context.Context, start *api.StartProgram) {
 // binaryIn returns the agent that a verified build means for this host, and makes sure that the launcher can start it.
 func (u *upgrader) binaryIn(dir string) (a launcher.Agent, err error) {
 	installed := a.Given(u.link.Installed)
-	if _, err := os.Stat(dir); err != nil {
-		return a, err
+	if _, err := os.Stat(filepath.Join(dir, fleet.AgentInstalledFile)); err == nil {
+		return installed, nil
 	}
 	version, err := os.ReadFile(filepath.Join(dir, fleet.AgentVersionFile))
-	if a.Version = strings.TrimSpace(string(version)); errors.Is(err, fs.ErrNotExist) || err == nil && fleet.IsNewer(installed.Version, a.Version) {
-		return installed, nil
-	} else if err != nil {
+	if err != nil {
 		return a, err
+	}
+	if a.Version = strings.TrimSpace(string(version)); fleet.IsNewer(installed.Version, a.Version) {
+		return installed, nil
 	}
 	if a.SHA256, err = u.folder.Add(filepath.Join(dir, fleet.AgentBinary(runtime.GOARCH))); errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("it has no binary for %s", runtime.GOARCH)

@@ -45,7 +45,7 @@ func (a *app) upgradeCommand() *cobra.Command {
 				err = a.checkUpgrade(ctx, binaries)
 			}
 			if err == nil {
-				err = a.recordInstalledAgents(ctx, filepath.Join(scratch, "installed"))
+				err = a.recordInstalledAgents(ctx, filepath.Join(scratch, fleet.AgentInstalledFile))
 			}
 			if err == nil {
 				_, err = a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key + "-waves", Service: spec})
@@ -143,10 +143,10 @@ func checkProcessors(binaries []binary, hosts []*api.HostStatus) (warnings []str
 			newer = append(newer, h.Node)
 		}
 	}
-	if !slices.ContainsFunc(binaries, func(b binary) bool { return byProcessor[b.processor] != nil }) {
-		err = fmt.Errorf("no host that is present can run %s, which is for %s", binaries[0].path, binaries[0].processor)
-	}
 	for _, b := range binaries {
+		if byProcessor[b.processor] == nil {
+			err = fmt.Errorf("no host that is present can run %s, which is for %s", b.path, b.processor)
+		}
 		delete(byProcessor, b.processor)
 	}
 	missing := 0

@@ -14,7 +14,7 @@ func TestAnUpgradeNamesTheHostsThatNoBinaryIsFor(t *testing.T) {
 		excluded                bool
 	}{
 		{given: "amd64 arm64"},
-		{given: "amd64 arm64 riscv64"},
+		{given: "amd64 arm64 riscv64", refusal: "which is for riscv64"},
 		{given: "amd64", warning: "arm64, the processor of 1 host: small", refusal: "1 of 2 hosts cannot be upgraded"},
 		{given: "amd64", excluded: true, warning: "1 host: small"},
 		{given: "riscv64", warning: "1 host: big", refusal: "no host that is present can run"},
