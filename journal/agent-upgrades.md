@@ -52,4 +52,16 @@ They are facts, like "holds this build", so a relay sends one set of hosts for e
 
 ## What was measured
 
-FIGURES
+`fleetwave-lab upgrade scenarios/upgrade.yaml crash hang no-connection sound rollback`: 144 hosts in 9 regions on 100 Mbit/s links, waves of 5, 25 and 100%,
+bakes of 20 s, and a binary of 57 MB. The 32 cores had other work too. Of 290,571 requests none failed, and no program changed its process id.
+
+| The agent | Hosts that started it, once each | The ending | Until every host was on the right version |
+|---|--:|---|--:|
+| crashes at once | 8 | rolled back in wave 1 | 12.6 s |
+| hangs after 10 s | 8 | rolled back in wave 1 | 34.7 s |
+| cannot connect | 8 | rolled back in wave 1 | 43.2 s |
+| is sound | 144 | succeeded on 144 | 75.4 s, of which 60 are bakes |
+| is rolled back by an admin | | | 4.3 s |
+
+These agents differ from the installed one in a few lines, so little had to be sent. A launcher has 6 MB of memory of its own, and maps 27 MB of the installed binary. The
+lab adds both to the agent's figure, which peaked at 87 MB.
