@@ -77,6 +77,16 @@ func TestGiteaShipsFortyPullRequestsAndRevertsTwo(t *testing.T) {
 			t.Errorf("the pull request for %s is %+v", bad[i], pr)
 		}
 	}
+	// If Gitea is stopped in the middle of Ann's merge, she repeats it. Nothing else may have added a commit.
+	for line := range strings.Lines(w.tryGit("log", "--first-parent", "--format=%H %s", "main")) {
+		if id, subject, _ := strings.Cut(line, " "); !slices.Contains(sound, id) && !slices.Contains(bad, id) && subject != "First light\n" {
+			t.Log("The branch also has", line)
+			if !strings.Contains(subject, "Write feature-") {
+				t.Error("Ann did not merge that")
+			}
+			w.awaitCommit(id, "live", gitea.StatusSuccess)
+		}
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if slices.IsSorted(w.published) {
