@@ -50,3 +50,9 @@ was applied, or be open to any site if that were prevented. A new name is simple
 The three client libraries take the stripped binary from 44.6 MB to 55.9: 5.0 for GitLab's and 3.8 for GitHub's. We had guessed that the linker would drop all but the six calls
 that we make. It keeps every method, because `html/template`, gRPC's tracing and Prometheus's JSON library can each look methods up by name. Calls written by hand would cost almost
 nothing, but with two forges that we cannot run, their own clients are our only check on paths and field names. One transport lies under all three, with the token, the budget and the rate limits.
+
+## Against a real Gitea
+
+The test of forty pull requests (`make test-gitea`) passed seven runs of seven, in 137 to 231 s on a busy machine. In one of them the branch had 44 commits, where 43 were expected. It had
+two pull requests for reverts and two reverts, and the test did not yet say what the other commit was. We guess that Gitea was stopped in the middle of a feature's squash, which the test then repeated.
+The test now accounts for every commit, and the four runs since have had 43.
