@@ -148,7 +148,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42, 0}
+	return file_control_proto_rawDescGZIP(), []int{44, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -204,7 +204,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53, 0}
+	return file_control_proto_rawDescGZIP(), []int{55, 0}
 }
 
 type Done struct {
@@ -2838,6 +2838,104 @@ func (x *ListCommitsResponse) GetCommits() []*Commit {
 	return nil
 }
 
+type ListCanaryRunsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The most runs to give of those that have ended.
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCanaryRunsRequest) Reset() {
+	*x = ListCanaryRunsRequest{}
+	mi := &file_control_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCanaryRunsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCanaryRunsRequest) ProtoMessage() {}
+
+func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCanaryRunsRequest.ProtoReflect.Descriptor instead.
+func (*ListCanaryRunsRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ListCanaryRunsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ListCanaryRunsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListCanaryRunsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest to end, oldest first, and then all that have not ended.
+	Runs          []*CanaryRun `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCanaryRunsResponse) Reset() {
+	*x = ListCanaryRunsResponse{}
+	mi := &file_control_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCanaryRunsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCanaryRunsResponse) ProtoMessage() {}
+
+func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCanaryRunsResponse.ProtoReflect.Descriptor instead.
+func (*ListCanaryRunsResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ListCanaryRunsResponse) GetRuns() []*CanaryRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 type ListHostsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Selector *Selector              `protobuf:"bytes,1,opt,name=selector,proto3" json:"selector,omitempty"`
@@ -2858,7 +2956,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +2968,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +2981,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -2953,7 +3051,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3063,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3076,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -3010,7 +3108,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3120,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3133,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -3098,7 +3196,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3208,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3221,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HostService) GetService() string {
@@ -3197,7 +3295,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3307,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3320,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -3276,7 +3374,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3386,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3399,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -3330,7 +3428,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3440,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3453,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -3417,7 +3515,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3527,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3540,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -3469,7 +3567,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3579,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3592,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -3520,7 +3618,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3630,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3643,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -3565,7 +3663,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3675,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3688,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -3611,7 +3709,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3623,7 +3721,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3636,7 +3734,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -3668,7 +3766,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3778,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3791,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 type DescribeResponse struct {
@@ -3726,7 +3824,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3836,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3849,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -3875,7 +3973,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +3985,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +3998,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -3922,7 +4020,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +4032,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4045,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -3980,7 +4078,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3992,7 +4090,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4005,7 +4103,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -4023,7 +4121,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4035,7 +4133,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4048,7 +4146,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 type BackupPart struct {
@@ -4062,7 +4160,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4074,7 +4172,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4087,7 +4185,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -4114,7 +4212,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4224,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4237,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -4160,7 +4258,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4172,7 +4270,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4185,7 +4283,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -4220,7 +4318,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4232,7 +4330,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4245,7 +4343,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -4275,7 +4373,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4287,7 +4385,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4300,7 +4398,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -4376,7 +4474,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4486,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4499,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -4619,7 +4717,7 @@ type ServiceHealth struct {
 
 func (x *ServiceHealth) Reset() {
 	*x = ServiceHealth{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4729,7 @@ func (x *ServiceHealth) String() string {
 func (*ServiceHealth) ProtoMessage() {}
 
 func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4742,7 @@ func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
 func (*ServiceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ServiceHealth) GetHosts() uint32 {
@@ -4700,7 +4798,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4712,7 +4810,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4823,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -4758,7 +4856,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4770,7 +4868,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4783,7 +4881,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StageStatus) GetName() string {
@@ -4848,7 +4946,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4860,7 +4958,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4873,7 +4971,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -4952,7 +5050,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4964,7 +5062,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4977,7 +5075,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -5023,7 +5121,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5035,7 +5133,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5048,7 +5146,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -5095,7 +5193,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5107,7 +5205,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5120,7 +5218,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -5184,7 +5282,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5196,7 +5294,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5209,7 +5307,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -5250,7 +5348,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5262,7 +5360,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5275,7 +5373,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -5310,7 +5408,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5322,7 +5420,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5335,7 +5433,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Flow) GetBuild() string {
@@ -5400,7 +5498,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5412,7 +5510,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5425,7 +5523,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -5459,7 +5557,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5471,7 +5569,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5484,7 +5582,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -5507,7 +5605,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5519,7 +5617,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5532,7 +5630,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -5564,7 +5662,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5576,7 +5674,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5589,7 +5687,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 type GetRosterRequest struct {
@@ -5600,7 +5698,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5612,7 +5710,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5625,7 +5723,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 type ObserveCommitsRequest struct {
@@ -5643,7 +5741,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5655,7 +5753,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5668,7 +5766,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -5718,7 +5816,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5730,7 +5828,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5743,7 +5841,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -5778,7 +5876,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5790,7 +5888,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5803,7 +5901,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -5853,7 +5951,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5865,7 +5963,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5878,7 +5976,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Change) GetCommit() string {
@@ -5903,7 +6001,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5915,7 +6013,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5928,7 +6026,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 // A culprit to revert. It is empty if there is none.
@@ -5949,7 +6047,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5961,7 +6059,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5974,7 +6072,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -6034,7 +6132,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6046,7 +6144,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6059,7 +6157,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -6113,7 +6211,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6125,7 +6223,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6138,7 +6236,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -6189,7 +6287,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6201,7 +6299,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6214,7 +6312,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -6257,7 +6355,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6269,7 +6367,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6282,7 +6380,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -6579,7 +6677,12 @@ const file_control_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06newest\x18\x04 \x01(\bR\x06newest\"E\n" +
 	"\x13ListCommitsResponse\x12.\n" +
-	"\acommits\x18\x01 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\"\xad\x02\n" +
+	"\acommits\x18\x01 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\"G\n" +
+	"\x15ListCanaryRunsRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"E\n" +
+	"\x16ListCanaryRunsResponse\x12+\n" +
+	"\x04runs\x18\x01 \x03(\v2\x17.fleetwave.v1.CanaryRunR\x04runs\"\xad\x02\n" +
 	"\x10ListHostsRequest\x122\n" +
 	"\bselector\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\bselector\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12#\n" +
@@ -6891,7 +6994,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"built_from\x18\x16 \x01(\tR\tbuiltFrom\x12\x18\n" +
 	"\acontrol\x18\x17 \x01(\tR\acontrol\x12'\n" +
-	"\x0fcontrol_failure\x18\x18 \x01(\tR\x0econtrolFailure2\x9d\x15\n" +
+	"\x0fcontrol_failure\x18\x18 \x01(\tR\x0econtrolFailure2\xfa\x15\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -6914,7 +7017,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05Steer\x12\x1a.fleetwave.v1.SteerRequest\x1a\x15.fleetwave.v1.Rollout\x12>\n" +
 	"\aApprove\x12\x1c.fleetwave.v1.ApproveRequest\x1a\x15.fleetwave.v1.Rollout\x12L\n" +
 	"\tGetCommit\x12\x1e.fleetwave.v1.GetCommitRequest\x1a\x1f.fleetwave.v1.GetCommitResponse\x12R\n" +
-	"\vListCommits\x12 .fleetwave.v1.ListCommitsRequest\x1a!.fleetwave.v1.ListCommitsResponse\x12;\n" +
+	"\vListCommits\x12 .fleetwave.v1.ListCommitsRequest\x1a!.fleetwave.v1.ListCommitsResponse\x12[\n" +
+	"\x0eListCanaryRuns\x12#.fleetwave.v1.ListCanaryRunsRequest\x1a$.fleetwave.v1.ListCanaryRunsResponse\x12;\n" +
 	"\aRebuild\x12\x1c.fleetwave.v1.RebuildRequest\x1a\x12.fleetwave.v1.Done\x12;\n" +
 	"\aPublish\x12\x1c.fleetwave.v1.PublishRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListHosts\x12\x1e.fleetwave.v1.ListHostsRequest\x1a\x1f.fleetwave.v1.ListHostsResponse\x12A\n" +
@@ -6969,7 +7073,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -7012,273 +7116,278 @@ var file_control_proto_goTypes = []any{
 	(*RebuildRequest)(nil),              // 38: fleetwave.v1.RebuildRequest
 	(*ListCommitsRequest)(nil),          // 39: fleetwave.v1.ListCommitsRequest
 	(*ListCommitsResponse)(nil),         // 40: fleetwave.v1.ListCommitsResponse
-	(*ListHostsRequest)(nil),            // 41: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 42: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 43: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 44: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 45: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 46: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 47: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 48: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 49: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 50: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 51: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 52: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 53: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 54: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 55: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 56: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 57: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 58: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 59: fleetwave.v1.BackupPart
-	(*RestoreResponse)(nil),             // 60: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 61: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 62: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 63: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 64: fleetwave.v1.ServiceStatus
-	(*ServiceHealth)(nil),               // 65: fleetwave.v1.ServiceHealth
-	(*SomeHosts)(nil),                   // 66: fleetwave.v1.SomeHosts
-	(*StageStatus)(nil),                 // 67: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 68: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 69: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 70: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 71: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 72: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 73: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 74: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 75: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 76: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 77: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 78: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 79: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 80: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 81: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 82: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 83: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 84: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 85: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 86: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 87: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 88: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 89: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 90: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 91: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 92: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 93: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 94: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 95: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	(*Service)(nil),                     // 96: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 97: fleetwave.v1.Stamp
-	(*Selector)(nil),                    // 98: fleetwave.v1.Selector
-	(*Release)(nil),                     // 99: fleetwave.v1.Release
-	(*Stage)(nil),                       // 100: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 101: fleetwave.v1.Signed
-	(*Node)(nil),                        // 102: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 103: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 104: fleetwave.v1.Commit
-	(Role)(0),                           // 105: fleetwave.v1.Role
-	(*Limits)(nil),                      // 106: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 107: fleetwave.v1.Incident
-	(*CanaryRun)(nil),                   // 108: fleetwave.v1.CanaryRun
-	(*Proposal)(nil),                    // 109: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 110: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 111: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 112: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 113: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 114: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 115: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 116: fleetwave.v1.ListProvidersResponse
+	(*ListCanaryRunsRequest)(nil),       // 41: fleetwave.v1.ListCanaryRunsRequest
+	(*ListCanaryRunsResponse)(nil),      // 42: fleetwave.v1.ListCanaryRunsResponse
+	(*ListHostsRequest)(nil),            // 43: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 44: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 45: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 46: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 47: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 48: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 49: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 50: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 51: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 52: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 53: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 54: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 55: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 56: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 57: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 58: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 59: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 60: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 61: fleetwave.v1.BackupPart
+	(*RestoreResponse)(nil),             // 62: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 63: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 64: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 65: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 66: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 67: fleetwave.v1.ServiceHealth
+	(*SomeHosts)(nil),                   // 68: fleetwave.v1.SomeHosts
+	(*StageStatus)(nil),                 // 69: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 70: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 71: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 72: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 73: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 74: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 75: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 76: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 77: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 78: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 79: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 80: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 81: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 82: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 83: fleetwave.v1.ClaimCommitRequest
+	(*ClaimCommitResponse)(nil),         // 84: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 85: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 86: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 87: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 88: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 89: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 90: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 91: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 92: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 93: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 94: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 95: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 96: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 97: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	(*Service)(nil),                     // 98: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 99: fleetwave.v1.Stamp
+	(*Selector)(nil),                    // 100: fleetwave.v1.Selector
+	(*Release)(nil),                     // 101: fleetwave.v1.Release
+	(*Stage)(nil),                       // 102: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 103: fleetwave.v1.Signed
+	(*Node)(nil),                        // 104: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 105: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 106: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 107: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 108: fleetwave.v1.Role
+	(*Limits)(nil),                      // 109: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 110: fleetwave.v1.Incident
+	(*Proposal)(nil),                    // 111: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 112: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 113: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 114: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 115: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 116: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 117: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 118: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	96,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	98,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	97,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	99,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	90,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	96,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	92,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	98,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	67,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	69,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	98,  // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	99,  // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	99,  // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	99,  // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	100, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	100, // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	101, // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	101, // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	101, // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	102, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	16,  // 16: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	101, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	102, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	103, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	103, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	104, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	105, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 20: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	104, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	106, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	35,  // 22: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	104, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	106, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	36,  // 24: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	104, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	98,  // 26: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	43,  // 27: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	102, // 28: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	44,  // 29: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 30: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	91,  // 31: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	105, // 32: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	98,  // 33: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	106, // 34: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	52,  // 35: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	97,  // 36: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	102, // 37: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	92,  // 38: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	93,  // 39: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	2,   // 40: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	102, // 41: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	64,  // 42: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	97,  // 43: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	103, // 44: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	71,  // 45: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	72,  // 46: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	74,  // 47: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	19,  // 48: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	70,  // 49: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	69,  // 50: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	104, // 51: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	104, // 52: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	107, // 53: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	67,  // 54: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	65,  // 55: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	66,  // 56: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	66,  // 57: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	66,  // 58: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	68,  // 59: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	97,  // 60: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	108, // 61: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	71,  // 62: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	74,  // 63: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	73,  // 64: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	71,  // 65: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	102, // 66: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	101, // 67: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	104, // 68: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	94,  // 69: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	95,  // 70: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	96,  // 71: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	104, // 72: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	83,  // 73: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	96,  // 74: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	83,  // 75: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	109, // 76: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	109, // 77: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	4,   // 78: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 79: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 80: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 81: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 82: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 83: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 84: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 85: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 86: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 87: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 88: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 89: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 90: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 91: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 92: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 93: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 94: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 95: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 96: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	39,  // 97: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	38,  // 98: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	37,  // 99: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	41,  // 100: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	45,  // 101: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	47,  // 102: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	46,  // 103: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	110, // 104: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	111, // 105: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	49,  // 106: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	50,  // 107: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	56,  // 108: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	58,  // 109: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	57,  // 110: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	57,  // 111: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	53,  // 112: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	55,  // 113: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	59,  // 114: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	61,  // 115: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	62,  // 116: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	62,  // 117: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	75,  // 118: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	112, // 119: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	113, // 120: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	76,  // 121: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	79,  // 122: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 123: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	78,  // 124: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	80,  // 125: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	81,  // 126: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	87,  // 127: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	89,  // 128: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	84,  // 129: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	86,  // 130: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 131: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 132: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 133: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 134: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 135: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 136: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 137: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 138: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 139: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 140: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	114, // 141: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	103, // 142: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	103, // 143: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 144: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	103, // 145: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 146: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	103, // 147: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	103, // 148: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 149: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	40,  // 150: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	3,   // 151: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 152: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	42,  // 153: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	102, // 154: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	48,  // 155: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 156: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 157: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	115, // 158: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 159: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	51,  // 160: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 161: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	59,  // 162: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 163: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 164: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	54,  // 165: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 166: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	60,  // 167: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 168: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	63,  // 169: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	63,  // 170: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	77,  // 171: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	116, // 172: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	77,  // 173: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	77,  // 174: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	101, // 175: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 176: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 177: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 178: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	82,  // 179: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	88,  // 180: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 181: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	85,  // 182: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 183: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	131, // [131:184] is the sub-list for method output_type
-	78,  // [78:131] is the sub-list for method input_type
-	78,  // [78:78] is the sub-list for extension type_name
-	78,  // [78:78] is the sub-list for extension extendee
-	0,   // [0:78] is the sub-list for field type_name
+	106, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	107, // 26: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	100, // 27: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	45,  // 28: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	104, // 29: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	46,  // 30: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 31: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	93,  // 32: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	108, // 33: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	100, // 34: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	109, // 35: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	54,  // 36: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	99,  // 37: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	104, // 38: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	94,  // 39: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	95,  // 40: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	2,   // 41: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	104, // 42: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	66,  // 43: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	99,  // 44: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	105, // 45: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	73,  // 46: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	74,  // 47: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	76,  // 48: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	19,  // 49: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	72,  // 50: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	71,  // 51: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	106, // 52: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	106, // 53: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	110, // 54: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	69,  // 55: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	67,  // 56: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	68,  // 57: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	68,  // 58: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	68,  // 59: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	70,  // 60: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	99,  // 61: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	107, // 62: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	73,  // 63: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	76,  // 64: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	75,  // 65: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	73,  // 66: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	104, // 67: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	103, // 68: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	106, // 69: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	96,  // 70: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	97,  // 71: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	98,  // 72: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	106, // 73: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	85,  // 74: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	98,  // 75: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	85,  // 76: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	111, // 77: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	111, // 78: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	4,   // 79: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 80: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 81: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 82: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 83: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 84: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 85: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 86: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 87: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 88: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 89: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 90: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 91: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 92: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 93: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 94: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 95: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 96: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 97: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	39,  // 98: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	41,  // 99: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	38,  // 100: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	37,  // 101: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	43,  // 102: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	47,  // 103: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	49,  // 104: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	48,  // 105: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	112, // 106: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	113, // 107: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	51,  // 108: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	52,  // 109: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	58,  // 110: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	60,  // 111: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	59,  // 112: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	59,  // 113: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	55,  // 114: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	57,  // 115: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	61,  // 116: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	63,  // 117: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	64,  // 118: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	64,  // 119: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	77,  // 120: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	114, // 121: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	115, // 122: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	78,  // 123: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	81,  // 124: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 125: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	80,  // 126: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	82,  // 127: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	83,  // 128: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	89,  // 129: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	91,  // 130: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	86,  // 131: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	88,  // 132: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 133: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 134: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 135: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 136: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 137: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 138: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 139: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 140: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 141: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 142: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	116, // 143: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	105, // 144: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	105, // 145: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 146: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	105, // 147: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 148: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	105, // 149: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	105, // 150: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 151: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	40,  // 152: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	42,  // 153: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 154: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 155: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	44,  // 156: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	104, // 157: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	50,  // 158: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 159: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 160: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	117, // 161: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 162: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	53,  // 163: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 164: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	61,  // 165: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 166: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 167: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	56,  // 168: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 169: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	62,  // 170: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 171: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	65,  // 172: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	65,  // 173: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	79,  // 174: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	118, // 175: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	79,  // 176: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	79,  // 177: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	103, // 178: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 179: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 180: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 181: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	84,  // 182: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	90,  // 183: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 184: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	87,  // 185: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 186: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	133, // [133:187] is the sub-list for method output_type
+	79,  // [79:133] is the sub-list for method input_type
+	79,  // [79:79] is the sub-list for extension type_name
+	79,  // [79:79] is the sub-list for extension extendee
+	0,   // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -7295,7 +7404,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   93,
+			NumMessages:   95,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

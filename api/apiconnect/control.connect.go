@@ -85,6 +85,8 @@ const (
 	ControlGetCommitProcedure = "/fleetwave.v1.Control/GetCommit"
 	// ControlListCommitsProcedure is the fully-qualified name of the Control's ListCommits RPC.
 	ControlListCommitsProcedure = "/fleetwave.v1.Control/ListCommits"
+	// ControlListCanaryRunsProcedure is the fully-qualified name of the Control's ListCanaryRuns RPC.
+	ControlListCanaryRunsProcedure = "/fleetwave.v1.Control/ListCanaryRuns"
 	// ControlRebuildProcedure is the fully-qualified name of the Control's Rebuild RPC.
 	ControlRebuildProcedure = "/fleetwave.v1.Control/Rebuild"
 	// ControlPublishProcedure is the fully-qualified name of the Control's Publish RPC.
@@ -186,6 +188,8 @@ type ControlClient interface {
 	Approve(context.Context, *api.ApproveRequest) (*api.Rollout, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
 	ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error)
+	// Lists a service's latest canary runs, with the controls of trials and the probes of incidents, which no commit shows.
+	ListCanaryRuns(context.Context, *api.ListCanaryRunsRequest) (*api.ListCanaryRunsResponse, error)
 	// Builds a commit again whose build failed, or was rejected by a health verdict.
 	Rebuild(context.Context, *api.RebuildRequest) (*api.Done, error)
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
@@ -350,6 +354,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("ListCommits")),
 			connect.WithClientOptions(opts...),
 		),
+		listCanaryRuns: connect.NewClient[api.ListCanaryRunsRequest, api.ListCanaryRunsResponse](
+			httpClient,
+			baseURL+ControlListCanaryRunsProcedure,
+			connect.WithSchema(controlMethods.ByName("ListCanaryRuns")),
+			connect.WithClientOptions(opts...),
+		),
 		rebuild: connect.NewClient[api.RebuildRequest, api.Done](
 			httpClient,
 			baseURL+ControlRebuildProcedure,
@@ -483,6 +493,7 @@ type controlClient struct {
 	approve          *connect.Client[api.ApproveRequest, api.Rollout]
 	getCommit        *connect.Client[api.GetCommitRequest, api.GetCommitResponse]
 	listCommits      *connect.Client[api.ListCommitsRequest, api.ListCommitsResponse]
+	listCanaryRuns   *connect.Client[api.ListCanaryRunsRequest, api.ListCanaryRunsResponse]
 	rebuild          *connect.Client[api.RebuildRequest, api.Done]
 	publish          *connect.Client[api.PublishRequest, api.Done]
 	listHosts        *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
@@ -683,6 +694,15 @@ func (c *controlClient) ListCommits(ctx context.Context, req *api.ListCommitsReq
 	return nil, err
 }
 
+// ListCanaryRuns calls fleetwave.v1.Control.ListCanaryRuns.
+func (c *controlClient) ListCanaryRuns(ctx context.Context, req *api.ListCanaryRunsRequest) (*api.ListCanaryRunsResponse, error) {
+	response, err := c.listCanaryRuns.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Rebuild calls fleetwave.v1.Control.Rebuild.
 func (c *controlClient) Rebuild(ctx context.Context, req *api.RebuildRequest) (*api.Done, error) {
 	response, err := c.rebuild.CallUnary(ctx, connect.NewRequest(req))
@@ -868,6 +888,8 @@ type ControlHandler interface {
 	Approve(context.Context, *api.ApproveRequest) (*api.Rollout, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
 	ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error)
+	// Lists a service's latest canary runs, with the controls of trials and the probes of incidents, which no commit shows.
+	ListCanaryRuns(context.Context, *api.ListCanaryRunsRequest) (*api.ListCanaryRunsResponse, error)
 	// Builds a commit again whose build failed, or was rejected by a health verdict.
 	Rebuild(context.Context, *api.RebuildRequest) (*api.Done, error)
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
@@ -1028,6 +1050,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("ListCommits")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlListCanaryRunsHandler := connect.NewUnaryHandlerSimple(
+		ControlListCanaryRunsProcedure,
+		svc.ListCanaryRuns,
+		connect.WithSchema(controlMethods.ByName("ListCanaryRuns")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlRebuildHandler := connect.NewUnaryHandlerSimple(
 		ControlRebuildProcedure,
 		svc.Rebuild,
@@ -1178,6 +1206,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlGetCommitHandler.ServeHTTP(w, r)
 		case ControlListCommitsProcedure:
 			controlListCommitsHandler.ServeHTTP(w, r)
+		case ControlListCanaryRunsProcedure:
+			controlListCanaryRunsHandler.ServeHTTP(w, r)
 		case ControlRebuildProcedure:
 			controlRebuildHandler.ServeHTTP(w, r)
 		case ControlPublishProcedure:
@@ -1301,6 +1331,10 @@ func (UnimplementedControlHandler) GetCommit(context.Context, *api.GetCommitRequ
 
 func (UnimplementedControlHandler) ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListCommits is not implemented"))
+}
+
+func (UnimplementedControlHandler) ListCanaryRuns(context.Context, *api.ListCanaryRunsRequest) (*api.ListCanaryRunsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListCanaryRuns is not implemented"))
 }
 
 func (UnimplementedControlHandler) Rebuild(context.Context, *api.RebuildRequest) (*api.Done, error) {

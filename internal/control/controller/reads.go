@@ -209,6 +209,14 @@ func (control) ListCommits(ctx context.Context, req *api.ListCommitsRequest) (*a
 	}))
 }
 
+func (control) ListCanaryRuns(ctx context.Context, req *api.ListCanaryRunsRequest) (*api.ListCanaryRunsResponse, error) {
+	return read(ctx, readService(req.Service, func(_ *term, svc *state.Service) *api.ListCanaryRunsResponse {
+		// A run is replaced and never changed, so the answer may share it.
+		ended := svc.CanaryRuns[max(0, len(svc.CanaryRuns)-limit(req.Limit)):]
+		return &api.ListCanaryRunsResponse{Runs: slices.Concat(ended, svc.CurrentCanaryRuns())}
+	}))
+}
+
 func (control) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
 	return read(ctx, func(t *term) (*api.ListHostsResponse, uint64, error) {
 		services, err := servicesNamed(ctx, t, req.Service)

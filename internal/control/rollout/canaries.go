@@ -271,10 +271,6 @@ func (k *canaries) status(svc *state.Service) *api.CanaryStatus {
 			status.Groups++
 		}
 	}
-	for _, round := range svc.CanaryRounds {
-		for _, side := range round.Sides {
-			status.Running = append(status.Running, side.Run)
-		}
-	}
+	status.Running = svc.CurrentCanaryRuns()
 	return status
 }

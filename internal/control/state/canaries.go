@@ -42,6 +42,16 @@ func (svc *Service) RoundOf(group uint32) *api.CanaryRound {
 	return at(svc.CanaryRounds, slices.IndexFunc(svc.CanaryRounds, func(r *api.CanaryRound) bool { return slices.Contains(r.Groups, group) }))
 }
 
+// CurrentCanaryRuns returns the runs that have not ended.
+func (svc *Service) CurrentCanaryRuns() (runs []*api.CanaryRun) {
+	for _, round := range svc.CanaryRounds {
+		for _, side := range round.Sides {
+			runs = append(runs, side.Run)
+		}
+	}
+	return runs
+}
+
 // canaryAssignments gives each canary the release of its run, or else the stable one. A free group keeps an assignment of its
 // own, so that its permits never hold up those of the other hosts. The last assignment of a group lists all of its hosts.
 func (svc *Service) canaryAssignments() (assignments []*api.Assignment) {

@@ -255,7 +255,7 @@ func (r *record) rollbacksAreFast() {
 		}
 		for _, h := range r.hostsOf(o.Service) {
 			back := h.leaves(o.build(), until)
-			if !o.reaches(h) || back < from || badOn(r.programOf(o.Previous), h) {
+			if !o.assignsTo(h) || back < from || badOn(r.programOf(o.Previous), h) {
 				continue
 			}
 			needsDownload := r.affected(h.Name, 0, back, damages...) ||

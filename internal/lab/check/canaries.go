@@ -87,48 +87,49 @@ func (r *record) endedBy(run *canaryRun) moment {
 	return run.ended
 }
 
-// canaryForbids returns why no canary run justifies an activation, or "" if one does. If the build had no run, it returns
-// the reason that it was given.
+// hostsInRun lists the hosts that a run names: some canaries, or a host that was borrowed to probe an incident.
+func (r *record) hostsInRun(run *canaryRun) []*instance {
+	return slices.DeleteFunc(r.hostsOf(run.service), func(h *instance) bool { return !slices.Contains(run.Hosts, h.Name) })
+}
+
+// canaryForbids returns why no canary run justifies an activation, or "" if one does. If the host had no run of the build, it
+// returns the reason that it was given.
 func (r *record) canaryForbids(h *instance, a activation, promise, why string) (_, _ string) {
 	for _, run := range r.canaryRuns {
-		if h.CanaryOf != run.service || run.Build != a.Build {
+		if run.service != h.service || run.Build != a.Build || !slices.Contains(run.Hosts, h.Name) {
 			continue
 		}
 		switch opened, trusted := r.momentOf(run.Opened); {
 		case run.Opened == nil && run.Ended != nil, trusted && opened > a.until+stampError:
-			promise, why = "P4", "before canary run "+run.Id+" was opened"
+			if promise != "P5" {
+				why = "before canary run " + run.Id + " was opened"
+			}
 		case a.from > run.ended:
-			return r.unlessUnseenRun(h, a, run)
+			promise, why = "P5", "after canary run "+run.Id+" had ended"
 		default:
 			return "", ""
 		}
 	}
-	if promise == "P4" && h.CanaryOf != "" && r.mayHaveMissedARun(a) && r.excuse(a.excuse(runUnseen)) {
-		return "", ""
-	}
 	return promise, why
 }
 
-// unlessUnseenRun judges an activation that came after the end of a run of its build.
-func (r *record) unlessUnseenRun(h *instance, a activation, run *canaryRun) (promise, why string) {
-	for _, later := range r.canaryRuns[slices.Index(r.canaryRuns, run)+1:] {
-		if opened, trusted := r.momentOf(later.Opened); later.Build == a.Build && later.service == h.service &&
-			a.from <= later.ended && (!trusted || opened <= a.until+stampError) {
-			return "", ""
+// P4: a run has no host but canaries, unless it has just one, and a rollout or a run had met with an incident before it started.
+func (r *record) hostsAreBorrowedOnlyForIncidents() {
+	for _, run := range r.canaryRuns {
+		if !slices.ContainsFunc(r.hostsInRun(run), func(h *instance) bool { return h.CanaryOf == "" }) {
+			continue
+		}
+		before := func(ended *api.Stamp) bool { return ended.GetFleetMs() <= run.Started.GetFleetMs() }
+		inRollout := slices.ContainsFunc(r.rolloutsOf(run.service), func(o *rollout) bool {
+			return o.Ending.GetCause() == api.Cause_CAUSE_INCIDENT && before(o.Ending.Ended)
+		})
+		inRun := slices.ContainsFunc(r.canaryRuns, func(other *canaryRun) bool {
+			return other.service == run.service && other.HadPassed && before(other.Ended)
+		})
+		if len(run.Hosts) > 1 || !inRollout && !inRun {
+			r.violation("P4", "canary run %s was given %v, which are not all canaries, nor one host for an incident", run.Id, run.Hosts)
 		}
 	}
-	if r.mayHaveMissedARun(a) && r.excuse(a.excuse(runUnseen)) {
-		return "", ""
-	}
-	return "P5", "after canary run " + run.Id + " had ended"
-}
-
-// mayHaveMissedARun reports whether the lab may have been unable to hear the leader around an activation.
-func (r *record) mayHaveMissedARun(a activation) bool {
-	return slices.ContainsFunc(r.faults, func(f *fault) bool {
-		return f.during(a.from-failover, a.until) &&
-			(f.Spec.Do == scenario.Partition || f.is(harmsNodes) && f.Spec.Target.Role == scenario.Controller)
-	})
 }
 
 // P1: a canary run ends once, with a result and a reason, and every client is shown the same ending.
@@ -155,7 +156,7 @@ func (r *record) canaryBakesAreServed() {
 		}
 		bake := moment(r.Scenario.Service(run.service).Bake.Duration())
 		var regions []string
-		for _, h := range r.canariesOf(run.service) {
+		for _, h := range r.hostsInRun(run) {
 			if slices.ContainsFunc(h.processes, func(p *process) bool {
 				return p.Build == run.Build && p.ready+bake <= min(r.endedBy(run), p.failed+detectionTime, p.signalled)
 			}) {
@@ -169,7 +170,7 @@ func (r *record) canaryBakesAreServed() {
 	}
 }
 
-// P6: canaries do not shorten a rollout's bakes, and its success names them all.
+// P6: canaries do not shorten a rollout's bakes, and its success names all those among its stage's hosts.
 func (r *record) canariesAreNamedAndTrimNoBake() {
 	for _, o := range r.rollouts {
 		canaries := r.canariesOf(o.Service)
@@ -177,7 +178,7 @@ func (r *record) canariesAreNamedAndTrimNoBake() {
 			continue
 		}
 		for _, h := range canaries {
-			if mayBeOut, _ := r.excluded(h.Name, o.ordered, o.ended); !mayBeOut && !slices.Contains(o.Ending.Canaries, h.Name) {
+			if mayBeOut, _ := r.excluded(h.Name, o.ordered, o.ended); !mayBeOut && o.reaches(h) && !slices.Contains(o.Ending.Canaries, h.Name) {
 				r.violation("P6", "rollout %s left the canary %s out of its count, and does not name it", o.Id, h.Name)
 			}
 		}
@@ -206,9 +207,9 @@ func (r *record) failedCanaryRunsAreFinal() {
 		if run.Result != api.CanaryRun_RESULT_FAILED {
 			continue
 		}
-		canaries, isBad, until := r.canariesOf(run.service), false, r.nextAssigned(run)
+		isBad, until := false, r.nextAssigned(run)
 		limit := moment(r.Scenario.Service(run.service).RollbackDeadline.Duration())
-		for _, h := range canaries {
+		for _, h := range r.hostsInRun(run) {
 			isBad = isBad || slices.ContainsFunc(h.processes, func(p *process) bool {
 				return p.Build == run.Build && badOn(r.programs[p.Program], h)
 			})
@@ -252,7 +253,7 @@ func (r *record) openedAfter(run *canaryRun) moment {
 func (r *record) nextAssigned(run *canaryRun) moment {
 	next := never
 	for _, later := range r.canaryRuns {
-		if later.service == run.service && later.Build == run.Build && later.sightings[0].at > run.sightings[0].at {
+		if later.service == run.service && later.Build == run.Build && later != run && later.ended >= run.ended {
 			next = min(next, later.sightings[0].at)
 		}
 	}
@@ -264,30 +265,23 @@ func (r *record) nextAssigned(run *canaryRun) moment {
 	return next
 }
 
-// hasBaked reports whether a run's build was started on some canary in a range of time, and stayed healthy there for a whole bake.
+// hasBaked reports whether a run's build was started on some host in a range of time, and stayed healthy there for a whole bake.
 func (r *record) hasBaked(run *canaryRun, from, until moment) bool {
 	bake := moment(r.Scenario.Service(run.service).Bake.Duration())
-	return slices.ContainsFunc(r.canariesOf(run.service), func(h *instance) bool {
+	return slices.ContainsFunc(r.hostsOf(run.service), func(h *instance) bool {
 		return slices.ContainsFunc(h.processes, func(p *process) bool {
 			return p.Build == run.Build && p.started >= from && p.ready+bake <= min(until, p.failed+detectionTime, p.signalled)
 		})
 	})
 }
 
-// excuseFailedRun returns the harms that can have made a sound build fail a run: one during the run, and with those of the build's
-// earlier runs, some on two canaries.
+// excuseFailedRun returns the harms that can have made a sound build fail a run. Every host on which it is said to have failed needs
+// one, during that run.
 func (r *record) excuseFailedRun(run *canaryRun) []excuse {
-	canaries := r.canariesOf(run.service)
-	during := func(run *canaryRun) []excuse {
-		return r.lostSupervisors(canaries, run.Build, r.openedAfter(run), run.ended)
-	}
-	harms := r.harmsOn(canaries, run.Build, r.began, run.ended)
-	for _, same := range r.canaryRuns {
-		if same.Build == run.Build && same.ended <= run.ended {
-			harms = append(harms, during(same)...)
-		}
-	}
-	if distinctHosts(harms) < 2 || len(during(run))+len(r.harmsOn(canaries, run.Build, r.openedAfter(run), run.ended)) == 0 {
+	hosts := slices.DeleteFunc(r.hostsInRun(run), func(h *instance) bool { return !slices.Contains(run.FailedOn, h.Name) })
+	from := r.openedAfter(run)
+	harms := slices.Concat(r.harmsOn(hosts, run.Build, from, run.ended), r.lostSupervisors(hosts, run.Build, from, run.ended))
+	if distinctHosts(harms) < len(run.FailedOn) {
 		return nil
 	}
 	return harms

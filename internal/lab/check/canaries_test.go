@@ -46,12 +46,13 @@ func (s *story) showsCommit(t float64, c *api.Commit) *story {
 func (s *story) tries(build string, ended float64, result api.CanaryRun_Result) *story {
 	return s.showsCommit(ended, &api.Commit{Id: build, Canary: &api.CanaryRun{
 		Id: "run", Commit: build, Build: build, Opened: stamp(10), Ended: stamp(ended), Result: result, Reason: "because",
+		Hosts: []string{canary}, FailedOn: []string{canary},
 	}})
 }
 
 // goesOn shows the run that tries opens as one that has not ended.
 func (s *story) goesOn(t float64, build string) *story {
-	return s.showsCommit(t, &api.Commit{Id: build, Canary: &api.CanaryRun{Id: "run", Commit: build, Build: build, Opened: stamp(10)}})
+	return s.showsCommit(t, &api.Commit{Id: build, Canary: &api.CanaryRun{Id: "run", Commit: build, Build: build, Opened: stamp(10), Hosts: []string{canary}}})
 }
 
 func (s *story) reverts(t float64, commits ...string) *story {
@@ -133,4 +134,85 @@ func TestCanaryStories(t *testing.T) {
 			t.Errorf("%s: the violations are %q, want %q", name, got, c.want)
 		}
 	}
+}
+
+// showsRun shows a run that opened at 10 s.
+func (s *story) showsRun(t float64, run *api.CanaryRun) *story {
+	run.Id, run.Started, run.Opened, run.Reason = "run", stamp(10), stamp(10), "because"
+	if run.Result != api.CanaryRun_RESULT_UNSPECIFIED {
+		run.Ended = stamp(t)
+	}
+	return s.showsCommit(t, &api.Commit{Id: run.Commit, Canary: run})
+}
+
+func TestARunCoversOnlyTheHostsThatItNames(t *testing.T) {
+	const other = "east-r0-web-c1"
+	gives := func(hosts ...string) *story {
+		return newCanaryStory().add(6, history.Event{Node: &scenario.Node{Name: other, Role: scenario.Host, Region: "east", CanaryOf: "web"}}).
+			showsRun(10, &api.CanaryRun{Build: "good", Hosts: hosts})
+	}
+	afterIncident := func(s *story) *story { return s.ship(7, "new").rollsBack(9, "new", api.Cause_CAUSE_INCIDENT) }
+	// Only the first canary's program is killed.
+	failsOn := func(hosts ...string) *story {
+		return gives(canary, other).runs(11, "good", canary, other).fault(11.5, 11.5, scenario.Kill, scenario.Program, canary).
+			showsRun(12, &api.CanaryRun{Build: "good", Result: api.CanaryRun_RESULT_FAILED, Hosts: []string{canary, other}, FailedOn: hosts}).
+			runs(13, "old", canary, other)
+	}
+	judgeAll(t, map[string]telling{
+		"its own canary":            {gives(canary).runs(11, "good", canary), ""},
+		"another canary":            {gives(canary).runs(11, "good", other), "P4.*no rollout had assigned.*\nP4"},
+		"a canary, with no leader":  {gives(canary).fault(9, 12, scenario.Isolate, scenario.Controller, "controller-0").runs(11, "good", other), "P4.*\nP4"},
+		"a borrowed host":           {afterIncident(gives(h1)).runs(11, "good", h1), ""},
+		"one borrowed for nothing":  {gives(h1).runs(11, "good", h1), "P4.*nor one host for an incident"},
+		"two borrowed hosts":        {afterIncident(gives(h1, h2)), "P4.*nor one host for an incident"},
+		"a failure where harm came": {failsOn(canary), ""},
+		"one where none came":       {failsOn(other), "P10.*failed a sound build"},
+		"one on both":               {failsOn(canary, other), "P10.*failed a sound build"},
+		"one on no host":            {failsOn(), "P10.*failed a sound build"},
+	})
+}
+
+func TestACanaryFollowsTheFirstStageAndIsNamedInItsOwn(t *testing.T) {
+	// The canary is in the east, which is the second stage.
+	succeeds := func(s *story, t float64, stage uint32, named ...string) *story {
+		id, host := []string{"west", "east"}[stage], []string{h2, h1}[stage]
+		s.events[0].Begin.Scenario.Services[0].Stages = []scenario.Stage{{}, {}}
+		o := s.accepts(t, id, "good")
+		o.Stage, o.StageIndex, o.HostCount, o.Release.Commit, o.Release.Sequence, o.Policy.Canary = id, stage, 1, "good", 2, &api.Canaries{}
+		return s.shows(t, id, func(*api.Rollout) {}).runs(t+1, "good", host).
+			ends(t+4, id, &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED, HealthyCount: 1, Canaries: named})
+	}
+	first := func() *story { return succeeds(newCanaryStory(), 10, 0).runs(15, "good", canary) }
+	judgeAll(t, map[string]telling{
+		"named":                  {succeeds(first(), 20, 1, canary), ""},
+		"not named":              {succeeds(first(), 20, 1), "P6: rollout east left the canary"},
+		"back to the last stage": {first().runs(18, "old", canary), "P4.*although its goal was rollout west\nP4"},
+	})
+}
+
+func TestOnlyOrderedSettingsRollOut(t *testing.T) {
+	run := &api.Run{Env: map[string]string{"A": "1"}}
+	applies := func(fate history.Fate, rollOut bool) *story {
+		request := &api.ApplyServiceRequest{Key: "apply", Service: &api.Service{Name: "web", Run: run}, RollOut: rollOut}
+		return newStory().call(9, "ApplyService", fate, request, nil)
+	}
+	rollsOut := func(s *story, build string) *story {
+		o := s.accepts(10, "settings", build)
+		o.SettingsOnly, o.Release.Run = true, run
+		return s.timesOut(11, "settings")
+	}
+	rotates := func(fate history.Fate) *story {
+		s := applies(history.OK, false).call(9.5, "SetSecret", fate, &api.SetSecretRequest{Key: "secret", Service: "web", RollOut: true}, nil)
+		s.previous = &api.Release{Build: "old", Run: run}
+		return rollsOut(s, "old")
+	}
+	const want = "P8.*was started for settings"
+	judgeAll(t, map[string]telling{
+		"ordered":          {rollsOut(applies(history.OK, true), "old"), ""},
+		"refused":          {rollsOut(applies(history.Refused, true), "old"), want},
+		"held":             {rollsOut(applies(history.OK, false), "old"), want},
+		"another build":    {rollsOut(applies(history.OK, true), "new"), want},
+		"a secret":         {rotates(history.OK), ""},
+		"a refused secret": {rotates(history.Refused), want},
+	})
 }

@@ -20,37 +20,39 @@ import (
 const shownPerRule = 5
 
 var rules = []func(*record){
-	(*record).endingsNeverChange,            // P1
-	(*record).endingsComeInTime,             // P1
-	(*record).canaryRunsEndOnce,             // P1
-	(*record).onlyGoalsAreActivated,         // P4, P5
-	(*record).stagesKeepTheirOrder,          // P4
-	(*record).withdrawalsReachEveryStage,    // P5
-	(*record).hostsDoNotFlip,                // P4
-	(*record).rollbacksAreFast,              // P5
-	(*record).rejectedBuildsStayBarred,      // P5
-	(*record).crashingBuildsGetAVerdict,     // P5
-	(*record).failedCanaryRunsAreFinal,      // P5, P10
-	(*record).canaryBakesAreServed,          // P6
-	(*record).canariesAreNamedAndTrimNoBake, // P6
-	(*record).successesAreExact,             // P6
-	(*record).frozenHostsAreNotHealthy,      // P6
-	(*record).hostsReachTheGoal,             // P6
-	(*record).readyMeansTwoRegions,          // P7
-	(*record).onlyOrdersAreCarriedOut,       // P8
-	(*record).noMajorityNoChange,            // P8
-	(*record).hostsRecover,                  // P8
-	(*record).commitsArrive,                 // P9
-	(*record).badBuildsStopAtTheCanaries,    // P9
-	(*record).everyCulpritIsNamed,           // P9
-	(*record).revertsAreExact,               // P9
-	(*record).asidesAwaitTheRevert,          // P9
-	(*record).rolloutsKeepTheirDistance,     // P9
-	(*record).onlyBadCommitsAreNamed,        // P10
-	(*record).confirmedFactsStay,            // P10
-	(*record).writesAreLinearizable,         // P10
-	(*record).onlyBadBuildsAreBarred,        // P10
-	(*record).onlyBadBuildsAreBlamed,        // P10
+	(*record).endingsNeverChange,               // P1
+	(*record).endingsComeInTime,                // P1
+	(*record).canaryRunsEndOnce,                // P1
+	(*record).onlyGoalsAreActivated,            // P4, P5
+	(*record).hostsAreBorrowedOnlyForIncidents, // P4
+	(*record).stagesKeepTheirOrder,             // P4
+	(*record).withdrawalsReachEveryStage,       // P5
+	(*record).hostsDoNotFlip,                   // P4
+	(*record).rollbacksAreFast,                 // P5
+	(*record).rejectedBuildsStayBarred,         // P5
+	(*record).crashingBuildsGetAVerdict,        // P5
+	(*record).failedCanaryRunsAreFinal,         // P5, P10
+	(*record).canaryBakesAreServed,             // P6
+	(*record).canariesAreNamedAndTrimNoBake,    // P6
+	(*record).successesAreExact,                // P6
+	(*record).frozenHostsAreNotHealthy,         // P6
+	(*record).hostsReachTheGoal,                // P6
+	(*record).readyMeansTwoRegions,             // P7
+	(*record).onlyOrdersAreCarriedOut,          // P8
+	(*record).onlyOrderedSettingsRollOut,       // P8
+	(*record).noMajorityNoChange,               // P8
+	(*record).hostsRecover,                     // P8
+	(*record).commitsArrive,                    // P9
+	(*record).badBuildsStopAtTheCanaries,       // P9
+	(*record).everyCulpritIsNamed,              // P9
+	(*record).revertsAreExact,                  // P9
+	(*record).asidesAwaitTheRevert,             // P9
+	(*record).rolloutsKeepTheirDistance,        // P9
+	(*record).onlyBadCommitsAreNamed,           // P10
+	(*record).confirmedFactsStay,               // P10
+	(*record).writesAreLinearizable,            // P10
+	(*record).onlyBadBuildsAreBarred,           // P10
+	(*record).onlyBadBuildsAreBlamed,           // P10
 }
 
 // lastingRules apply to the whole history. The other rules are about decisions that a restore undoes, so they apply to each

@@ -31,7 +31,6 @@ const (
 	awaitsSuccessor = "waited_for_a_successor"
 	cutOff          = "cut_off_with_nothing_healthy"
 	notYetPlaced    = "not_yet_placed_in_its_stage"
-	runUnseen       = "canary_run_may_be_unseen"
 	faultUnseen     = "fault_may_pass_unseen"
 	faultInTheWay   = "fault_kept_a_culprit_from_being_named"
 )

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -63,7 +64,7 @@ func (r *record) orders(method string) (all []*order) {
 // refused order never runs, and that a repeated order runs once.
 func (r *record) onlyOrdersAreCarriedOut() {
 	r.explain("StartRollout", "was started",
-		func(o *rollout) bool { return o.Release.GetCommit() == "" && o.StageIndex == 0 },
+		func(o *rollout) bool { return o.Release.GetCommit() == "" && o.StageIndex == 0 && !o.SettingsOnly },
 		func(o *rollout, c *call) bool { return c.request.(*api.StartRolloutRequest).Build == o.build() })
 	r.explain("Rollback", "was undone by an operator",
 		func(o *rollout) bool {
@@ -89,6 +90,33 @@ func (r *record) onlyOrdersAreCarriedOut() {
 				r.violation("P5", "the rollback of %s was confirmed at %v, but was not shown until %v",
 					o.Id, order.done.returned, o.undone())
 			}
+		}
+	}
+}
+
+// P8: a rollout of settings keeps the build. Its variables are those of a file that was applied, and whatever it changes was ordered
+// to roll out. No refused order counts for either.
+func (r *record) onlyOrderedSettingsRollOut() {
+	for _, o := range r.rollouts {
+		if !o.SettingsOnly {
+			continue
+		}
+		env, applied, asked := o.Release.GetRun().GetEnv(), false, false
+		for _, order := range slices.Concat(r.orders("ApplyService"), r.orders("SetSecret")) {
+			if order.invoked > o.seen {
+				continue
+			}
+			switch request := order.attempts[0].request.(type) {
+			case *api.ApplyServiceRequest:
+				if request.Service.GetName() == o.Service && maps.Equal(request.Service.GetRun().GetEnv(), env) {
+					applied, asked = true, asked || request.RollOut
+				}
+			case *api.SetSecretRequest:
+				asked = asked || request.Service == o.Service && request.RollOut && maps.Equal(env, o.Previous.GetRun().GetEnv())
+			}
+		}
+		if !applied || !asked || o.bringsABuild() {
+			r.violation("P8", "rollout %s was started for settings, but changes the build, or every order for those was refused or held", o.Id)
 		}
 	}
 }

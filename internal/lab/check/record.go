@@ -125,6 +125,7 @@ type probe struct {
 // messages has the methods that some rule reads.
 var messages = map[string][2]proto.Message{
 	"ApplyService": {&api.ApplyServiceRequest{}, &api.ApplyServiceResponse{}},
+	"SetSecret":    {&api.SetSecretRequest{}, &api.SetSecretResponse{}},
 	"GetService":   {&api.GetServiceRequest{}, &api.GetServiceResponse{}},
 	"GetBuild":     {&api.GetBuildRequest{}, &api.Build{}},
 	"StartRollout": {&api.StartRolloutRequest{}, &api.Rollout{}},

@@ -43,6 +43,9 @@ func (o *rollout) build() string { return o.Release.GetBuild() }
 
 func (o *rollout) succeeded() bool { return o.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED }
 
+// bringsABuild reports whether the rollout is for the first stage, and changes its build.
+func (o *rollout) bringsABuild() bool { return o.StageIndex == 0 && o.build() != o.Previous.GetBuild() }
+
 // undone is when the rollout's build was first known to have been taken back, during it or after.
 func (o *rollout) undone() moment {
 	if o.Ending != nil && !o.succeeded() {

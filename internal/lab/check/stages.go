@@ -15,9 +15,17 @@ import (
 // reaches reports whether a host is in the stage that the rollout is for. A rollout without a stage is for every host.
 func (o *rollout) reaches(h *instance) bool { return o.Stage == "" || o.Stage == h.Region }
 
-// rolloutsTo lists the rollouts that were for a host's stage.
+// assignsTo reports whether a host follows the stage that the rollout is for. Canaries follow the first, wherever they are.
+func (o *rollout) assignsTo(h *instance) bool {
+	if h.CanaryOf != "" {
+		return o.StageIndex == 0
+	}
+	return o.reaches(h)
+}
+
+// rolloutsTo lists the rollouts that were for the stage that a host follows.
 func (r *record) rolloutsTo(h *instance) []*rollout {
-	return slices.DeleteFunc(r.rolloutsOf(h.service), func(o *rollout) bool { return !o.reaches(h) })
+	return slices.DeleteFunc(r.rolloutsOf(h.service), func(o *rollout) bool { return !o.assignsTo(h) })
 }
 
 // placementTime is how long a leader may take to put a new host in its stage, and that host to act on the goal that it had before.

@@ -129,11 +129,13 @@ type Settings struct {
 	Bad bool `json:"bad,omitempty"`
 }
 
-// A Commit is what Fleetwave showed of a commit, recorded when that changes. Only services with canaries or reverts have any.
+// A Commit is what Fleetwave showed of a commit or of a canary run, recorded when that changes. Commits are watched only in services
+// with canaries or reverts.
 type Commit struct {
 	Invoked time.Duration `json:"invoked"`
 	Service string        `json:"service"`
-	// Shown is an api.Commit, as protojson. If FromStatus is set it has only a canary run, and may be out of date.
+	// Shown is an api.Commit, as protojson. For a run by itself it has only that run, and the id of its commit if it has one. If
+	// FromStatus is set it may be out of date.
 	Shown      json.RawMessage `json:"shown"`
 	FromStatus bool            `json:"from_status,omitempty"`
 }

@@ -16,12 +16,12 @@ import (
 
 const (
 	verdictPoll = 250 * time.Millisecond
-	// watchedCommits is how far back from the newest commit the lab looks for changes.
-	watchedCommits = 100
+	// watchedCommits is how far back from the newest commit the lab looks for changes, and watchedRuns how far back
+	// from the last canary run to end.
+	watchedCommits, watchedRuns = 100, 50
 )
 
-// watchCommits records every change to the recent commits, since a commit shows only its latest canary run. Recording the
-// calls themselves would fill the history with copies.
+// watchCommits records every change to the recent commits. Recording the calls themselves would fill the history with copies.
 func (s *Service) watchCommits() {
 	c := client.New(s.bed.Admin)
 	defer c.Close()
@@ -40,16 +40,36 @@ func (s *Service) watchCommits() {
 	}
 }
 
+// watchCanaryRuns records every change to the recent canary runs. Any service can have some, since a host is borrowed to probe an incident.
+func (s *Service) watchCanaryRuns() {
+	c := client.New(s.bed.Admin)
+	defer c.Close()
+	var last []*api.CanaryRun
+	for wait.Sleep(s.bed.life, verdictPoll) {
+		ctx, cancel := context.WithTimeout(s.bed.life, describeTimeout)
+		invoked := clock.Boot()
+		list, err := c.ListCanaryRuns(ctx, &api.ListCanaryRunsRequest{Service: s.Name, Limit: watchedRuns})
+		if cancel(); err == nil {
+			s.recordChangedRuns(history.Commit{Invoked: invoked}, last, list.Runs)
+			last = list.Runs
+		}
+	}
+}
+
 // recordCanaryRuns records the runs in a status that were not in the last one, or have changed.
 func (s *Service) recordCanaryRuns(invoked time.Duration, status *api.ServiceStatus) {
 	s.mu.Lock()
 	before := s.canaryRuns
 	s.canaryRuns = status.Canaries.GetRunning()
 	s.mu.Unlock()
-	for _, run := range status.Canaries.GetRunning() {
-		if !slices.ContainsFunc(before, func(old *api.CanaryRun) bool { return proto.Equal(old, run) }) {
-			shown := toJSON(&api.Commit{Id: run.Commit, Canary: run})
-			s.bed.Recorder.Record(history.Event{Commit: &history.Commit{Invoked: invoked, Service: s.Name, Shown: shown, FromStatus: true}})
+	s.recordChangedRuns(history.Commit{Invoked: invoked, FromStatus: true}, before, status.Canaries.GetRunning())
+}
+
+func (s *Service) recordChangedRuns(sighting history.Commit, before, now []*api.CanaryRun) {
+	for _, run := range now {
+		if !slices.ContainsFunc(before, func(old *api.CanaryRun) bool { return old.Id == run.Id && proto.Equal(old, run) }) {
+			sighting.Service, sighting.Shown = s.Name, toJSON(&api.Commit{Id: run.Commit, Canary: run})
+			s.bed.Recorder.Record(history.Event{Commit: new(sighting)})
 		}
 	}
 }

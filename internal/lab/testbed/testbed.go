@@ -270,6 +270,9 @@ func (b *Bed) startServices(ctx context.Context) error {
 		b.startProbes(host)
 	}
 	b.startWatchers()
+	for _, s := range all {
+		b.workers.Go(s.watchCanaryRuns)
+	}
 	return Each(all, func(s *Service) error { return s.start(ctx) })
 }
 
