@@ -149,7 +149,7 @@ func TestARunCoversOnlyTheHostsThatItNames(t *testing.T) {
 	const other = "east-r0-web-c1"
 	gives := func(hosts ...string) *story {
 		return newCanaryStory().add(6, history.Event{Node: &scenario.Node{Name: other, Role: scenario.Host, Region: "east", CanaryOf: "web"}}).
-			showsRun(10, &api.CanaryRun{Build: "good", Hosts: hosts})
+			fault(6, 6, scenario.Join, "", other).showsRun(10, &api.CanaryRun{Build: "good", Hosts: hosts})
 	}
 	afterIncident := func(s *story) *story { return s.ship(7, "new").rollsBack(9, "new", api.Cause_CAUSE_INCIDENT) }
 	// Only the first canary's program is killed.
