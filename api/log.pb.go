@@ -3013,9 +3013,11 @@ type Recall struct {
 	// The rollback deadline.
 	DueFleetMs int64 `protobuf:"varint,4,opt,name=due_fleet_ms,json=dueFleetMs,proto3" json:"due_fleet_ms,omitempty"`
 	// A later rollout has succeeded.
-	Superseded    bool `protobuf:"varint,5,opt,name=superseded,proto3" json:"superseded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Superseded bool `protobuf:"varint,5,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// From this time until the deadline, nothing may hold a host back: neither its turn, nor a wait for permits.
+	LastCallFleetMs int64 `protobuf:"varint,6,opt,name=last_call_fleet_ms,json=lastCallFleetMs,proto3" json:"last_call_fleet_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Recall) Reset() {
@@ -3081,6 +3083,13 @@ func (x *Recall) GetSuperseded() bool {
 		return x.Superseded
 	}
 	return false
+}
+
+func (x *Recall) GetLastCallFleetMs() int64 {
+	if x != nil {
+		return x.LastCallFleetMs
+	}
+	return 0
 }
 
 type Notice struct {
@@ -3857,7 +3866,7 @@ const file_log_proto_rawDesc = "" +
 	"\badmitted\x18\x02 \x01(\fR\badmitted\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\tR\aleaving\x12$\n" +
 	"\x0ebegan_fleet_ms\x18\x04 \x01(\x03R\fbeganFleetMs\x12\"\n" +
-	"\rends_fleet_ms\x18\x05 \x01(\x03R\vendsFleetMs\"\x94\x01\n" +
+	"\rends_fleet_ms\x18\x05 \x01(\x03R\vendsFleetMs\"\xc1\x01\n" +
 	"\x06Recall\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -3866,7 +3875,8 @@ const file_log_proto_rawDesc = "" +
 	"dueFleetMs\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x05 \x01(\bR\n" +
-	"superseded\"\xd5\x01\n" +
+	"superseded\x12+\n" +
+	"\x12last_call_fleet_ms\x18\x06 \x01(\x03R\x0flastCallFleetMs\"\xd5\x01\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +

@@ -77,6 +77,18 @@ func (t *rollbackTracker) updateRecall(svc *state.Service, recall *api.Recall, h
 	}
 }
 
+// holdsWaves returns the wait for reporting hosts that are not back at a rollback's last call, or none. They need permits for the stable
+// release, and there are none of those for some seconds before a wave opens.
+func (t *rollbackTracker) holdsWaves(svc *state.Service) wait {
+	for _, recall := range svc.Recalls {
+		hosts, due := t.byRollout[recall.Rollout], fleet.Millis(recall.DueFleetMs)
+		if hosts != nil && t.now() >= fleet.Millis(recall.LastCallFleetMs) && t.now() < due && hosts.all.Intersects(t.reports.Present()) {
+			return waitf("hosts to come back from rollout %s, before its rollback deadline", recall.Rollout).until(due)
+		}
+	}
+	return wait{}
+}
+
 // overdueHosts counts and names the hosts that have missed a rollback deadline, or returns nil if none has.
 func (t *rollbackTracker) overdueHosts() *api.OverdueHosts {
 	if t.overdue == nil {

@@ -69,3 +69,28 @@ func TestACommitShipsOnceItsBarIsLifted(t *testing.T) {
 		t.Errorf("%v is still blamed", blamed)
 	}
 }
+
+func TestNoWaveKeepsPermitsFromAHostThatIsAboutToMissItsRollback(t *testing.T) {
+	const deadline = 20 * time.Second
+	for _, comesBack := range []bool{true, false} {
+		r := newRig(t, 4, &api.Policy{WavesPercent: []float64{25, 100}, RollbackDeadlineMs: deadline.Milliseconds()})
+		r.ending(r.ship("v1"))
+		v2 := r.ship("v2")
+		r.ending(v2)
+		late := r.hosts[0]
+		late.slow = true
+		r.order(rollback())
+		r.runFor(deadline - 4*time.Second)
+		// The wave would have to wait for this permit to run out, and no host could get another meanwhile.
+		r.leader.Grant(r.Stamp(), &api.AskBatch{Wanted: []*api.Activation{{Service: service, Release: v2.Previous.Id, Extended: true}}})
+		fix := r.ship("fix")
+		r.runFor(time.Second)
+		late.slow = !comesBack
+		if r.runFor(2 * time.Second); comesBack && late.serving.Id == v2.Release.Id {
+			t.Errorf("the host has had no permit to go back, and the service is waiting for %s", r.waitingFor())
+		}
+		if r.runFor(6 * time.Second); len(fix.Waves) == 0 {
+			t.Errorf("after the deadline the rollout is still waiting for %s", r.waitingFor())
+		}
+	}
+}

@@ -64,6 +64,9 @@ func (p *progress) nextWaveStep() decision {
 // openNextWave opens a wave. The last wave takes every host, and each switches as soon as it has the build. An early wave
 // takes only hosts that hold the build already. It waits until there are some in every region, or half of the hosts do.
 func (p *progress) openNextWave() decision {
+	if held := p.term.service(p.Service).rollbacks.holdsWaves(p.svc); held.what != "" {
+		return decision{wait: held}
+	}
 	wave := len(p.Waves)
 	if wave == len(p.Policy.WavesPercent)-1 {
 		return decision{command: p.openWaveCommand(wave, roaring.New())}

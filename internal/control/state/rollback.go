@@ -259,6 +259,9 @@ func (s *State) recall(svc *Service, r *api.Rollout, hosts []byte, decided *api.
 		Rollout: r.Id, Release: r.Release.Id, Hosts: hosts,
 		DueFleetMs: cmp.Or(decided, s.data.Now).FleetMs + svc.Spec.Policy.RollbackDeadlineMs,
 	}
+	// The last call leaves time to stop one program and start another, but comes no sooner than halfway to the deadline.
+	switchMs := r.Release.Run.GetDrainMs() + svc.Stable().GetRun().GetHealth().GetStartTimeoutMs() + fleet.ExtendedPermitDrain.Milliseconds()
+	recall.LastCallFleetMs = recall.DueFleetMs - min(switchMs, svc.Spec.Policy.RollbackDeadlineMs/2)
 	svc.Recalls = newest(append(svc.Recalls, recall), keptRecalls)
-	s.beginTurnsBack(svc, r, recall)
+	s.beginTurnsBack(svc, recall)
 }

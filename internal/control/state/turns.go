@@ -38,20 +38,15 @@ func (s *State) beginTurns(svc *Service, r *api.Rollout) {
 	}
 }
 
-// beginTurnsBack makes the hosts of a recall wait. The turns end early enough for the last hosts to stop one program and
-// start another before the rollback deadline, or at least halfway to it.
-func (s *State) beginTurnsBack(svc *Service, r *api.Rollout, recall *api.Recall) {
+// beginTurnsBack makes the hosts of a recall wait, until its last call at the latest.
+func (s *State) beginTurnsBack(svc *Service, recall *api.Recall) {
 	earlier, stable := svc.Turns, svc.Stable()
 	svc.Turns = nil
 	if !fleet.BoundsSwitching(svc.Spec.Policy) || stable == nil {
 		return
 	}
 	waiting := roaring.AndNot(Hosts(recall.Hosts), s.Canaries(svc))
-	switchMs := r.Release.Run.GetDrainMs() + stable.Run.GetHealth().GetStartTimeoutMs() + fleet.ExtendedPermitDrain.Milliseconds()
-	turns := &api.Turns{
-		Leaving: []string{recall.Release}, BeganFleetMs: s.data.Now.FleetMs,
-		EndsFleetMs: recall.DueFleetMs - min(switchMs, svc.Spec.Policy.RollbackDeadlineMs/2),
-	}
+	turns := &api.Turns{Leaving: []string{recall.Release}, BeganFleetMs: s.data.Now.FleetMs, EndsFleetMs: recall.LastCallFleetMs}
 	if TakingTurnsBack(earlier) {
 		// Some hosts have yet to leave the release of the rollback before, whose deadline stands.
 		turns.Leaving = slices.Concat(turns.Leaving, earlier.Leaving)
