@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -281,6 +282,8 @@ func (r *record) revertsAreExact() {
 		for _, id := range push.Restores {
 			landedIn[id] = &push
 		}
+		// A commit that has left the branch cannot be reverted. If its change is there all the same, so is the first commit to make it.
+		maps.DeleteFunc(landedIn, func(_ string, again *merge) bool { return again != nil && slices.Contains(push.Drops, again.Commit) })
 	}
 }
 

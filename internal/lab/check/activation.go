@@ -6,6 +6,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
 )
 
 const (
@@ -65,7 +66,7 @@ func (r *record) whyForbidden(h *instance, a activation) (promise, why string) {
 	promise, why = "P4", "which no rollout had assigned to it"
 	rollouts := r.rolloutsTo(h)
 	for i, o := range rollouts {
-		if o.build() != a.Build || o.ordered > a.until {
+		if o.build() != a.Build || o.ordered > a.until || o.Release.GetRun().GetEnv()[program.EnvSettings] != a.Settings {
 			continue
 		}
 		if promise, why = r.forbids(h, a, o, rollouts[i+1:]); why == "" {
@@ -115,7 +116,8 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 	// A withdrawal makes the build before it stable again, and may have been ordered as soon as the success was there.
 	var newer []*rollout
 	for _, n := range later {
-		if n.succeeded() && n.ended < a.from && n.build() != o.build() && !r.mayBeRecalled(n, a.until) {
+		repeats := slices.ContainsFunc(newer, n.hasTheReleaseOf)
+		if n.succeeded() && !repeats && n.ended < a.from && n.build() != o.build() && !r.mayBeRecalled(n, a.until) {
 			newer = append(newer, n)
 		}
 	}
@@ -254,6 +256,7 @@ func (r *record) rollbacksAreFast() {
 			}
 		}
 		for _, h := range r.hostsOf(o.Service) {
+			until := min(until, r.triedAgain(h, o, from))
 			back := h.leaves(o.build(), until)
 			if !o.assignsTo(h) || back < from || badOn(r.programOf(o.Previous), h) {
 				continue
@@ -276,6 +279,19 @@ func (r *record) rollbacksAreFast() {
 			}
 		}
 	}
+}
+
+// triedAgain returns when a canary run may have given a host the build of a rollout that was undone at some moment, or never. No run
+// may have a build that is barred.
+func (r *record) triedAgain(h *instance, o *rollout, undone moment) moment {
+	first := never
+	for _, run := range r.canaryRuns {
+		allowed := o.rejected() == never || r.mayBeLifted(o.Service, o.build(), o.running, run.sightings[0].at)
+		if allowed && run.service == o.Service && run.Build == o.build() && run.ended > undone && slices.Contains(run.Hosts, h.Name) {
+			first = min(first, r.openedAfter(run))
+		}
+	}
+	return first
 }
 
 // leaves returns when the host first answered a probe successfully after its last answer from a build. It returns 0 if that

@@ -234,7 +234,7 @@ func (r *record) failedCanaryRunsAreFinal() {
 			} else if trusted {
 				since = ended - stampError
 			}
-			if !r.mayBeLifted(run.service, run.Build, r.openedAfter(run), o) && !r.hasBaked(run, since, o.seen) {
+			if !r.mayBeLifted(run.service, run.Build, r.openedAfter(run), o.seen) && !r.hasBaked(run, since, o.seen) {
 				r.violation("P5", "build %s failed canary run %s, and was then accepted as rollout %s", short(run.Build), run.Id, o.Id)
 			}
 		}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -17,12 +18,9 @@ func (r *record) contains(j, i int) bool {
 	return present
 }
 
-// asideOf returns the commit of Fleetwave's own that a release was built from, or nil. The release may name that commit, or the one
-// on the branch for which it stands.
+// asideOf returns the commit of Fleetwave's own that a release says it was built from, or nil. P2 holds that against what hosts ran.
 func (r *record) asideOf(release *api.Release) *aside {
-	i := slices.IndexFunc(r.asides, func(a aside) bool {
-		return release.GetCommit() != "" && (a.Commit == release.Commit || a.Of == release.Commit && a.Program == r.ran[release.Build])
-	})
+	i := slices.IndexFunc(r.asides, func(a aside) bool { return a.Commit == cmp.Or(release.GetBuiltFrom(), release.GetCommit()) })
 	if i < 0 {
 		return nil
 	}

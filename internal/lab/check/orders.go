@@ -68,7 +68,7 @@ func (r *record) onlyOrdersAreCarriedOut() {
 		func(o *rollout, c *call) bool { return c.request.(*api.StartRolloutRequest).Build == o.build() })
 	r.explain("Rollback", "was undone by an operator",
 		func(o *rollout) bool {
-			if r.undoneWithAnother(o) {
+			if r.undoneWithAnother(o) || r.withdrawnWithARepeat(o) {
 				return false
 			}
 			return o.Withdrawal != nil || o.Ending.GetCause() == api.Cause_CAUSE_OPERATOR &&
@@ -78,7 +78,7 @@ func (r *record) onlyOrdersAreCarriedOut() {
 			request := c.request.(*api.RollbackRequest)
 			return request.Service == o.Service && (request.Rollout == "" || request.Rollout == o.Id ||
 				slices.ContainsFunc(r.rollouts, func(repeat *rollout) bool {
-					return repeat.Id == request.Rollout && repeat.endedWith(o)
+					return repeat.Id == request.Rollout && repeat.endedWith(o) && repeat.hasTheReleaseOf(o)
 				}))
 		})
 	r.explain("Steer", "was aborted",
@@ -121,10 +121,17 @@ func (r *record) onlyOrderedSettingsRollOut() {
 	}
 }
 
-// endedWith reports whether o rolled out the same release as an earlier success, and ended at the instant when that success
-// was withdrawn. A single Rollback order causes both.
+// withdrawnWithARepeat reports whether a success was withdrawn by the same entry as a later success of the same release.
+func (r *record) withdrawnWithARepeat(o *rollout) bool {
+	return o.Withdrawal != nil && slices.ContainsFunc(r.rollouts[slices.Index(r.rollouts, o)+1:], func(repeat *rollout) bool {
+		return repeat.hasTheReleaseOf(o) && proto.Equal(repeat.Withdrawal.GetCommitted(), o.Withdrawal.Committed)
+	})
+}
+
+// endedWith reports whether o followed a success, and ended at the instant when that success was withdrawn. A single Rollback order
+// causes both.
 func (o *rollout) endedWith(success *rollout) bool {
-	return success.Withdrawal != nil && success.Id == o.Previous.GetRollout() && success.Release.GetId() == o.Release.GetId() &&
+	return success.Withdrawal != nil && success.Id == o.Previous.GetRollout() &&
 		proto.Equal(success.Withdrawal.Committed, o.Ending.GetEnded())
 }
 

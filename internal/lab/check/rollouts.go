@@ -46,6 +46,15 @@ func (o *rollout) succeeded() bool { return o.Ending.GetOutcome() == api.Outcome
 // bringsABuild reports whether the rollout is for the first stage, and changes its build.
 func (o *rollout) bringsABuild() bool { return o.StageIndex == 0 && o.build() != o.Previous.GetBuild() }
 
+func (o *rollout) hasTheReleaseOf(other *rollout) bool {
+	return o.Service == other.Service && o.build() == other.build() && o.Release.GetId() == other.Release.GetId()
+}
+
+// changesOnlySettings reports whether the rollout keeps the build and changes the release. To undo it leaves that build in place.
+func (o *rollout) changesOnlySettings() bool {
+	return o.build() == o.Previous.GetBuild() && o.Release.GetId() != o.Previous.GetId()
+}
+
 // undone is when the rollout's build was first known to have been taken back, during it or after.
 func (o *rollout) undone() moment {
 	if o.Ending != nil && !o.succeeded() {
@@ -137,7 +146,7 @@ func (r *record) gatherRollouts() {
 	for i, o := range r.rollouts {
 		o.recalled = never
 		for _, same := range r.rollouts[i:] {
-			if same.Service == o.Service && same.build() == o.build() {
+			if same.Service == o.Service && same.build() == o.build() && (same == o || !same.changesOnlySettings()) {
 				o.recalled = min(o.recalled, same.rejected())
 			}
 		}
@@ -215,7 +224,7 @@ func (r *record) rejectedBuildsStayBarred() {
 		}
 		for _, later := range r.rolloutsOf(o.Service) {
 			if later != o && later.build() == o.build() && later.Accepted.GetFleetMs() >= since.FleetMs &&
-				!r.mayBeLifted(o.Service, o.build(), max(o.ordered, o.running), later) {
+				!r.mayBeLifted(o.Service, o.build(), max(o.ordered, o.running), later.seen) {
 				r.violation("P5", "build %s was rejected in rollout %s, and accepted again as rollout %s",
 					short(o.build()), o.Id, later.Id)
 			}
@@ -223,10 +232,10 @@ func (r *record) rejectedBuildsStayBarred() {
 	}
 }
 
-// mayBeLifted reports whether some order can have lifted a build's bar, after some moment and before a later rollout was accepted.
-func (r *record) mayBeLifted(service, build string, since moment, later *rollout) bool {
+// mayBeLifted reports whether some order can have lifted a build's bar, between two moments.
+func (r *record) mayBeLifted(service, build string, since, by moment) bool {
 	return slices.ContainsFunc(slices.Concat(r.orders("LiftBar"), r.orders("ApplyService")), func(order *order) bool {
-		if order.invoked > later.seen || order.done != nil && order.done.returned < since {
+		if order.invoked > by || order.done != nil && order.done.returned < since {
 			return false
 		}
 		switch request := order.attempts[0].request.(type) {

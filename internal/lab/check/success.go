@@ -6,6 +6,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
@@ -176,13 +177,21 @@ func (r *record) hostsReachTheGoal() {
 				service.Name, short(got), short(want.GetBuild()))
 		}
 		for _, h := range r.hostsOf(service.Name) {
-			if want != nil && h.last != nil && !badOn(r.programOf(want), h) &&
+			if want != nil && h.last != nil && !badOn(r.programOf(want), h) && !r.endsInARun(h) &&
 				(h.last.Error != "" || h.last.Build != want.Build) {
 				r.violation("P6", "%s was never brought to build %s of %s: its last answer was %q",
 					h.Name, short(want.Build), h.service, short(h.last.Build)+h.last.Error)
 			}
 		}
 	}
+}
+
+// endsInARun reports whether a host's last answer came from the build of a canary run that it was in, or had only just left.
+func (r *record) endsInARun(h *instance) bool {
+	return slices.ContainsFunc(r.canaryRuns, func(run *canaryRun) bool {
+		return run.service == h.service && run.Build == h.last.Build && slices.Contains(run.Hosts, h.Name) &&
+			moment(h.last.Sent) < r.endedBy(run)+propagationTime
+	})
 }
 
 // P7: no wave opens for a build that is not ready, and a ready build is intact on stores of two regions. At the end of the
@@ -383,7 +392,8 @@ func inAny(ranges [][2]moment) func(moment) bool {
 }
 
 // heldByOperators returns a function that reports whether an operator was holding a service's commits back at a moment:
-// between a rollback or freeze and the thaw, or while a build that was shipped by hand rolled out.
+// between a rollback or freeze and the thaw, while a build that was shipped by hand rolled out, or while bad settings were held
+// to go out with the next build.
 func (r *record) heldByOperators(service string) func(moment) bool {
 	var holds [][2]moment
 	for _, c := range r.calls {
@@ -406,5 +416,29 @@ func (r *record) heldByOperators(service string) func(moment) bool {
 			holds = append(holds, [2]moment{o.ordered, o.ended})
 		}
 	}
-	return inAny(holds)
+	return inAny(slices.Concat(holds, r.heldBadSettings(service, "ApplyService"), r.heldBadSettings(service, "SetSecret")))
+}
+
+// heldBadSettings lists the times from each order of one method that held a bad change, until the first that was sure to replace it.
+func (r *record) heldBadSettings(service, method string) (holds [][2]moment) {
+	for _, order := range r.orders(method) {
+		var name, mark string
+		var rollOut bool
+		switch request := order.attempts[0].request.(type) {
+		case *api.ApplyServiceRequest:
+			name, mark, rollOut = request.Service.GetName(), request.Service.GetRun().GetEnv()[program.EnvSettings], request.RollOut
+		case *api.SetSecretRequest:
+			name, mark, rollOut = request.Service, string(request.Value), request.RollOut
+		}
+		switch {
+		case name != service:
+		case r.badMarks[mark] && !rollOut:
+			holds = append(holds, [2]moment{order.invoked, never})
+		case order.done != nil:
+			for i := range holds {
+				holds[i][1] = min(holds[i][1], order.done.returned)
+			}
+		}
+	}
+	return holds
 }

@@ -283,6 +283,11 @@ func (s *Service) Converge(ctx context.Context, timeout time.Duration) error {
 		if answer.ActiveRollout != "" {
 			return fmt.Errorf("rollout %s is running: %s", answer.ActiveRollout, s.explain(nil))
 		}
+		for _, stage := range answer.Stages {
+			if len(stage.Waiting) > 0 {
+				return fmt.Errorf("stage %s is waiting for %s", stage.Name, stage.Waiting[0].WaitingFor)
+			}
+		}
 		goal := answer.GetGoal().GetStable()
 		if goal == nil {
 			// The first build was withdrawn, so there is nothing to run.
