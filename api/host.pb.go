@@ -1164,7 +1164,10 @@ type Program struct {
 	// With FAULT_HOST: the build's own code had begun to run, so it may have caused what looks like the host's trouble.
 	Ran bool `protobuf:"varint,20,opt,name=ran,proto3" json:"ran,omitempty"`
 	// Preparing it has used up its permit, and it will be started as soon as it is given another.
-	AwaitsPermit  bool `protobuf:"varint,21,opt,name=awaits_permit,json=awaitsPermit,proto3" json:"awaits_permit,omitempty"`
+	AwaitsPermit bool `protobuf:"varint,21,opt,name=awaits_permit,json=awaitsPermit,proto3" json:"awaits_permit,omitempty"`
+	// It replaces an unhealthy program on a shared socket, and its own check cannot be made until that one has gone. So although it is
+	// healthy enough to serve, it does not show yet that anything has been cured.
+	Unchecked     bool `protobuf:"varint,22,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1286,6 +1289,13 @@ func (x *Program) GetRan() bool {
 func (x *Program) GetAwaitsPermit() bool {
 	if x != nil {
 		return x.AwaitsPermit
+	}
+	return false
+}
+
+func (x *Program) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
 	}
 	return false
 }
@@ -1599,7 +1609,7 @@ const file_host_proto_rawDesc = "" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\x90\x05\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xae\x05\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -1615,7 +1625,8 @@ const file_host_proto_rawDesc = "" +
 	" \x01(\x03R\afaultNs\x12\x10\n" +
 	"\x03pid\x18\v \x01(\x05R\x03pid\x12\x10\n" +
 	"\x03ran\x18\x14 \x01(\bR\x03ran\x12#\n" +
-	"\rawaits_permit\x18\x15 \x01(\bR\fawaitsPermit\"{\n" +
+	"\rawaits_permit\x18\x15 \x01(\bR\fawaitsPermit\x12\x1c\n" +
+	"\tunchecked\x18\x16 \x01(\bR\tunchecked\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +

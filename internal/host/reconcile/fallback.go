@@ -23,12 +23,14 @@ func (m *Machine) checksFallback(p *api.Program) bool {
 	return m.owesFallbackCheck() && runs(p, m.assigned.Fallback) && !slices.Contains(m.record(m.assigned.Release).EarlierPrograms, p.Id)
 }
 
+func startedWell(p *api.Program) bool { return p.ReadyNs != 0 && !p.Unchecked }
+
 // answerForFallback records how a program's start went, if that is the check which the host owes.
 func (m *Machine) answerForFallback(p *api.Program, answer api.Record_Fallback) {
 	if !m.checksFallback(p) {
 		return
 	}
-	if p.ReadyNs != 0 {
+	if startedWell(p) {
 		answer = api.Record_FALLBACK_STARTS
 	}
 	m.edit(m.assigned.Release).Fallback = answer
@@ -40,7 +42,7 @@ func (m *Machine) reviewFallbackCheck() {
 	if !m.owesFallbackCheck() {
 		return
 	}
-	ready := m.program(func(p *api.Program) bool { return m.checksFallback(p) && p.ReadyNs != 0 })
+	ready := m.program(func(p *api.Program) bool { return m.checksFallback(p) && startedWell(p) })
 	if ready != nil || m.assigned.Fallback == nil || m.served() && m.program(m.checksFallback) == nil && m.cannotCheckFallback() {
 		m.edit(m.assigned.Release).Fallback = api.Record_FALLBACK_STARTS
 	}

@@ -147,14 +147,39 @@ func (s *supervisor) check(ctx context.Context, p *program) error {
 // be blamed for the other's failure.
 func (s *supervisor) whenAlone(p *program, check health.Check) health.Check {
 	return func(ctx context.Context) error {
-		if !s.alone(p) {
-			return nil
+		if s.alone(p) {
+			if err := check(ctx); s.alone(p) {
+				s.noteChecked(p, err)
+				return err
+			}
 		}
-		if err := check(ctx); s.alone(p) {
-			return err
-		}
-		return nil
+		return s.skipCheck(p)
 	}
+}
+
+func (s *supervisor) noteChecked(p *program, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && p.status.Unchecked {
+		p.status.Unchecked = false
+		s.notifyAgent()
+	}
+}
+
+// skipCheck stands in for a check that cannot be made. It passes, unless that would make an unhealthy program healthy again.
+func (s *supervisor) skipCheck(p *program) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	unhealthy := func(q *program) bool {
+		return q.front == p.front && q.status.Fault == api.Program_FAULT_UNHEALTHY && !q.status.Healthy && q.status.Phase != api.Program_PHASE_ENDED
+	}
+	if unhealthy(p) {
+		return errors.New("it cannot be checked while another program shares its socket")
+	}
+	if p.status.Phase == api.Program_PHASE_STARTING {
+		p.status.Unchecked = slices.ContainsFunc(s.programs, unhealthy)
+	}
+	return nil
 }
 
 // alone reports whether nothing but the program accepts from its socket.

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
@@ -179,6 +180,21 @@ func TestProgramsDieWithTheirSupervisorAndTheNextIsStartedOnDemand(t *testing.T)
 	r.await(p.Id, forgotten)
 	r.serve(supervisortest.Command("v2"))
 	r.expect("/", "v2")
+}
+
+func TestACheckThatASharedSocketPreventsShowsNoCure(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	old := r.serve(supervisortest.Command("v1"))
+	supervisortest.Get(r.address, "/sicken")
+	supervisortest.Eventually(t, "the program is unhealthy", func() bool { return !r.program(old.Id).Healthy })
+	id := r.start(supervisortest.Command("v1"))
+	r.await(id, api.Program_PHASE_READY)
+	time.Sleep(5 * fleet.Millis(r.run.Health.IntervalMs))
+	if r.fresh(old.Id).Healthy || !r.fresh(id).Unchecked {
+		t.Fatalf("with no check the old program is {%v}, and the new one {%v}", r.program(old.Id), r.program(id))
+	}
+	r.switchBy(longPermit(), id)
+	supervisortest.Eventually(t, "the new program passes a check", func() bool { return !r.program(id).Unchecked })
 }
 
 func TestTheNextAgentAdoptsTheSupervisor(t *testing.T) {
