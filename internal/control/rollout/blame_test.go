@@ -206,3 +206,20 @@ func TestAHostsOwnErrorIsNoFailureOfTheStableRelease(t *testing.T) {
 	}
 	r.wantEnd(v2, api.Cause_CAUSE_VERDICT, 10*time.Second)
 }
+
+func TestARolloutEndsAtOnceIfNoTwoHostsCanJudgeItsBuild(t *testing.T) {
+	r, v2 := secondRollout(t, 4, 5*time.Second)
+	for _, h := range r.hosts {
+		h.broken = true
+	}
+	r.crashes = is("v2")
+	// The stable build keeps failing, so each host is unhealthy at times.
+	r.lie = func(aggregate *api.Aggregate) {
+		for _, set := range aggregate.Facts {
+			if set.Fact.Kind == api.Fact_KIND_HEALTHY && len(v2.Waves) == 0 {
+				set.Hosts = fleet.EncodeHosts(roaring.New())
+			}
+		}
+	}
+	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 10*time.Second)
+}

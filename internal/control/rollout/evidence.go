@@ -125,6 +125,8 @@ func (p *progress) stableFailsToo() (string, *roaring.Bitmap) {
 		return fmt.Sprintf("the build failed, but so did the hosts that were not running it (%s)", p.exampleHost(p.failed)), p.failed
 	case incident != nil && state.OpenWave(p.Rollout) != nil && p.whyBuildIsBad() != "":
 		return p.whyBuildIsBad() + ", but there is an incident", p.failed
+	case incident != nil && p.cannotSucceed():
+		return fmt.Sprintf("too many hosts have given up on the build, but there is an incident (%s)", p.exampleHost(p.evidence.gaveUp)), p.failed
 	}
 	return "", nil
 }

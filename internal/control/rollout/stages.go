@@ -130,7 +130,7 @@ func (s *service) heldAtGate(svc *state.Service, stage int, w *api.WaitingReleas
 	if held := cmp.Or(s.train.cannotStart(svc, stage), s.canaries.heldByIncident(svc)); held.what != "" {
 		return held
 	}
-	if pause := pauseBeforeReentry(svc, stage); s.now() < pause.ends {
+	if pause := pauseBeforeReentry(svc, stage, w.Release); s.now() < pause.ends {
 		return pause
 	}
 	return wait{}
@@ -168,16 +168,17 @@ func (s *service) tooManyFailingIn(svc *state.Service, stage int) *roaring.Bitma
 	return failing
 }
 
-// pauseBeforeReentry returns the wait that follows a stage's last rollout, if that ended without a success or a verdict.
-func pauseBeforeReentry(svc *state.Service, stage int) wait {
+// pauseBeforeReentry returns the wait that follows a stage's last rollout, if that ended without a success or a verdict. The long one
+// is only for the build that stalled.
+func pauseBeforeReentry(svc *state.Service, stage int, next *api.Release) wait {
 	for _, r := range slices.Backward(svc.Rollouts) {
 		if int(r.StageIndex) != stage {
 			continue
 		}
-		switch ended := fleet.Millis(r.Ending.GetEnded().GetFleetMs()); r.Ending.GetCause() {
-		case api.Cause_CAUSE_STALLED:
-			return waitf("a second try (%s)", r.Ending.Reason).until(ended + stalledPause)
-		case api.Cause_CAUSE_DEADLINE:
+		switch ended, cause := fleet.Millis(r.Ending.GetEnded().GetFleetMs()), r.Ending.GetCause(); {
+		case cause == api.Cause_CAUSE_STALLED && r.Release.Build == next.Build:
+			return waitf("a new build, or a second try (%s)", r.Ending.Reason).until(ended + stalledPause)
+		case cause == api.Cause_CAUSE_STALLED || cause == api.Cause_CAUSE_DEADLINE:
 			return waitf("a short pause before the stage is tried again").until(ended + retryPause)
 		}
 		break

@@ -229,3 +229,28 @@ func TestAStageWhoseHostsAreGoneCanBeRemoved(t *testing.T) {
 		t.Errorf("without stages the stable release is %v, and the error %v", r.Svc().Goal.Stable, err)
 	}
 }
+
+func TestAWithdrawalSendsOnTheReleaseThatTheBadOneHadCarried(t *testing.T) {
+	r := newStagesRig(t, &api.RolloutStage{Approval: true}, &api.RolloutStage{})
+	r.crashes = func(h *host, build string) bool { return h.Region == "c" && build == BuildID("bad") }
+	for _, build := range []string{"v2", "bad"} {
+		r.ship(build)
+		r.awaitStages(build, "v1", "v1")
+	}
+	r.Must(approve("bad"))
+	r.awaitStages("v2", "v1", "v1")
+	r.Must(&api.Command{By: "ann", Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
+	r.Must(approve("v2"))
+	r.awaitStages("v2", "v2", "v2")
+}
+
+func TestANewBuildNeedNotWaitOutThePauseAfterAStageHasStalled(t *testing.T) {
+	r := newStagesRig(t, &api.RolloutStage{}, &api.RolloutStage{})
+	r.crashes = func(h *host, build string) bool { return h == r.hosts[8] && build == BuildID("v2") }
+	r.ship("v2")
+	r.runUntil("a stall", func() bool { return r.Svc().Latest().Ending.GetCause() == api.Cause_CAUSE_STALLED })
+	r.ship("v3")
+	if r.runFor(time.Minute); !r.stagesRun("v3", "v3", "v3") {
+		t.Errorf("the service waits for %s", r.waitingFor())
+	}
+}

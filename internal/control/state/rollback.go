@@ -222,6 +222,14 @@ func (s *State) removeFromStages(svc *Service, covers func(*api.Release) bool, d
 	for _, r := range undone {
 		s.recall(svc, r, fleet.EncodeHosts(hosts[r]), decided)
 	}
+	// A release leaves a gate when a newer one carries it. If that one is gone now, it has to go through by itself after all.
+	for i, gate := range svc.Stages[1:] {
+		gate.Waiting = slices.DeleteFunc(gate.Waiting, func(w *api.WaitingRelease) bool { return covers(w.Release) })
+		newest := cmp.Or(at(gate.Waiting, len(gate.Waiting)-1).GetRelease(), svc.StableIn(i+1))
+		if ahead := svc.StableIn(i); ahead.GetSequence() > newest.GetSequence() {
+			joinGate(gate, ahead, s.data.Now)
+		}
+	}
 }
 
 // markSuccessesWithdrawn replaces the rollouts instead of changing them, since a dry run shares them with the real state.
