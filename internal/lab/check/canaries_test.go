@@ -216,3 +216,40 @@ func TestOnlyOrderedSettingsRollOut(t *testing.T) {
 		"a refused secret": {rotates(history.Refused), want},
 	})
 }
+
+func TestACanaryMayServeABuildOfAnUndoneRolloutOnlyInARun(t *testing.T) {
+	// The canary serves the build from 11 s until 50 s.
+	undone := func(cause api.Cause) *story {
+		s := newCanaryStory()
+		s.accepts(8, "train", "good").Release.Commit = "good"
+		return s.rollsBack(9, "train", cause).goesOn(10, "good").runs(11, "good", canary).runs(50, "old", canary)
+	}
+	aborted := undone(api.Cause_CAUSE_OPERATOR).call(9, "Rollback", history.Unknown, &api.RollbackRequest{Service: "web"}, nil)
+	// The canary's last answer, at 100 s, is from the build of a run.
+	endsOn := func(runEnded float64) *story {
+		return newCanaryStory().runs(11, "good", canary).tries("good", runEnded, api.CanaryRun_RESULT_PASSED).
+			showsCommit(20, &api.Commit{Id: "bad", CulpritBecause: "because"}).heals(90, "old").
+			add(100, history.Event{Last: &history.Probe{Sent: at(100), Host: canary, Service: "web", Build: "good"}})
+	}
+	judgeAll(t, map[string]telling{
+		"after an incident":    {undone(api.Cause_CAUSE_INCIDENT), ""},
+		"after a bar":          {aborted, "P5.*was due back"},
+		"in a run at the end":  {endsOn(101), ""},
+		"after one at the end": {endsOn(50), "P6.*never brought"},
+	})
+}
+
+func TestAForcePushThatDropsALandingLeavesTheFirstCommitToBeJudged(t *testing.T) {
+	// An author reverts "bad", lands it again as "again", and then may drop that. Fleetwave reverts it without a trial.
+	reverted := func(drops ...string) *story {
+		s := newCanaryStory()
+		for _, m := range []history.Merge{
+			{Commit: "by hand", Removes: []string{"bad"}}, {Commit: "again", Restores: []string{"bad"}}, {Commit: "forced", Drops: drops},
+		} {
+			m.Service, m.Program, m.Sound = "web", "good", true
+			s.add(8, history.Event{Merge: &m})
+		}
+		return s.reverts(20, "bad")
+	}
+	judgeAll(t, map[string]telling{"kept": {reverted(), "P9.*is not bad"}, "dropped": {reverted("by hand", "again"), "P9.*after 0 starts"}})
+}
