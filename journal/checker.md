@@ -17,11 +17,13 @@ The checker was written from the promises, the `.proto` files and the documents,
 test keeps it from importing any. It leans on the product's word in two places: the stamps that say how long before its
 commit an ending was decided, and the goal's list of the hosts in a wave.
 
-**Porcupine is used for one thing.** Rollouts, endings, withdrawals and epochs only ever get added. For those,
+**Linearizability is checked for one thing.** Rollouts, endings, withdrawals and epochs only ever get added. For those,
 linearizability is "a read that begins after a fact was shown has it", which needs no search. So the lab adds writers, who
 apply a service with a new mark each time and read it back. That is a register. Writes of unknown fate never return, and
 each would double the search. But marks are unique, so one that was read had happened by then, and one that nobody read can
 be left out. Writers sit on the controllers' own machines, so that they reach one that is cut off.
+Porcupine searched for an order at first. With the 24 writers of `orders-in-flight` on four cores it once gave up after a minute, which failed a sound run.
+Unique marks need no search at all (`check/register.go`), and a test compares the two on 20,000 small histories.
 
 **A clean run says little until the checker has failed.** The first chaos runs passed, which could as well have meant a blind
 checker. So there are stories told by hand, each broken one beside the nearest sound one, and bugs planted in the product.

@@ -4,9 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/anishathalye/porcupine"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -17,8 +15,6 @@ import (
 const (
 	// refusalTime is how soon a controller without a majority must refuse, once it has had a failover's time to notice.
 	refusalTime = 5 * second
-	// searchLimit bounds the search for an order of one register's operations.
-	searchLimit = time.Minute
 )
 
 // An order groups all the calls that have the same idempotency key.
@@ -186,18 +182,6 @@ func (r *record) noMajorityNoChange() {
 	}
 }
 
-type write string
-
-var register = porcupine.Model{
-	Init: func() any { return "" },
-	Step: func(state, input, output any) (bool, any) {
-		if value, ok := input.(write); ok {
-			return true, string(value)
-		}
-		return output == state, state
-	},
-}
-
 // P10, P8: the reads and writes of a service, to which each write gives a unique mark, are linearizable as a register.
 func (r *record) writesAreLinearizable() {
 	writes := map[string]map[string]*order{}
@@ -211,19 +195,18 @@ func (r *record) writesAreLinearizable() {
 		}
 	}
 	for _, service := range sortedKeys(writes) {
-		var operations []porcupine.Operation
+		var operations []operation
 		firstRead := map[string]moment{}
 		for _, g := range r.goals[service] {
 			mark := g.Service.GetRun().GetEnv()[history.MarkEnv]
 			if _, seen := firstRead[mark]; !seen {
 				firstRead[mark] = g.returned
 			}
-			operations = append(operations, porcupine.Operation{Call: int64(g.invoked), Return: int64(g.returned),
-				Output: mark})
+			operations = append(operations, operation{value: mark, invoked: g.invoked, returned: g.returned})
 		}
 		for _, mark := range sortedKeys(writes[service]) {
 			// Marks are unique, so a write took effect no later than its first read. A write of unknown outcome that nobody
-			// read can be left out. Both keep operations without an end out of the search.
+			// read can be left out.
 			o := writes[service][mark]
 			by, read := firstRead[mark]
 			if o.done != nil && (!read || o.done.returned < by) {
@@ -232,26 +215,11 @@ func (r *record) writesAreLinearizable() {
 			if read && by < o.invoked {
 				r.violation("P8", "the write of %s to %s was refused, but it was read at %v", mark, service, by)
 			} else if read || o.done != nil {
-				operations = append(operations,
-					porcupine.Operation{Call: int64(o.invoked), Return: int64(by), Input: write(mark)})
+				operations = append(operations, operation{isWrite: true, value: mark, invoked: o.invoked, returned: by})
 			}
 		}
-		switch verdict, info := porcupine.CheckOperationsVerbose(register, operations, searchLimit); verdict {
-		case porcupine.Illegal:
-			r.violation("P10", "no order of the %d reads and writes of %s explains their answers, from about %v",
-				len(operations), service, linearizedUntil(info))
-		case porcupine.Unknown:
-			r.violation("P10", "the reads and writes of %s could not be put in order within %v", service, searchLimit)
+		if at := notLinearizableAt(operations); at != never {
+			r.violation("P10", "no order of the %d reads and writes of %s explains their answers, at about %v", len(operations), service, at)
 		}
 	}
-}
-
-// linearizedUntil returns the start of the latest operation in any valid partial order, which is near the violation.
-func linearizedUntil(info porcupine.LinearizationInfo) (at moment) {
-	for _, partial := range slices.Concat(info.PartialLinearizationsOperations()...) {
-		for _, operation := range partial {
-			at = max(at, moment(operation.Call))
-		}
-	}
-	return at
 }
