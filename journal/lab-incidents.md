@@ -77,7 +77,7 @@ Their seeds replay only with the lab of 9f67a15.
   GUARANTEES.md gives. In 250109325 it is an operator's rollback. That was lost, with some of the fleet's time, and the next leader rolled back at the deadline by
   its wall clock. Such a rollback is shown only once the fleet's time agrees, and the leader was killed before then. P10 outranks P1, so this stays.
 - **A late rollback, in seed 2000112031.** A first wave opens only when the stable release's extended permits have run out, and for those 5.2 s that
-  release gets no permit at all. One host was ready to switch back, and needed one. This stays too: it matters only with a deadline of seconds.
+  release gets no permit at all. One host was ready to switch back, and needed one. It has [since been fixed](everything-mixed.md#the-two-failures-that-were-left).
 - **A new host in the wrong stage** is fixed. The leader now places at once every host that the running rollout does not count.
 - **Reverts after lost supervisors, and on top of a fault that shows after the bake,** came from comparing a failure with an earlier pass. A trial now runs the
   parent for longer than the suspect lasted. The script `killed-supervisors` covers the first. The two runs of `chaos` have not been repeated.
