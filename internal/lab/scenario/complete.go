@@ -186,6 +186,9 @@ func (c *completion) service(s *Service) {
 	c.oneOf("front", s.Front, "http", "tcp", "kernel", "inherit")
 	c.within("files", float64(s.Files), maxFiles)
 	c.time("every_s", &s.Every)
+	if s.CI != nil {
+		c.time("ci.jitter_s", &s.CI.Jitter)
+	}
 	orDefault(&s.OnCulprit, OnCulpritWait)
 	c.oneOf("on_culprit", s.OnCulprit, OnCulpritWait, OnCulpritRevert)
 	c.within("canary.groups", float64(s.Canary.Groups), maxServers)

@@ -115,10 +115,20 @@ type Service struct {
 	Canary Canary `json:"canary,omitzero"`
 	// OnCulprit is OnCulpritWait or OnCulpritRevert.
 	OnCulprit string `json:"on_culprit,omitempty"`
+	// CI, if set, makes the builds in place of Fleetwave's builders. The simulator ignores it.
+	CI *CI `json:"ci,omitempty"`
 	// Every is the least time between two rollouts.
 	Every Seconds `json:"every_s,omitempty"`
 	// Stages makes the service go region by region. Only chaos knows how to take a build through them.
 	Stages []Stage `json:"stages,omitempty"`
+}
+
+// CI is a team's own pipeline, which builds each commit and runs `fleetwave publish`.
+type CI struct {
+	// FetchBase has each machine keep a folder of earlier builds, to upload deltas against.
+	FetchBase bool `json:"fetch_base,omitempty"`
+	// Jitter is the longest that a job starts late, so that builds finish out of order.
+	Jitter Seconds `json:"jitter_s,omitempty"`
 }
 
 // A Stage is one region of a service, with the gate before it.
@@ -308,7 +318,7 @@ func (s *Scenario) Service(name string) *Service {
 
 // HasSource reports whether a service has a repository, which it does if a step merges commits into it, or its keys need one.
 func (s *Scenario) HasSource(service *Service) bool {
-	return service.Canary.Groups > 0 || service.Every > 0 ||
+	return service.Canary.Groups > 0 || service.Every > 0 || service.CI != nil ||
 		slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Commits != nil && step.Commits.Service == service.Name })
 }
 

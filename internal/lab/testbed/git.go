@@ -140,12 +140,17 @@ func (s *Service) pull() (moved bool, err error) {
 	return ids != "", nil
 }
 
-func (s *Service) readTree(commit string) (program.Tree, error) {
+// archive returns the files of a commit.
+func (s *Service) archive(commit string) (*zip.Reader, error) {
 	archive, err := s.git("", "archive", "--format=zip", "-0", commit)
 	if err != nil {
 		return nil, err
 	}
-	files, err := zip.NewReader(strings.NewReader(archive), int64(len(archive)))
+	return zip.NewReader(strings.NewReader(archive), int64(len(archive)))
+}
+
+func (s *Service) readTree(commit string) (program.Tree, error) {
+	files, err := s.archive(commit)
 	if err != nil {
 		return nil, err
 	}
@@ -156,6 +161,7 @@ func (s *Service) recordCommit(c *branch.Commit) {
 	s.recordProgram(c.Recipe, c.Step, "")
 	s.remember(c.Commit, c.Recipe)
 	s.bed.Recorder.Record(history.Event{Merge: &c.Merge})
+	s.queueJob(c.Commit)
 }
 
 // ReadBranch calls read with the service's branch, which stands still meanwhile. It returns what is wrong with the branch.

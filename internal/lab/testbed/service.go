@@ -34,6 +34,8 @@ type Service struct {
 	*scenario.Service
 	bed  *Bed
 	port uint16
+	// idleRunners has the machines that can take a job of the service's CI.
+	idleRunners chan *Node
 
 	merging sync.Mutex
 	branch  branch.Branch
@@ -66,7 +68,7 @@ func newService(b *Bed, index int) *Service {
 	payload.Files = spec.Files
 	return &Service{
 		following: following, stopFollowing: stopFollowing, Service: spec, bed: b, port: b.Network.Port(firstServicePort + index),
-		branch: branch.Branch{Service: spec.Name}, payload: payload,
+		branch: branch.Branch{Service: spec.Name}, payload: payload, idleRunners: make(chan *Node, *b.Scenario.Fleet.Builders),
 		programs: map[string]program.Recipe{}, ranAs: map[string]string{}, probes: map[string]*history.Probe{},
 		rollouts: map[string]*Rollout{}, holdings: map[string][]Holding{}, signalled: map[string]time.Duration{},
 	}
@@ -170,16 +172,23 @@ func (s *Service) Spec() *api.Service {
 		env[program.EnvProc] = b.procLink()
 	}
 	if s.HasSource() {
-		outside := fmt.Sprintf("%s=%s %s=%s", program.EnvOutages, quote(string(b.outages())), program.EnvRegion, b.buildersRegion())
-		spec.Source = &api.Source{
-			Repository: s.repositoryAddress(), Branch: branchName, Output: "out",
-			BuildCommand:  strings.Join([]string{outside, quote(b.lab), buildCommand, ".", "out", quote(b.Scratch("cache"))}, " "),
-			VerifyCommand: strings.Join([]string{quote(b.lab), verifyCommand, "out"}, " "),
+		spec.Source = &api.Source{Repository: s.repositoryAddress(), Branch: branchName}
+		if s.CI == nil {
+			spec.Source.BuildCommand, spec.Source.VerifyCommand, spec.Source.Output = s.buildCommand(), s.verifyCommand(), "out"
 		}
 		program.SetOnCulprit(spec.Source, s.Service)
 	}
 	return spec
 }
+
+// buildCommand is the line of shell that turns a checkout into the folder out.
+func (s *Service) buildCommand() string {
+	b := s.bed
+	outside := fmt.Sprintf("%s=%s %s=%s", program.EnvOutages, quote(string(b.outages())), program.EnvRegion, b.buildersRegion())
+	return strings.Join([]string{outside, quote(b.lab), buildCommand, ".", "out", quote(b.Scratch("cache"))}, " ")
+}
+
+func (s *Service) verifyCommand() string { return quote(s.bed.lab) + " " + verifyCommand + " out" }
 
 func millis(s scenario.Seconds) int64 { return s.Duration().Milliseconds() }
 
@@ -232,6 +241,7 @@ func (s *Service) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.startCI()
 
 	timeout := firstTimeout + 4*s.bed.Scenario.ShipFloor(s.Name, s.SizeBytes()).Duration()
 	limited, cancel := context.WithTimeout(ctx, timeout)
