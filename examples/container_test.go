@@ -40,6 +40,7 @@ func TestContainers(t *testing.T) {
 		"a small change to a large layer moves little, from a registry": testRegistry,
 		"an image has its own files, user and environment":              testFidelity,
 		"an image of one file inherits its socket":                      testInheritedSocket,
+		"CI publishes an image for each commit":                         testPublishedImages,
 		"a hostile image gets nowhere":                                  testHostileImage,
 		"a container has limits, and dies with its supervisor":          testContainerLimits,
 	} {
@@ -158,6 +159,38 @@ func testInheritedSocket(t *testing.T, fleet devtest.Fleet, _ v1.Image) {
 	supervisortest.Eventually(t, "two programs have stopped", func() bool { return strings.Count(service.log(), " stopped\n") >= 2 })
 	service.awaitOnly(t, first)
 	stopLoad()
+}
+
+func testPublishedImages(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
+	repository, file := t.TempDir(), filepath.Join(t.TempDir(), "service.yaml")
+	git := func(args ...string) string {
+		return strings.TrimSpace(devtest.Run(t, "git", append([]string{"-C", repository, "-c", "user.name=Ann", "-c", "user.email=ann@example.com"}, args...)...))
+	}
+	git("init", "-q", "-b", "main")
+	merge := func(page string) (commit, archive string) {
+		git("commit", "-q", "--allow-empty", "-m", page)
+		return git("rev-parse", "HEAD"), imagetest.Save(t, imagetest.AddLayer(t, debian, imagetest.File("srv/site/index.html", page)))
+	}
+	service := deployed{fleet, "published", "8817"}
+	publish := func(commit, archive string, flags ...string) []string {
+		return append([]string{"publish", "--image", archive, "--service", service.name, "--commit", commit, "--wait"}, flags...)
+	}
+	first, firstImage := merge("one")
+	text := fmt.Sprintf("name: published\nsource: {repository: %s, poll: 100ms}\nrun: {runtime: container, listen: ':8817', health: {http: /}}\n", repository)
+	if err := os.WriteFile(file, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	fleet.Do(t, "apply", file)
+	fleet.Do(t, publish(first, firstImage)...)
+	service.awaitOnly(t, "one")
+
+	second, secondImage := merge("two")
+	fleet.Do(t, publish(second, secondImage, "--fetch-base", t.TempDir())...)
+	service.awaitOnly(t, "two")
+	fleet.Do(t, publish(second, secondImage)...) // The same image unpacks to the same build.
+	if output, err := fleet.Command(publish(second, firstImage)...).CombinedOutput(); err == nil || !strings.Contains(string(output), "already has the build") {
+		t.Errorf("another image for the same commit: %v\n%s", err, output)
+	}
 }
 
 // withScript makes an image run a script as a user. The script is followed by a line that says so, and the container stays.

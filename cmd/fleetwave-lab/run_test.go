@@ -114,6 +114,18 @@ func TestCulpritsAreRevertedOnRealProcesses(t *testing.T) {
 	}
 }
 
+func TestACulpritIsRevertedAmongBuildsThatCIPublishesOutOfOrder(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	r := runLab(t, buildLab(t), "run", "../../scenarios/faults/ci-out-of-order.yaml")
+	if !r.OK {
+		t.Fatal("want an ok run")
+	}
+	if s := r.Steps[0]; len(s.Reverted) != 1 || s.HostsOnBadBuilds > 0 {
+		t.Error("want one revert, and no bad build beyond the canaries")
+	}
+}
+
 func TestARunFailsForAWrongEndingAndAFaultThatNeverFired(t *testing.T) {
 	r := runLab(t, buildLabForAShortRun(t), "run", "testdata/wrong.yaml", "--unshaped")
 	got := strings.Join(r.Violations, "\n")

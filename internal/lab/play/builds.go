@@ -128,7 +128,7 @@ func (m *buildMeter) sent(b readyBuild, since time.Duration) (share float64, kno
 		return i
 	}
 	from, until := after(since)-1, after(b.ready)
-	if from < 0 || until >= len(m.counters) {
+	if from < 0 || until >= len(m.counters) || m.service.CI != nil { // A published build does not name its machine.
 		return 0, false
 	}
 	return float64(m.counters[until].sent[b.builder]-m.counters[from].sent[b.builder]) / float64(b.sizeBytes), true
