@@ -28,9 +28,11 @@ const patience = 2 * time.Minute
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"fleetwave": main, "serve": serve}) }
 
 // TestScripts plays testdata/*.txtar: the real command, against fleets of real processes.
-func TestScripts(t *testing.T) {
-	testscript.Run(t, testscript.Params{
-		Files: scriptFiles(),
+func TestScripts(t *testing.T) { testscript.Run(t, scriptParams(scriptFiles()...)) }
+
+func scriptParams(files ...string) testscript.Params {
+	return testscript.Params{
+		Files: files,
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("HOME", env.WorkDir)
 			env.Setenv("COLUMNS", "10000") // so that a pattern need not allow for where a table wraps
@@ -48,7 +50,7 @@ func TestScripts(t *testing.T) {
 			// These are in signals_test.go.
 			"clients": clients, "prometheus": startPrometheus,
 		},
-	})
+	}
 }
 
 type fleetKey struct{}

@@ -54,7 +54,11 @@ type Config struct {
 	Regions []string
 	// Builders is how many regions have a builder. Zero means one.
 	Builders int
-	Log      *slog.Logger
+	// Address, if set, is the first of the fleet's block of loopback addresses. A fleet waits until no other is using them.
+	Address string
+	// Env is added to the environment of every node.
+	Env []string
+	Log *slog.Logger
 }
 
 // A Fleet is the processes of one local fleet.
@@ -74,18 +78,41 @@ type process struct {
 }
 
 // Start returns once every node has joined and every host is reporting to the leader.
-func Start(ctx context.Context, cfg Config) (_ *Fleet, err error) {
-	if cfg.HostsPerRegion < 1 || cfg.HostsPerRegion > MaxHostsPerRegion {
-		return nil, fmt.Errorf("a region can have 1 to %d hosts", MaxHostsPerRegion)
-	}
+func Start(ctx context.Context, cfg Config) (*Fleet, error) {
 	if entries, _ := os.ReadDir(cfg.Dir); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty: remove it, or choose another folder", cfg.Dir)
+	}
+	f, err := Reopen(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := f.start(ctx); err != nil {
+		return nil, errors.Join(err, f.Stop())
+	}
+	return f, nil
+}
+
+// Reopen returns a fleet none of whose nodes is running. If its folder is that of an earlier fleet with the same Config and
+// Address, Restart starts them.
+func Reopen(ctx context.Context, cfg Config) (_ *Fleet, err error) {
+	if cfg.HostsPerRegion < 1 || cfg.HostsPerRegion > MaxHostsPerRegion {
+		return nil, fmt.Errorf("a region can have 1 to %d hosts", MaxHostsPerRegion)
 	}
 	f := &Fleet{Config: cfg, processes: map[string]*process{}}
 	if f.Dir, err = filepath.Abs(f.Dir); err != nil {
 		return nil, err
 	}
-	if f.claim, err = claimAddresses(); err != nil {
+	if err := os.MkdirAll(f.LogDir(), 0o755); err != nil {
+		return nil, err
+	}
+	if f.Address == "" {
+		f.claim, err = claimAddresses()
+	} else {
+		f.claim, err = awaitAddress(ctx, f.Address)
+	}
+	if err != nil {
 		return nil, err
 	}
 	f.stopping, f.stop = context.WithCancel(context.Background())
@@ -93,13 +120,16 @@ func Start(ctx context.Context, cfg Config) (_ *Fleet, err error) {
 		f.Regions = defaultRegions
 	}
 	f.Nodes = layOut(f.claim.Addr().(*net.TCPAddr), f.Regions, cfg.HostsPerRegion, max(1, cfg.Builders))
-
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	if err := f.start(ctx); err != nil {
-		return nil, errors.Join(err, f.Stop())
-	}
 	return f, nil
+}
+
+func awaitAddress(ctx context.Context, address string) (net.Listener, error) {
+	for {
+		claim, err := net.Listen("tcp", address)
+		if !errors.Is(err, syscall.EADDRINUSE) || !wait.Sleep(ctx, pollEvery) {
+			return claim, err
+		}
+	}
 }
 
 // claimAddresses finds a block of loopback addresses that no other fleet on this machine uses, and holds the first.
@@ -186,9 +216,6 @@ func (f *Fleet) Restart(n *api.Node) error {
 }
 
 func (f *Fleet) start(ctx context.Context) error {
-	if err := os.MkdirAll(f.LogDir(), 0o755); err != nil {
-		return err
-	}
 	if err := identity.CreateFleet(f.IdentityDir(""), f.Of(api.Role_ROLE_CONTROLLER)); err != nil {
 		return err
 	}
@@ -236,7 +263,7 @@ func (f *Fleet) spawn(n *api.Node, token string) error {
 	}
 	defer log.Close()
 	cmd := exec.Command(f.Program, args...)
-	cmd.Env = append(os.Environ(), "FLEETWAVE_TOKEN="+token)
+	cmd.Env = slices.Concat(os.Environ(), f.Env, []string{"FLEETWAVE_TOKEN=" + token})
 	cmd.Stdout, cmd.Stderr = log, log
 	// Ctrl-C reaches this process only, which then stops the nodes in order.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
