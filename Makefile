@@ -2,13 +2,35 @@ export CGO_ENABLED ?= 0
 # With one set of flags for the package, the tests and the programs that tests build, everything is compiled only once.
 export GOFLAGS := $(shell go env GOFLAGS) -trimpath
 
-.PHONY: build deb demo test test-gitea test-all race planted lint generate clean
+.PHONY: build deb release freeze freeze-api freeze-data breaking demo test test-gitea test-all race planted lint generate clean
 
 build:
 	go build -o bin/ ./cmd/...
 
 deb:
 	deploy/debian/build out
+
+release:
+	rm -rf out/release
+	deploy/release out/release
+
+# These record what later versions must stay compatible with, under the version in CHANGELOG.md.
+freeze: freeze-api freeze-data
+
+BUF = go run github.com/bufbuild/buf/cmd/buf@v1.76.0
+freeze-api:
+	version=$$(deploy/release) && $(BUF) build api --exclude-source-info -o api/released/$$version.binpb
+
+# The fleet's clock is put back by ten years. So its certificates have always expired, and the test cannot come to fail for that.
+freeze-data:
+	mkdir -p out && echo -87600h >out/clock
+	version=$$(deploy/release) && FLEETWAVE_CLOCK_OFFSET_FILE=$(CURDIR)/out/clock \
+		go test -count=1 ./cmd/fleetwave -run TestTheDataOfEveryRelease -freeze $$version
+	go test -count=1 ./cmd/fleetwave -run TestTheDataOfEveryRelease
+
+# Refuses a change to api/*.proto that would break any release.
+breaking:
+	for release in api/released/*.binpb; do $(BUF) breaking api --against $$release || exit; done
 
 demo: build
 	bin/fleetwave dev -- examples/hello/demo.sh
