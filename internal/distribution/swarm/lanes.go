@@ -9,6 +9,9 @@ const (
 	// A link may have one more lane for each lanePerRoundTrip of its round trip, so that it can carry about 2.5 Gbit/s
 	// at any distance.
 	lanePerRoundTrip = 12 * time.Millisecond
+	// Every build crosses the link between two stores, which has no other links to share the load. So that one may have
+	// three times as many.
+	trunkLanePerRoundTrip = lanePerRoundTrip / 3
 	// MaxLanes bounds the lanes in one direction of a link.
 	MaxLanes = 16
 	// Another lane is put to work for each laneBacklogBytes of answers that no socket has taken yet. The request windows
@@ -18,5 +21,9 @@ const (
 
 // Lanes returns how many lanes should be sending to the peer while answers of this total size wait for a socket.
 func (p *Peer) Lanes(backlogBytes int) int {
-	return min(1+backlogBytes/laneBacklogBytes, 1+int(p.roundTrip/lanePerRoundTrip), MaxLanes)
+	perLane := lanePerRoundTrip
+	if p.trunk {
+		perLane = trunkLanePerRoundTrip
+	}
+	return min(1+backlogBytes/laneBacklogBytes, 1+int(p.roundTrip/perLane), MaxLanes)
 }

@@ -31,7 +31,9 @@ type Peer struct {
 	// Link is for the caller's use.
 	Link any
 	tier tier
-	wan  *budget // the cap on the link from its region, or nil if that is our own
+	// trunk means that both ends are stores.
+	trunk bool
+	wan   *budget // the cap on the link from its region, or nil if that is our own
 
 	// Downloading from the peer.
 	requests        []request // unanswered, oldest first
@@ -75,6 +77,7 @@ func (n *Node) Connected(now Time, node *api.Node) *Peer {
 	} else {
 		p.wan = n.wanBudget(node.Region)
 	}
+	p.trunk = p.isStore() && n.isStore()
 	n.peers = append(n.peers, p)
 	for _, d := range n.downloads {
 		d.addSource(now, p)
