@@ -65,19 +65,6 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 	return nil
 }
 
-// chooseBase returns the build to upload another against, out of those that its publisher holds, or "" if the stores have none.
-func (svc *Service) chooseBase(held []string, build string) string {
-	if slices.Contains(held, svc.Base()) {
-		held = append([]string{svc.Base()}, held...)
-	}
-	for _, id := range held {
-		if id != build && svc.Build(id).GetReady() != nil {
-			return id
-		}
-	}
-	return ""
-}
-
 func (s *State) buildStored(svc *Service, stored *api.BuildStored) error {
 	b := svc.Build(stored.Build)
 	if b == nil {
@@ -119,38 +106,6 @@ func (s *State) StoreRegions(stores []string) []string {
 	return slices.Compact(regions)
 }
 
-// Base returns the build against which a new one is best sent: the newest that both stores and hosts hold. Builders fetch it too,
-// so that a delta is encoded once, and travels from there to the stores, the canaries and the other hosts unchanged.
-func (svc *Service) Base() string {
-	if r := svc.Running(); len(r.GetWaves()) > 0 && r.StageIndex == 0 {
-		return r.Release.Build
-	}
-	return svc.Stable().GetBuild()
-}
-
-// BasesToFetch returns the base, and then the build that is likely to follow it, as far as they are ready.
-func (svc *Service) BasesToFetch() []string {
-	return slices.DeleteFunc([]string{svc.Base(), svc.NextBuild().GetId()}, func(id string) bool { return svc.Build(id).GetReady() == nil })
-}
-
-// canaryBase returns the build against which canaries should fetch this one: that of its upload, as long as they still hold it.
-func (svc *Service) canaryBase(build string) string {
-	base := svc.Build(build).GetUploadBase()
-	if base != "" && (base == svc.Stable().GetBuild() || base == svc.fallback().GetBuild()) {
-		return base
-	}
-	return svc.Base()
-}
-
-// StoreBase returns the build against which stores should receive this one. They use the same base as its publisher,
-// whose deltas they then only have to forward.
-func (svc *Service) StoreBase(build string) string {
-	if base := svc.Build(build).GetUploadBase(); base != "" && svc.Build(base) != nil {
-		return base
-	}
-	return svc.Base()
-}
-
 // prefetchesInOrder returns what the goal has hosts fetch. The builds that canaries have or are waiting for come last. Those are in
 // the order in which their uploads began, which the leader chose, so a store finishes one before it takes up the next.
 func (svc *Service) prefetchesInOrder() []*api.Stage {
@@ -158,7 +113,7 @@ func (svc *Service) prefetchesInOrder() []*api.Stage {
 	for _, b := range svc.Builds {
 		wanted := slices.ContainsFunc(prefetches, func(s *api.Stage) bool { return s.Build == b.Id })
 		if len(svc.CanaryGroups) > 0 && b.Ready == nil && !wanted {
-			prefetch := newPrefetch(b.Id, b.SizeBytes, svc.Base())
+			prefetch := newPrefetch(b.Id, b.SizeBytes, svc.StoreBase(b.Id))
 			prefetch.ForGroup = true
 			prefetches = append(prefetches, prefetch)
 		}
@@ -173,10 +128,10 @@ func (svc *Service) prefetchesInOrder() []*api.Stage {
 func (s *State) Catalogue() *api.Catalogue {
 	var needed, rest []*api.CatalogueEntry
 	for _, svc := range s.Services() {
-		wanted := map[string]bool{}
+		wanted, current := map[string]bool{}, svc.Base()
 		for _, prefetch := range svc.prefetchesInOrder() {
 			wanted[prefetch.Build] = true
-			base := !prefetch.ForGroup
+			base := !prefetch.ForGroup || prefetch.Build == current
 			if svc.Build(prefetch.Build).GetUploadBase() != "" {
 				// Hosts have deltas against another base, and could send a store only whole chunks.
 				amongStores := prefetch.ForGroup || prefetch.Base != svc.StoreBase(prefetch.Build)

@@ -55,20 +55,24 @@ func (svc *Service) CurrentCanaryRuns() (runs []*api.CanaryRun) {
 // canaryAssignments gives each canary the release of its run, or else the stable one. A free group keeps an assignment of its
 // own, so that its permits never hold up those of the other hosts. The last assignment of a group lists all of its hosts.
 func (svc *Service) canaryAssignments() (assignments []*api.Assignment) {
+	interim := svc.canariesBases()
 	for i, g := range svc.CanaryGroups {
 		rest := svc.stageAssignment(int(g.Stage), g.Hosts)
 		rest.Group = fleet.CanaryPermitGroup(uint32(i + 1))
 		sides := svc.RoundOf(uint32(i + 1)).GetSides()
+		var builds []string
 		for _, side := range sides {
-			rest.Stage = append(rest.Stage, newPrefetch(side.Release.Build, side.Release.SizeBytes, svc.canaryBase(side.Release.Build)))
+			builds = append(builds, side.Release.Build)
 		}
-		if failed := svc.Build(g.FailedBuild); failed != nil && len(sides) == 0 && svc.heldBack(failed.Id) && svc.Barred(failed.Id) == nil {
-			rest.Stage = []*api.Stage{newPrefetch(failed.Id, failed.SizeBytes, svc.canaryBase(failed.Id))}
+		if svc.Build(g.FailedBuild) != nil && len(sides) == 0 && svc.heldBack(g.FailedBuild) && svc.Barred(g.FailedBuild) == nil {
+			builds = []string{g.FailedBuild}
 		}
-		// The whole fleet has the stable build, so it need not come through the group's own swarm.
-		rest.Stage = slices.DeleteFunc(rest.Stage, func(p *api.Stage) bool { return p.Build == rest.Release.GetBuild() })
-		for _, prefetch := range rest.Stage {
-			prefetch.ForGroup = true
+		for _, build := range slices.Concat(builds, interim) {
+			// The whole fleet has the stable build, so it need not come through the group's own swarm.
+			is := func(p *api.Stage) bool { return p.Build == build }
+			if build != rest.Release.GetBuild() && !slices.ContainsFunc(rest.Stage, is) {
+				rest.Stage = append(rest.Stage, svc.canaryPrefetch(build, interim))
+			}
 		}
 
 		for _, side := range sides {

@@ -71,6 +71,9 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 	for _, release := range svc.Good() {
 		needed[release.Build] = true
 	}
+	for _, e := range svc.interimBases() {
+		needed[e.Build] = true
+	}
 	for _, round := range svc.CanaryRounds {
 		for _, side := range round.Sides {
 			needed[side.Run.Build] = true
