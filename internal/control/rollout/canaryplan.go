@@ -19,6 +19,8 @@ const (
 	maxCancelledRuns = 4
 	// probeDoubtedEvery is how often a group whose hosts are all doubted runs the stable release, to show that they work again.
 	probeDoubtedEvery = 30 * time.Second
+	// revertPatience is how long the train still counts on a revert that is overdue.
+	revertPatience = 6 * time.Second
 )
 
 // A placement is a round that is to start, and its first group.
@@ -263,11 +265,19 @@ func (k *canaries) prospects(svc *state.Service, after uint64) (prospects []pros
 
 // expect returns when the train will be able to take a commit, or false if it is not likely to.
 func (k *canaries) expect(svc *state.Service, e *state.Entry) (time.Duration, bool) {
-	if beingBuilt := e.Status == state.Unbuilt && !svc.BuildsElsewhere(); e.Failing() || e.Ahead || !beingBuilt && !svc.MayPrefetch(e.Commit) {
+	if beingBuilt := e.Status == state.Unbuilt && !svc.BuildsElsewhere(); e.Failing() || !beingBuilt && !svc.MayPrefetch(e.Commit) {
 		return 0, false
 	}
+	var reverted time.Duration
+	if e.Ahead {
+		due := svc.RevertDue(e.Fault)
+		if due == 0 || k.now() > due+revertPatience {
+			return 0, false
+		}
+		reverted = max(due, k.now()+StepEvery)
+	}
 	if k.cleared(e) {
-		return 0, svc.Shippable(e.Commit)
+		return reverted, e.Ahead || svc.Shippable(e.Commit)
 	}
 	bake, usual := fleet.Millis(svc.Spec.Policy.BakeMs), fleet.Millis(e.Seen.FleetMs)+k.usualDelay
 	at := max(usual, k.now()+bake+StepEvery)
@@ -280,5 +290,5 @@ func (k *canaries) expect(svc *state.Service, e *state.Entry) (time.Duration, bo
 		return 0, false // It has been passed over for newer commits, or is being built a second time.
 	}
 	// A commit on top of a fault may be its fix, but that is not likely until it has survived most of its bake.
-	return at, e.Fault == nil || at <= k.now()+bake/3
+	return max(at, reverted), e.Fault == nil || e.Ahead || at <= k.now()+bake/3
 }

@@ -35,21 +35,20 @@ func (t *train) plan(svc *state.Service, after uint64, free time.Duration) (pros
 		return prospect{}, false
 	}
 	soonest := func(a, b prospect) int { return cmp.Compare(a.at, b.at) }
-	leaves := max(free, slices.MinFunc(prospects, soonest).at)
-
-	chosen := 0
-	for i, p := range prospects {
-		// It is quicker to wait a little for the build that hosts hold than to fetch another.
-		if p.at <= leaves || p.commit.Seq == svc.Next.GetSeq() && p.at <= leaves+t.fetchTakes {
-			chosen = i
+	for leaves := max(free, slices.MinFunc(prospects, soonest).at); ; {
+		chosen := 0
+		for i, p := range prospects {
+			// It is quicker to wait a little for the build that hosts hold than to fetch another.
+			if p.at <= leaves || p.commit.Seq == svc.Next.GetSeq() && p.at <= leaves+t.fetchTakes {
+				chosen = i
+			}
 		}
-	}
-	if later := prospects[chosen+1:]; len(later) > 0 {
-		if next := slices.MinFunc(later, soonest); t.worthWaiting(svc, after, prospects[chosen], next, leaves) {
-			return next, true
+		later := prospects[chosen+1:]
+		if len(later) == 0 || !t.worthWaiting(svc, after, prospects[chosen], slices.MinFunc(later, soonest), leaves) {
+			return prospects[chosen], true
 		}
+		leaves = slices.MinFunc(later, soonest).at
 	}
-	return prospects[chosen], true
 }
 
 // rejectedAfter reports whether a rollout has barred the build of a waiting commit that comes after the given seq.

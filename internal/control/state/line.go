@@ -68,6 +68,8 @@ type Entry struct {
 	// Ahead means that it leaves out a suspect or a culprit that has yet to be reverted, and so cannot ship yet.
 	Ahead bool
 
+	// skipped means that it is built ahead without having been tried as it is.
+	skipped  bool
 	without  []string
 	attempts attempts
 	bar      *api.Bar
@@ -117,7 +119,10 @@ type walk struct {
 	reverted []*api.Commit
 	// faults are the entries in which a failure began that no later one has fixed.
 	faults []*Entry
-	parent *Entry
+	// recurred means that a later commit has failed on top of them, and conflicting are those that a revert would take with them.
+	recurred    bool
+	conflicting []*api.Commit
+	parent      *Entry
 	// When a commit is cleared, the later ones that failed before then get another try: the cause was probably the same.
 	buildClearedAt, runClearedAt int64
 }
@@ -158,6 +163,9 @@ func (w *walk) next(c *api.Commit) *Entry {
 		f.Fixed = f.Fixed || e.fixes(f)
 		return e.fixes(f) || f.Fixed && c.Seq > w.svc.ShippedSeq
 	})
+	if len(w.faults) == 0 {
+		w.recurred, w.conflicting = false, nil
+	}
 	e.Parent, e.Fault, w.parent = w.parent, at(w.faults, len(w.faults)-1), e
 	if w.svc.BuildsElsewhere() {
 		e.skipUnbuilt()
@@ -165,12 +173,15 @@ func (w *walk) next(c *api.Commit) *Entry {
 
 	sameTest := func(f *Entry) bool { return (f.Status == BuildFailed) == (e.Status == BuildFailed) }
 	switch {
+	case w.boundToFail(e):
+		return w.ahead(e)
 	case !e.Failing():
 	case e.Convicted || !slices.ContainsFunc(w.faults, sameTest):
 		e.Suspect = !e.Convicted && e.failedWhereItsParentDidNot() && !(w.svc.BuildsElsewhere() && e.Status == BuildFailed) && !e.lostToEarlierBuild()
 		e.Fixed = c.Seq <= w.svc.ShippedSeq
 		w.faults = append(w.faults, e)
 	default:
+		w.recurred = true
 		return w.ahead(e)
 	}
 	return e
@@ -212,24 +223,44 @@ func (w *walk) leftOut(more ...*api.Commit) (ids []string) {
 	return ids
 }
 
-// ahead takes an entry that failed on top of earlier faults. If those are likely to be reverted, it returns the same commit
-// without them, so that there is something to ship as soon as they are.
-func (w *walk) ahead(e *Entry) *Entry {
-	var accused []*api.Commit
-	for _, f := range w.faults {
-		if w.svc.revertsCulprits() && w.svc.Incident(f.test()) == nil && (f.Suspect || f.Convicted && len(f.Revert.GetRefusedOn()) == 0) {
-			accused = append(accused, f.Commit)
-		}
+// boundToFail reports whether an entry is not worth building as it is, since it will probably only show the same fault again. Any
+// commit may be the fix, though, so this holds neither for the newest nor for one that came later than a trial should take.
+func (w *walk) boundToFail(e *Entry) bool {
+	if !w.recurred || e.Status != Unbuilt || e.Id == w.svc.Head {
+		return false
 	}
-	if len(accused) < len(w.faults) || e.Seq <= w.svc.ShippedSeq || w.svc.BuildsElsewhere() {
-		return e
+	failed := cmp.Or(at(e.Fault.attempts.failures, 0).GetEnded(), at(e.Fault.Canaries.Failures, 0).GetEnded()).GetFleetMs()
+	return e.Seen.FleetMs < failed+failuresToConvict*(failed-e.Fault.Seen.FleetMs)
+}
+
+// ahead takes an entry on top of earlier faults. If those are likely to be reverted, it returns the same commit without them, so
+// that there is something to ship as soon as they are.
+func (w *walk) ahead(e *Entry) *Entry {
+	accused := slices.Clone(w.conflicting)
+	for _, f := range w.faults {
+		if !w.likelyToBeReverted(f) || e.Seq <= w.svc.ShippedSeq {
+			return e
+		}
+		accused = append(accused, f.Commit)
 	}
 	ahead := w.examine(e.Commit, w.leftOut(accused...))
 	if ahead.Status == Conflicting {
+		w.conflicting = append(w.conflicting, e.Commit)
 		return e
 	}
-	ahead.Ahead, ahead.Fault = true, e.Fault
+	ahead.Ahead, ahead.Fault, ahead.skipped = true, e.Fault, !e.Failing()
 	return ahead
+}
+
+// likelyToBeReverted is true of a fault even before it is a suspect, while its parent has yet to finish the same test.
+func (w *walk) likelyToBeReverted(f *Entry) bool {
+	switch {
+	case !w.svc.revertsCulprits() || w.svc.Incident(f.test()) != nil:
+		return false
+	case f.Convicted:
+		return len(f.Revert.GetRefusedOn()) == 0
+	}
+	return f.Suspect || f.Status != Barred && f.Parent != nil && (f.Parent.Status == Unbuilt || f.Parent.Status == Untried)
 }
 
 // test says which kind of test a failing entry has failed.

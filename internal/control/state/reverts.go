@@ -76,6 +76,25 @@ func (svc *Service) RevertPending(c *api.Commit) bool {
 	return svc.RevertWanted(c) && c.Revert.Refusal == ""
 }
 
+// RevertDue returns the fleet time at which a fault should be reverted, if each round of its trial takes as long as its last
+// failure did. It is zero if there is no telling.
+func (svc *Service) RevertDue(fault *Entry) time.Duration {
+	built, run, last := at(fault.attempts.failures, len(fault.attempts.failures)-1), fault.Canaries.Running, fault.Canaries.Last
+	switch {
+	case svc.RevertPending(fault.Commit) && fault.Revert.Proposal == nil:
+		return fleet.Millis(fault.Revert.Decided.FleetMs)
+	case !fault.Suspect:
+	case built != nil && built.Control == "":
+		return fleet.Millis(built.Ended.FleetMs + failuresToConvict*built.TookMs)
+	case built != nil && !built.ControlFailed:
+		return fleet.Millis(built.Ended.FleetMs + built.TookMs)
+	case run.GetRound() > 0 && last.GetResult() == api.CanaryRun_RESULT_FAILED:
+		rounds := int64(failuresToConvict + 1 - run.Round)
+		return fleet.Millis(cmp.Or(run.Opened, run.Started).FleetMs + rounds*(last.Ended.FleetMs-last.Opened.FleetMs))
+	}
+	return 0
+}
+
 // MayBeFixed reports whether a revert must wait for a later commit that could be the fix. That is one which the revert would
 // take out too, or the only one that has yet to be tried. A busy branch always has several, and does not wait for those.
 func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicting []string) bool {
@@ -83,6 +102,8 @@ func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicti
 	for _, e := range svc.line {
 		switch {
 		case e.Seq <= culprit.Seq:
+		case e.skipped:
+			untried++
 		case e.Ahead || e.Failing() || e.Status == Conflicting || e.Canaries.Cancelled > 0:
 			lastFailed, untried = e.Seq, 0
 		case e.Status == Unbuilt && svc.awaitsBuild(e, now) || e.Status == Untried:
