@@ -349,3 +349,37 @@ func TestARunEndsForACommitThatShippedLongBefore(t *testing.T) {
 		t.Errorf("the commit still shows its run as under way: %v", run)
 	}
 }
+
+func TestTheTrainWaitsForARevertThatIsDueSoonAndNoLonger(t *testing.T) {
+	for want, reverted := range map[string]bool{"later": true, "sound": false} {
+		t.Run(want, func(t *testing.T) {
+			r := newCanaryRig(t, 6, 3)
+			r.Svc().Spec.Policy.EveryMs = time.Minute.Milliseconds()
+			r.Svc().Spec.Source.OnCulprit, r.Svc().Spec.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, 10
+			free := fleet.Millis(r.Svc().Latest().Accepted.FleetMs) + time.Minute
+			r.runFor(free - 30*time.Second - r.Time)
+
+			// Two rounds of 20 s each will end 10 s after the train is free.
+			r.land("sound")
+			r.Merge("bad", "later")
+			r.Finish("builder-a", &api.FinishCommitRequest{Commit: "bad", Failure: "exit status 1", TookMs: 20_000})
+			r.FailedOn("builder-a", "later")
+			r.BuiltAs("later", "ahead")
+			r.runFor(40 * time.Second)
+			if r.Svc().Latest().Release.Commit != "base" || r.Svc().NextBuild().GetId() != statetest.BuildID("ahead") {
+				t.Fatalf("the train has left with %s, or hosts are fetching %v", r.Svc().Latest().Release.Commit, r.Svc().Next)
+			}
+			if reverted {
+				r.FailedOn("builder-b", "bad")
+				r.FailedOn("builder-a", "bad")
+				r.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: &api.ObserveCommitsRequest{
+					After: "later", Commits: []*api.Commit{{Id: "revert", Reverts: []string{"bad"}}},
+				}}})
+			}
+			r.runFor(10 * time.Second)
+			if got := r.Svc().Latest().Release.Commit; got != want {
+				t.Errorf("the train took %s", got)
+			}
+		})
+	}
+}

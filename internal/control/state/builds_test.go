@@ -1,6 +1,8 @@
 package state_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -32,5 +34,39 @@ func TestStoresAndCanariesTakeABuildAgainstTheBaseOfItsUpload(t *testing.T) {
 		if got := l.Svc().Goal.Assignments[0].Stage[0].Base; got != BuildID(step.want) || l.Svc().StoreBase(BuildID("new")) != BuildID("base") {
 			t.Errorf("after %q has shipped, the canaries' base is %.8s, and should be %s", step.ships, got, step.want)
 		}
+	}
+}
+
+func TestTheBaseMovesOnWhileNoTrainLeaves(t *testing.T) {
+	l := reverting(t, 10)
+	withCanaries(l)
+	l.Publish("stable")
+	l.Must(Start("stable"))
+	l.Must(open(l.Svc().Running().Id, 0))
+	l.Must(succeed(l.Svc().Running().Id, 3))
+
+	// Each commit's builder has the base, and so must the canaries, then and for as long as a run may last.
+	numbers := map[string]int{BuildID("stable"): 0}
+	var bases []string
+	for n := 1; n <= 100; n++ {
+		id, base := fmt.Sprint("c", n), l.Svc().BasesToFetch()[0]
+		if age := n - numbers[base]; age > 24 {
+			t.Fatalf("the base of commit %d is %d commits old", n, age)
+		}
+		l.Merge(id)
+		l.Must(&api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: &api.RegisterBuildRequest{Build: BuildID(id), Bases: []string{base}}}})
+		l.Must(&api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: BuildID(id), Stores: []string{"store-a", "store-b"}}}})
+		l.Finish("", &api.FinishCommitRequest{Commit: id, Build: BuildID(id)})
+		numbers[BuildID(id)], bases = n, append(bases, base)
+
+		held := slices.Concat(l.Svc().Goal.Stage, l.Svc().Goal.Assignments[0].Stage)
+		for _, base := range bases[max(0, n-15):] {
+			if !slices.ContainsFunc(held, func(s *api.Stage) bool { return s.Build == base }) || len(held) > 4 {
+				t.Fatalf("after commit %d, the canaries lack the base c%d, or hold too much: %v", n, numbers[base], held)
+			}
+		}
+	}
+	if len(l.Svc().Goal.Stage) != 1 {
+		t.Errorf("the other hosts are to fetch %v", l.Svc().Goal.Stage)
 	}
 }

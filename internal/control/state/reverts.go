@@ -98,19 +98,19 @@ func (svc *Service) RevertDue(fault *Entry) time.Duration {
 // MayBeFixed reports whether a revert must wait for a later commit that could be the fix. That is one which the revert would
 // take out too, or the only one that has yet to be tried. A busy branch always has several, and does not wait for those.
 func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicting []string) bool {
-	var untried, lastFailed uint64
+	var untried, lastFailed, lastSkipped uint64
 	for _, e := range svc.line {
 		switch {
 		case e.Seq <= culprit.Seq:
 		case e.skipped:
-			untried++
+			lastSkipped = e.Seq
 		case e.Ahead || e.Failing() || e.Status == Conflicting || e.Canaries.Cancelled > 0:
 			lastFailed, untried = e.Seq, 0
 		case e.Status == Unbuilt && svc.awaitsBuild(e, now) || e.Status == Untried:
 			untried++
 		}
 	}
-	return untried == 1 || slices.ContainsFunc(conflicting, func(id string) bool {
+	return untried == 1 && lastSkipped <= lastFailed || slices.ContainsFunc(conflicting, func(id string) bool {
 		c := svc.CommitByID(id)
 		return c == nil || c.Seq > lastFailed && untried > 0
 	})

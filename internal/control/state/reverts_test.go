@@ -87,7 +87,8 @@ func TestACommitIsBuiltAheadWithoutASuspectAndShipsOnceThatIsReverted(t *testing
 	l.BuiltAs("later", "ahead")
 	l.FailedOn("builder-b", "bad")
 	l.FailedOn("builder-a", "bad")
-	if !pending(l, "bad") || l.Svc().Shippable(later) || l.Do(Start("ahead")).Err == nil {
+	byCommit := &api.Command{By: "ann", Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Commit: "later"}}}
+	if !pending(l, "bad") || l.Svc().Shippable(later) || l.Do(Start("ahead")).Err == nil || l.Do(byCommit).Err == nil {
 		t.Fatalf("before the revert, the commits are %v", l.Svc().Commits)
 	}
 
@@ -97,6 +98,67 @@ func TestACommitIsBuiltAheadWithoutASuspectAndShipsOnceThatIsReverted(t *testing
 	l.Must(succeed(id, 3))
 	if stable := l.Svc().Stable(); stable.Build != BuildID("ahead") || stable.BuiltFrom != "ref-later" || l.Svc().CommitByID("bad").Shipped != nil {
 		t.Errorf("the stable release is %v, and the commits are %v", stable, l.Svc().Commits)
+	}
+}
+
+func TestOnceAFaultHasRecurredOnlyTheNewestAndTheLateAreBuiltWithIt(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("parent", "bad", "next", "skipped", "newest")
+	wantAhead := func(when string, want ...string) {
+		t.Helper()
+		var got []string
+		for _, c := range l.Svc().Commits {
+			if len(c.Without) > 0 {
+				got = append(got, c.Id)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s, %v are built ahead, and %v should be", when, got, want)
+		}
+	}
+	l.Time += 10 * time.Second
+	l.FailedOn("builder-a", "bad")
+	wantAhead("after a single failure")
+	l.FailedOn("builder-a", "next")
+	wantAhead("after a second, with the parent still being built", "next", "skipped")
+
+	l.Built("parent")
+	l.Time += 30 * time.Second
+	l.Merge("late", "latest")
+	wantAhead("when the trial is overdue", "next", "skipped", "newest")
+	l.Built("late")
+	if !l.Svc().Shippable(l.Svc().CommitByID("late")) {
+		t.Error("the fix cannot ship")
+	}
+}
+
+func TestARevertWaitsForTheNewestCommitOnlyIfNoOtherWasSkipped(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("bad", "next", "a")
+	l.Time += time.Second
+	l.Broke("bad", "next")
+	bad := l.Svc().CommitByID("bad")
+	if !l.Svc().MayBeFixed(l.Time, bad, nil) {
+		t.Error("on a quiet branch, the revert does not wait for what may be the fix")
+	}
+	if l.Merge("b"); l.Svc().MayBeFixed(l.Time, bad, nil) || len(l.Svc().CommitByID("a").Without) == 0 {
+		t.Error("on a busy branch, the revert waits for one newest commit after another")
+	}
+}
+
+func TestACommitThatConflictsWithASuspectIsLeftOutWithIt(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("bad", "conflicts", "later")
+	l.FailedOn("builder-a", "bad")
+	l.FailedOn("builder-a", "conflicts")
+	l.FailedOn("builder-a", "later")
+	l.Finish("builder-a", &api.FinishCommitRequest{Commit: "conflicts", Conflicts: true})
+	l.BuiltAs("later", "ahead")
+	l.FailedOn("builder-b", "bad")
+	l.FailedOn("builder-a", "bad")
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"bad", "conflicts"}})
+	if later := l.Svc().CommitByID("later"); !l.Svc().Shippable(later) || later.Build != BuildID("ahead") {
+		t.Errorf("after the revert, the later commit is %v", later)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -305,4 +306,13 @@ steps: [{wait: {s: 1}}]
 	b := &Build{ID: "a", Pieces: 4000, ChunkBytes: 512 << 10}
 	f.ship("search", b, f.Hosts)
 	f.await(b, 1.3, f.Hosts)
+}
+
+func TestABuildCrossesFromStoreToStoreFasterThanOtherLinksMay(t *testing.T) {
+	f := newTrialOf(t, strings.NewReplacer("mbit: 100, rtt", "mbit: 10000, rtt", "store_mbit: 200", "store_mbit: 25000").Replace(smallFleet))
+	f.SegmentBytes = 1 << 20
+	b := &Build{ID: "a", Pieces: 4000, ChunkBytes: 1 << 20}
+	f.ship("search", b, f.Stores)
+	// At the 2.8 Gbit/s of seven lanes, 4.2 GB would take 12 s.
+	f.await(b, 9/floor.Seconds(), f.Stores)
 }
