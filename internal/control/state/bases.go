@@ -13,8 +13,10 @@ import (
 // build of a commit that has yet to ship. The other hosts do not fetch it, so a store encodes their next build again.
 
 const (
-	// interimEvery is how many commits lie between two interim bases, and at least between the hosts' build and the first.
+	// interimEvery is how many commits lie between two interim bases, and interimAfter how many at least between the hosts'
+	// build and the first. Each costs every canary a build, so trains that run as usual should need none.
 	interimEvery = 12
+	interimAfter = 2 * interimEvery
 	// keptInterimBases has room for the present one, and for those of the builds that are still being tried.
 	keptInterimBases = 3
 )
@@ -22,7 +24,7 @@ const (
 // Base returns the build against which a new one is best uploaded.
 func (svc *Service) Base() string {
 	base, seq := svc.hostsBase()
-	if interim := at(svc.interimBases(), 0); interim != nil && interim.Seq >= seq+interimEvery {
+	if interim := at(svc.interimBases(), 0); interim != nil && interim.Seq >= seq+interimAfter {
 		return interim.Build
 	}
 	return base

@@ -50,7 +50,7 @@ func TestTheBaseMovesOnWhileNoTrainLeaves(t *testing.T) {
 	var bases []string
 	for n := 1; n <= 100; n++ {
 		id, base := fmt.Sprint("c", n), l.Svc().BasesToFetch()[0]
-		if age := n - numbers[base]; age > 24 {
+		if age := n - numbers[base]; age > 36 {
 			t.Fatalf("the base of commit %d is %d commits old", n, age)
 		}
 		l.Merge(id)

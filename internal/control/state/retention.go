@@ -104,7 +104,8 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 func (svc *Service) mayYetRun(e *Entry) (builds []string) {
 	doomed := e.Fault != nil && e.Fault.Convicted && e != svc.line.Head()
 	toBeTried := len(svc.CanaryGroups) > 0 && (e.Status == Untried || e.Suspect)
-	if e.Seq > svc.ShippedSeq && !(doomed && e.Failing()) && !e.Convicted || toBeTried {
+	// A build that fails without the culprit has a fault of its own, and may need a trial once that is reverted.
+	if e.Seq > svc.ShippedSeq && !(doomed && e.Failing() && !e.Ahead) && !e.Convicted || toBeTried {
 		builds = append(builds, e.Build)
 	}
 	if e.Ahead && !doomed {

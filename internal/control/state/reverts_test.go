@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -227,6 +228,26 @@ func suspected(t *testing.T) *Log {
 	l.Built("suspect")
 	try(l, "suspect", fails)
 	return l
+}
+
+func TestABuildThatFailedWithoutACulpritIsKeptForItsOwnTrial(t *testing.T) {
+	l := suspected(t)
+	l.Merge("second", "head")
+	for _, id := range []string{"second", "head"} {
+		l.Built(id)
+		try(l, id, fails)
+		l.BuiltAs(id, id+" ahead")
+		startRound(l, &api.StartCanaryRound_Side{Commit: id, Build: BuildID(id + " ahead"), Hosts: hostsUpTo(2)})
+		endRound(l, fails)
+	}
+	for i := range 20 {
+		l.Publish(fmt.Sprint("newer", i))
+	}
+	trial(l, "suspect", fails, outlasts, fails, outlasts)
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"suspect"}})
+	if e := l.Svc().Line().Entry(l.Svc().CommitByID("second")); !e.Suspect || l.Svc().Build(e.Build) == nil {
+		t.Errorf("the second culprit is no suspect, or its build is gone: %v", e.Commit)
+	}
 }
 
 func TestOnlyTwoFailuresThatTheParentOutlastsConvict(t *testing.T) {
