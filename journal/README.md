@@ -69,6 +69,7 @@ day and a 10 GB program.
 | [passes](passes.md) | Fewer passes over a build's bytes: deltas from builders, linked files, and what a relink still costs. |
 | [one-base](one-base.md) | Why every delta is made once, by its builder, against the build that hosts hold. |
 | [deltas](deltas.md) | Sending about 1% of a relinked program, chunk by chunk. |
+| [chains](chains.md) | Builds kept as deltas on top of a base, on stores and hosts, and what a reboot then costs. |
 | [cache](cache.md) | What is read before a start, and why nothing on disk says what is held. |
 | [fast-links](fast-links.md) | Filling links of 5 Gbit/s without a sysctl, and what waking threads costs. |
 | [one-port](one-port.md) | Early optimisations under TLS, and how thousands of connections are admitted. |

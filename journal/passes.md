@@ -50,7 +50,8 @@ use it, and neither do file systems such as FUSE, on which it promises less.
 - **Writers spun.** Linux lets one write into a file at a time, and the others spin on the inode's lock. Eight threads wrote 1 GB
   to tmpfs in 0.6 s for 3.6 to 4.1 s of CPU, and behind a mutex of our own in the same time for 0.6 s. Writing through a mapping
   needs no such lock, but took 1.0 to 1.25 s for each GB and 2.1 s of CPU, where `pwrite` took 0.58 s of each.
-- **The index** of each new build was a pass of its own in every store. It is now made from the chunks as they arrive.
+- **The index** of each new build was a pass of its own in every store. It was then made from the chunks as they arrived. Now only
+  bases have one ([chains.md](chains.md)).
 - **The encoder** built its table of 8-byte strings for a fifth of the chunks only because a change fell in the last 64 bytes,
   where no score can be good enough. Without that it encodes about 400 MB/s a core, from 200. Skipping further ahead, the longer two
   builds have agreed, was faster still, but a reordered program then sent four times as much.

@@ -30,5 +30,7 @@ each start.
 forgotten the newest, and one that is cut off hears none while uploads go on. So a build goes only when one leader has
 left it out for 30 s without a break. That needs nothing on disk. `TestRetention` has the cases.
 
+**Since then** a store keeps most builds as deltas ([chains.md](chains.md)). A remote bucket still gets whole chunks.
+
 **Not done.** The cache of a store on S3 holds every listed build. Scrubs are limited to 100 MB/s on average, but each
 build is read in one burst, and through the page cache, so rot under a cached page is found late.

@@ -161,7 +161,7 @@ func (d *Cache) isFutureBase(c *Copy) bool {
 func (c *Copy) prepareAsBase() {
 	d := c.cache
 	if c.IsWhole() && c.claimMemory() != nil && c.decodings() > 0 {
-		_ = c.AssembleInMemory()
+		_ = c.fillMemory()
 	}
 	if c.decodings() > maxDecodings {
 		_ = c.assembleOnDisk() // If that fails too, whole chunks are fetched in place of deltas.

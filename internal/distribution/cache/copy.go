@@ -32,6 +32,7 @@ type Copy struct {
 	scanned, filesScanned sync.Once
 
 	begun    atomic.Bool               // Begin has been called, so disk space is reserved for the missing chunks
+	evicted  atomic.Bool               // its files have been taken out of memory to make room
 	unwanted atomic.Pointer[time.Time] // since when it has been kept only because another build rests on it
 	runnable atomic.Pointer[assembly]  // the files that last passed Verify
 }

@@ -92,27 +92,23 @@ func (d disk) write(path string, p []byte, offset int64) error {
 // view maps part of a file into memory and passes it to look. The offset must be a multiple of the page size. Unlike a
 // read, this copies nothing and does not mark the pages as recently used.
 func (d disk) view(path string, offset int64, n int, look func([]byte)) error {
-	return d.onFile(StepRead, path, unix.O_RDONLY|unix.O_NOFOLLOW, func(f *os.File) error {
+	return d.onFile(StepRead, path, unix.O_RDONLY|unix.O_NOFOLLOW, func(f *os.File) (err error) {
 		mapped, err := unix.Mmap(int(f.Fd()), offset, n, unix.PROT_READ, unix.MAP_SHARED)
 		if err != nil {
 			return err
 		}
 		defer unix.Munmap(mapped)
 		_ = unix.Madvise(mapped, unix.MADV_SEQUENTIAL)
-		return catchFault(func() { look(mapped) })
+		// Reading a truncated file or a failing disk through a mapping raises a memory fault.
+		defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+		defer func() {
+			if fault := recover(); fault != nil {
+				err = fmt.Errorf("%w: %v", unix.EIO, fault)
+			}
+		}()
+		look(mapped)
+		return nil
 	})
-}
-
-// catchFault turns a memory fault into an error. Using a mapping raises one if the file is cut short, or its disk fails or is full.
-func catchFault(use func()) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if fault := recover(); fault != nil {
-			err = fmt.Errorf("%w: %v", unix.EIO, fault)
-		}
-	}()
-	use()
-	return nil
 }
 
 func (d disk) sync(path string) error {

@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -22,8 +21,6 @@ type memoryUse struct {
 	verified  time.Time // when the last one ended
 	needed    time.Time // when the build was last begun, verified or used as a base
 }
-
-var errNoMemory = errors.New("there is not enough memory for the build's files")
 
 // findMemory adopts the files that an earlier process left in memory, from which a program may be running.
 func (c *Copy) findMemory() {
@@ -71,6 +68,7 @@ func (d *Cache) evict(bytes int64) {
 			continue
 		}
 		for _, c := range idle[:n+1] {
+			c.evicted.Store(true)
 			_ = d.disk.remove(c.releaseMemory().tree.dir) // What stays is written over, or removed by Keep.
 		}
 		return
@@ -136,12 +134,20 @@ func (c *Copy) cacheInMemory(i int, plain []byte) {
 	}
 }
 
-// AssembleInMemory makes the files of a link ahead of need, as far as its chunks are held. It fails if they do not fit.
+// AssembleInMemory makes the files of a link ahead of need, if they fit. It leaves out a build that has had to make room
+// for another, which would only be replayed and evicted by turns.
 func (c *Copy) AssembleInMemory() error {
-	if m := c.reserveMemory(); m != nil {
+	if c.evicted.Load() || c.reserveMemory() == nil {
+		return nil
+	}
+	return c.fillMemory()
+}
+
+func (c *Copy) fillMemory() error {
+	if m := c.memory.Load(); m != nil {
 		return c.fill(m)
 	}
-	return errNoMemory
+	return nil
 }
 
 // mendFromMemory stores again the chunks that the disk has lost and the files in memory still have.

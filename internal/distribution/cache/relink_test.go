@@ -2,6 +2,7 @@ package cache
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -97,4 +98,49 @@ func BenchmarkRelink(b *testing.B) {
 	check(b, host.Keep(nil))
 	timed("cp", func() { check(b, exec.Command("cp", "--reflink=never", path, path+".copy").Run()) })
 	timed("cp-sync", func() { check(b, host.disk.sync(path+".copy")) })
+}
+
+// BenchmarkReboot times a host from opening its cache until its build is verified, at the end of chains of several lengths.
+// Each link is about a sixth of the build. Run it with -benchtime 1x. It needs room for 22 copies under TMPDIR, and
+// for five in /dev/shm.
+func BenchmarkReboot(b *testing.B) {
+	withMemory := func(b *testing.B) Options {
+		dir, err := os.MkdirTemp("/dev/shm", "fleetwave-bench")
+		check(b, err)
+		b.Cleanup(func() { os.RemoveAll(dir) })
+		return Options{MemoryDir: dir, MemoryBytes: 1 << 40}
+	}
+	dir, data, noise := b.TempDir(), random(1, int(*relinkMB*1e6)), rand.New(rand.NewPCG(1, 2))
+	host, base := open(b, dir, withMemory(b)), program(b, data)
+	c := mustFetch(b, host, base)
+	for links := 0; ; links++ {
+		if links <= 1 || links%8 == 0 {
+			b.Run(fmt.Sprint("links=", links), func(b *testing.B) {
+				again, _ := open(b, dir, withMemory(b)).Get(c.id())
+				check(b, again.Verify(b.Context()))
+				b.ReportMetric(float64(again.ChainBytes())/float64(len(data)), "copies-on-disk")
+			})
+		}
+		if links == hostLinks {
+			return
+		}
+		for at := 0; at+32 <= len(data); at += 32 {
+			data[at+4*noise.IntN(8)] += byte(8 + 8*noise.IntN(15))
+		}
+		for at := 0; at+1e6 <= len(data); at += 1e6 {
+			copy(data[at:], random(byte(noise.Uint32()), 1e5))
+		}
+		next := program(b, data)
+		var err error
+		c, err = host.Begin(next.Manifest, signature, base.Manifest.ID())
+		check(b, err)
+		check(b, next.Manifest.EachChunk(16, func(i int, _ []byte) error {
+			if piece := deltaOf(next, base, i); piece != nil {
+				return c.PutPiece(i, piece)
+			}
+			return put(c, next, i)
+		}))
+		check(b, host.Keep(idsOf(next)))
+		base = next
+	}
 }

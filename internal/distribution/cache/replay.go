@@ -1,17 +1,14 @@
 package cache
 
 import (
-	"errors"
 	"os"
 	"runtime"
 	"slices"
-
-	"golang.org/x/sys/unix"
 )
 
 // replay passes every chunk that c's link holds to use, however long its chain is, unless done says that there is no
 // need. It starts from the nearest build that is assembled, and decodes each link in between exactly once, from one
-// scratch file into another. Those that have files in memory get them filled on the way.
+// scratch into another. Those that have files in memory get them filled on the way.
 func (c *Copy) replay(done func() bool, use func(i int, plain []byte) error) error {
 	d, l := c.cache, c.link.Load()
 	if l == nil || done() {
@@ -33,7 +30,7 @@ func (c *Copy) replay(done func() bool, use func(i int, plain []byte) error) err
 	defer scratches[1].free()
 	for n, below := range between {
 		m, into := below.manifest, &scratches[n%2]
-		if err := into.grow(d, m.Size()); err != nil {
+		if err := into.open(d, m.Size()); err != nil {
 			return err
 		}
 		err := below.each(workers, read, func(i int, plain []byte) error {
@@ -63,47 +60,51 @@ func (l *link) below() (between []*link, start *Copy) {
 	return between, start
 }
 
-// A scratch holds the stream of one build for a moment. It is a mapping of a file without a name, so that all cores can
-// write it at once, and a crash leaves nothing behind.
-type scratch struct{ bytes []byte }
+// A scratch holds the stream of one build for a moment. Its files have no names, so a crash leaves nothing behind. The stream
+// is striped over several, because Linux lets only one core write to a file at a time.
+type scratch struct{ files []*os.File }
 
-// grow makes room for size bytes, in memory if there is enough and else on the disk. It does not keep the contents.
-func (s *scratch) grow(d *Cache, size int64) error {
-	if int64(len(s.bytes)) > size {
-		return nil
-	}
-	s.free()
+const (
+	scratchFiles = 16
+	stripeBytes  = 128 << 10
+)
+
+// open creates the files unless that has been done: in memory if size bytes fit there, and else on the disk.
+func (s *scratch) open(d *Cache, size int64) error {
 	dir := d.dir
 	if d.machineHasMemory(size) {
 		dir = d.options.MemoryDir
 	}
-	size += size/8 + 1 // The next build is likely to be a little larger. Pages that are not written take no room.
-	f, err := os.CreateTemp(dir, trashPrefix)
-	if err != nil {
-		return err
+	for len(s.files) < scratchFiles {
+		f, err := os.CreateTemp(dir, trashPrefix)
+		if err != nil {
+			return err
+		}
+		_ = os.Remove(f.Name()) // If it stays, it is emptied with the trash.
+		s.files = append(s.files, f)
 	}
-	defer f.Close()
-	if err := os.Remove(f.Name()); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	if err := f.Truncate(size); err != nil {
-		return err
-	}
-	s.bytes, err = unix.Mmap(int(f.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	return err
+	return nil
 }
 
-func (s *scratch) read(p []byte, offset int64) error {
-	return catchFault(func() { copy(p, s.bytes[offset:]) })
-}
+func (s *scratch) read(p []byte, offset int64) error { return s.each(p, offset, (*os.File).ReadAt) }
 
-func (s *scratch) write(p []byte, offset int64) error {
-	return catchFault(func() { copy(s.bytes[offset:], p) })
+func (s *scratch) write(p []byte, offset int64) error { return s.each(p, offset, (*os.File).WriteAt) }
+
+func (s *scratch) each(p []byte, offset int64, do func(*os.File, []byte, int64) (int, error)) error {
+	for len(p) > 0 {
+		stripe, within := offset/stripeBytes, offset%stripeBytes
+		n, err := do(s.files[stripe%scratchFiles], p[:min(int64(len(p)), stripeBytes-within)], stripe/scratchFiles*stripeBytes+within)
+		if err != nil {
+			return err
+		}
+		p, offset = p[n:], offset+int64(n)
+	}
+	return nil
 }
 
 func (s *scratch) free() {
-	if s.bytes != nil {
-		_ = unix.Munmap(s.bytes)
-		s.bytes = nil
+	for _, f := range s.files {
+		f.Close()
 	}
+	s.files = nil
 }

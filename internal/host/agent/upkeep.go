@@ -32,7 +32,7 @@ func (p *swarmPayload) lookAfterLinks(ctx context.Context) {
 			return
 		case kept = <-p.kept:
 			for _, c := range p.links(kept) {
-				_ = c.AssembleInMemory() // If there is no room, Verify makes some.
+				_ = c.AssembleInMemory() // If it fails, Verify tries again.
 			}
 		case <-scrub:
 			gap := minScrubGap
