@@ -1,5 +1,5 @@
-# Hosts keep four relinks as a chain of deltas, and run them from memory. Some are cut off and lose power, and must make their
-# last good build again from the disk alone. Later the whole fleet loses power, and then rolls back.
+# Hosts keep four relinks as a chain of deltas, and run them from memory. Some are cut off and lose power twice, and must
+# make their last good build again from the disk alone. Later the whole fleet loses power, and then rolls back.
 name: host-chains-cut-off
 seed: 1
 fleet:
@@ -22,13 +22,13 @@ steps:
   - ship: {service: search, content: {kind: relink, percent: 1, spots: 5, every_bytes: 256}, expect: succeeded}
   - ship: {service: search, content: {kind: relink, percent: 1, spots: 5, every_bytes: 256}, expect: succeeded}
   - ship: {service: search, content: {kind: relink, percent: 1, spots: 5, every_bytes: 256}, expect: succeeded}
-  - wait: {s: 40}
+  - wait: {s: 48}
   - ship: {service: search, content: {kind: relink, percent: 1, spots: 5, every_bytes: 256}, expect: succeeded}
   - wait: {s: 10}
   - rollback: {service: search}
 faults:
-  - {when: {step: 5, after_s: 2}, do: isolate, target: {role: host, region: ap-south}, for_s: 36}
-  - {when: {step: 5, after_s: 2}, do: power_loss, target: {role: host, region: ap-south}, for_s: 1}
+  - {when: {step: 5, after_s: 4}, do: isolate, target: {role: host, region: ap-south}, for_s: 42}
+  - {when: {step: 5, after_s: 4, every_s: 3.5, times: 2}, do: power_loss, target: {role: host, region: ap-south}, for_s: 1}
   - {when: {step: 7, after_s: 2}, do: power_loss, target: {role: host}, for_s: 1}
 readers: {count: 4, per_s: 4}
 writers: {count: 4, per_s: 4}

@@ -169,7 +169,7 @@ func Run(ctx context.Context, config Config) error {
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return payload.Node.Run(running) })
 	group.Go(func() error { payload.run(running); return nil })
-	group.Go(func() error { payload.lookAfterLinks(running); return nil })
+	go payload.lookAfterLinks(running) // It may be replaying a chain, which is no reason to delay an exit.
 	group.Go(func() error { return host.Run(running) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

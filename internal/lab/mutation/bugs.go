@@ -32,8 +32,11 @@ var Bugs = []Bug{
 		Check: scenario("host-chains-cut-off"),
 	},
 	{
-		Name: "collect-a-base-in-use", Promise: "P8", What: "a build is removed although another rests on it",
-		Edits: []Edit{{"internal/distribution/cache/chain.go", "\t\t\tkept[c.id()] = true\n", ""}},
+		Name: "collect-a-base-in-use", Promise: "P8", What: "after a restart, a build is removed although another rests on it",
+		Edits: []Edit{{
+			"internal/distribution/cache/chain.go", "for c := d.peek(id); c != nil; c = c.base() {",
+			"for c := d.peek(id); c != nil && (c.begun.Load() || c.unwanted.Load() != nil); c = c.base() {",
+		}},
 		Check: scenario("host-chains-cut-off"),
 	},
 	{
