@@ -389,3 +389,14 @@ func TestAHostFallsBackToItsDisk(t *testing.T) {
 		wantLinks(t, c, 0)
 	}
 }
+
+func TestLinksThatNameEachOtherMakeNoCircle(t *testing.T) {
+	builds, d := relinks(t, 3, 16), open(t, t.TempDir(), withMemory(t))
+	top := fetchChain(t, d, builds)
+	check(t, d.disk.write(linkPath(top.base()), []byte(top.id()), 0))
+	d = open(t, d.dir, withMemory(t))
+	check(t, d.Keep(idsOf(builds...)))
+	c, err := fetch(d, builds[2], "")
+	check(t, err)
+	check(t, c.Verify(t.Context()))
+}

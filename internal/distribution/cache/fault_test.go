@@ -319,3 +319,38 @@ func TestALinkIsNotWholeBeforeItsBaseIsSynced(t *testing.T) {
 	ct.whole = ct.builds[1:]
 	ct.powerCut(t, root, p)
 }
+
+// A build that stops being a link before it is whole is the base of one that is whole.
+func TestALinkEndsOnlyOnceItsFilesAreSynced(t *testing.T) {
+	ct := &chainTest{builds: relinks(t, 3, 16), options: func() Options { return withMemory(t) }}
+	root, p := ct.start(t, never)
+	d := ct.open(t, root, p.beforeStep)
+	top := fetchChain(t, d, ct.builds)
+	middle := top.base()
+	middle.link.Load().drop(3, 4)
+	check(t, putOn(top, ct.builds[2], ct.builds[1]))
+	check(t, middle.assembleOnDisk())
+	check(t, d.Keep(idsOf(ct.builds[2])))
+	check(t, p.beforeStep(StepSync, d.dir))
+	ct.whole = ct.builds[2:]
+	ct.powerCut(t, root, p)
+}
+
+func TestALinkSurvivesAFailureToEndIt(t *testing.T) {
+	ct := &chainTest{builds: relinks(t, 2, 16), options: func() Options { return Options{Seed: true} }}
+	root, p := ct.start(t, never)
+	var failing atomic.Bool
+	d := ct.open(t, root, func(step Step, path string) error {
+		if step == StepSync && filepath.Base(path) == linkName && failing.Swap(false) {
+			return syscall.EIO
+		}
+		return p.beforeStep(step, path)
+	})
+	c, err := d.Begin(ct.builds[1].Manifest, signature, ct.builds[0].Manifest.ID())
+	check(t, err)
+	failing.Store(true)
+	wantError(t, c.assembleOnDisk(), syscall.EIO)
+	check(t, putOn(c, ct.builds[1], ct.builds[0]))
+	ct.whole = ct.builds[1:]
+	ct.powerCut(t, root, p)
+}
