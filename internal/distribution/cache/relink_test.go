@@ -101,7 +101,7 @@ func BenchmarkRelink(b *testing.B) {
 }
 
 // BenchmarkReboot times a host from opening its cache until its build is verified, at the end of chains of several lengths.
-// Each link is about a sixth of the build. Run it with -benchtime 1x. It needs room for 22 copies under TMPDIR, and
+// Each link is up to a tenth of the build. Run it with -benchtime 1x. It needs room for 22 copies under TMPDIR, and
 // for five in /dev/shm.
 func BenchmarkReboot(b *testing.B) {
 	withMemory := func(b *testing.B) Options {
