@@ -71,11 +71,12 @@ and would give up the first invariant for the links under it.
 
 `heavy-day` with `host_memory_mb: 800`, cut to its first commits, one run each on a busy machine:
 
-| Commits | Switches | `store_written_copies` | `host_written_copies` | p50 | p99 |
-|--:|--:|--:|--:|--:|--:|
-| 200 | 15 | 0.27 | 0.19 | 54.8 s | 78.8 s |
+| Run | Switches | `store_written_copies` | `host_written_copies` | p50 | p99 |
+|---|--:|--:|--:|--:|--:|
+| 200 commits | 15 | 0.27 | 0.19 | 54.8 s | 78.8 s |
+| 190 commits of 50 MB, with 200 MB of memory, 9 canary groups and bakes of 5 s | 24 | 0.32 | 0.22 | 33.1 s | 70.9 s |
 
-With 15 switches no host had yet assembled a build on its disk, which adds a sixteenth.
+In the first run no host had yet assembled a build on its disk, which adds a sixteenth. In the second, shorter bakes made more of the builds bases.
 
 ## How it is tested
 
