@@ -110,7 +110,9 @@ func (b *Bed) findServers(ctx context.Context) (err error) {
 func (s *Service) allReport(ctx context.Context, build string) error {
 	answer, err := s.bed.API.GetStatus(ctx, &api.StatusRequest{Service: s.Name})
 	for _, status := range answer.GetServices() {
-		if serving, hosts := int(status.Counts.GetServing()), len(s.Hosts()); status.Build != build || serving < hosts {
+		// Once a service has canaries, its counts leave them out.
+		hosts := max(int(status.Counts.GetHosts()), len(s.CountedHosts()))
+		if serving := int(status.Counts.GetServing()); status.Build != build || serving < hosts {
 			return fmt.Errorf("%d of %d say that they serve %s", serving, hosts, status.Build)
 		}
 	}
