@@ -104,13 +104,13 @@ func (a *aligner) search(at, expected int, hints []copyOp) (from, best int) {
 			from, best = place, score
 		}
 	}
-	if len(hints) > 0 {
-		try(hints[0].shift() + at)
-		if best >= goodEnough {
-			return from, best
-		} else if best < plausible {
-			best = 0
-		}
+	for _, hint := range hints[:min(len(hints), 2)] {
+		try(hint.shift() + at)
+	}
+	if best >= goodEnough || best >= plausible && a.random {
+		return from, best
+	} else if best < plausible {
+		best = 0
 	}
 	if !a.grams.built && a.random {
 		a.grams.build(a.old, randomGramStep)

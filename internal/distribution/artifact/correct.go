@@ -120,11 +120,13 @@ func correct(plain, addends, gaps, digits []byte) bool {
 	}
 	at, read := 0, 0
 	for _, digit := range digits {
-		if read >= len(gaps) {
-			return false
-		}
-		gap, n := uint64(gaps[read]), 1
-		if gap >= 0x80 {
+		var gap uint64
+		var n int
+		// Gaps of one byte and of two are both common, and a branch between them would often be mispredicted.
+		if read+1 < len(gaps) && gaps[read]&gaps[read+1] < 0x80 {
+			more := uint64(gaps[read] >> 7)
+			gap, n = uint64(gaps[read]&0x7f)|uint64(gaps[read+1])<<7&-more, 1+int(more)
+		} else {
 			gap, n = binary.Uvarint(gaps[read:])
 		}
 		if n <= 0 || gap >= uint64(len(plain)-at) {

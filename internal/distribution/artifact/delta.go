@@ -84,6 +84,18 @@ func (m *Manifest) DecodeDelta(i int, piece, buf []byte, base Base) ([]byte, err
 	return m.verified(i, plain, d.patch(plain, piece, base))
 }
 
+// DecodeAgain is DecodeDelta for a chunk that this process has decoded before, and whose checksum it has kept. It returns nil
+// if anything is wrong.
+func (m *Manifest) DecodeAgain(i int, piece, buf []byte, base Base, sum Checksum) []byte {
+	d := patchers.get()
+	defer patchers.put(d)
+	plain := slices.Grow(buf[:0], m.ChunkLen(i))[:m.ChunkLen(i)]
+	if d.patch(plain, piece, base) != nil || Sum(plain) != sum {
+		return nil
+	}
+	return plain
+}
+
 // patcher holds the buffers for decoding one delta.
 type patcher struct {
 	streamCoder

@@ -64,17 +64,35 @@ func (a *assembly) write(i int, plain []byte) error {
 
 // readChunk is Copy.ReadChunk for these files alone.
 func (a *assembly) readChunk(i int, buf []byte) ([]byte, error) {
-	sum, held := a.checksum(i)
-	if !held {
-		return nil, errMissing(a.manifest, i)
-	}
 	n := a.manifest.ChunkLen(i)
 	buf = slices.Grow(buf[:0], n)[:n]
-	err := a.tree.read(buf, a.manifest.ChunkOffset(i))
-	if err == nil && artifact.Sum(buf) == sum {
-		return buf, nil
+	if err := a.readSections(i, buf, 0); err != nil {
+		return nil, err
 	}
-	return nil, a.readFailed(i, err)
+	return buf, nil
+}
+
+// readSections fills p with whole sections of chunk i, from an offset in it, and drops the chunk if they have changed.
+func (a *assembly) readSections(i int, p []byte, offset int) error {
+	sum, held := a.checksum(i)
+	if !held {
+		return errMissing(a.manifest, i)
+	}
+	err := a.tree.read(p, a.manifest.ChunkOffset(i)+int64(offset))
+	if err == nil && sum.With(p, offset) == sum {
+		return nil
+	}
+	return a.readFailed(i, err)
+}
+
+// readPart fills p from any offset in chunk i, and checks it. It may use spare.
+func (a *assembly) readPart(i int, p []byte, offset int, spare *[]byte) error {
+	const section = artifact.SectionBytes
+	start, end := offset/section*section, min((offset+len(p)+section-1)/section*section, a.manifest.ChunkLen(i))
+	*spare = slices.Grow((*spare)[:0], end-start)[:end-start]
+	err := a.readSections(i, *spare, start)
+	copy(p, (*spare)[offset-start:])
+	return err
 }
 
 // readFailed drops a chunk that was read wrongly or not at all, and returns the error to report.

@@ -42,7 +42,7 @@ func (s *chunkSet) checksum(i int) (sum artifact.Checksum, held bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if i < 0 || i >= len(s.held) {
-		return 0, false
+		return sum, false
 	}
 	return s.sums[i], s.held[i]
 }
@@ -82,7 +82,7 @@ func (s *chunkSet) add(i int, sum artifact.Checksum) { s.set(i, true, sum) }
 // drop forgets the chunks from first up to but not including end, so that they are fetched again.
 func (s *chunkSet) drop(first, end int) {
 	for i := first; i < end; i++ {
-		s.set(i, false, 0)
+		s.set(i, false, artifact.Checksum{})
 	}
 }
 

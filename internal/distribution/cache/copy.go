@@ -294,12 +294,18 @@ func (c *Copy) readChecked(p []byte, offset int64) error {
 	spare := spareChunks.Get().(*[]byte)
 	defer spareChunks.Put(spare)
 	for i, end := m.ChunksIn(offset, int64(len(p))); i < end; i++ {
+		from := int(max(offset-m.ChunkOffset(i), 0))
+		part := p[:min(len(p), m.ChunkLen(i)-from)]
+		p = p[len(part):]
+		if a := c.assembled(); a != nil && a.readPart(i, part, from, spare) == nil {
+			continue
+		}
 		plain, err := c.ReadChunk(i, *spare)
 		if err != nil {
 			return err
 		}
 		*spare = plain
-		p = p[copy(p, plain[max(offset-m.ChunkOffset(i), 0):]):]
+		copy(part, plain[from:])
 	}
 	return nil
 }

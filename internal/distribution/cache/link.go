@@ -181,12 +181,14 @@ func (l *link) dropIfBaseLacks(i int) {
 	}
 }
 
-// savesLittle reports whether the build comes mostly as whole chunks, judging by at least an eighth of it.
+// savesLittle reports whether the build comes mostly as whole chunks, judging by at least an eighth of it. Fewer chunks
+// will do if none has saved anything, since all that is written to the link meanwhile must be written again.
 func (l *link) savesLittle() bool {
 	held := l.HeldBytes()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.cost > max(held/2, l.manifest.Size()/8, 2*int64(l.manifest.ChunkBytes()))
+	chunk := int64(l.manifest.ChunkBytes())
+	return l.cost > max(held/2, l.manifest.Size()/8, 2*chunk) || l.cost >= max(held, 64*chunk)
 }
 
 // size returns the length of the file.
@@ -226,7 +228,8 @@ func (l *link) forward(key pieceKey, buf []byte) []byte {
 
 // readChunk decodes a chunk that is held. It is given a quick way to read the base, which need not check the bytes.
 func (l *link) readChunk(i int, buf []byte, readBase readFunc) ([]byte, error) {
-	if !l.Has(i) {
+	sum, held := l.checksum(i)
+	if !held {
 		return nil, errMissing(l.manifest, i)
 	}
 	spare := spareChunks.Get().(*[]byte)
@@ -236,7 +239,11 @@ func (l *link) readChunk(i int, buf []byte, readBase readFunc) ([]byte, error) {
 		return nil, err
 	}
 	*spare = piece
-	if plain, _, err := l.decode(i, piece, buf, readBase); err == nil {
+	if l.manifest.BaseOf(i, piece) != "" {
+		if plain := l.manifest.DecodeAgain(i, piece, buf, l.base.asBase(readBase), sum); plain != nil {
+			return plain, nil
+		}
+	} else if plain, _, err := l.decode(i, piece, buf, readBase); err == nil {
 		return plain, nil
 	}
 	// The piece is as it was, so the base has changed. A checked read drops the damaged chunk there, and with it this one.
