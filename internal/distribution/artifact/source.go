@@ -14,8 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"github.com/fleetwave/fleetwave/internal/support/mapped"
 )
 
 // Source is a build in the place where it was made, from which it is uploaded. It keeps no file open, and is safe for
@@ -28,7 +26,6 @@ type Source struct {
 	// singleFile means that the build was made from one file in root, and not from root itself.
 	singleFile bool
 
-	mapped  mapped.Reader
 	indexed sync.Once
 	index   *Index
 }
@@ -211,10 +208,6 @@ func (s *Source) ReadChunk(i int, buf []byte) ([]byte, error) {
 // ReadAt reads from the stream of all the build's files, unchecked. All of p must lie inside it.
 func (s *Source) ReadAt(p []byte, offset int64) (int, error) {
 	for extent, part := range s.Manifest.Extents(p, offset) {
-		file := s.Manifest.Files[extent.File]
-		if s.mapped.Read(part, filepath.Join(s.root, file.Path), file.Size, extent.Offset, s.open) {
-			continue
-		}
 		f, err := s.open(filepath.Join(s.root, s.Manifest.Files[extent.File].Path))
 		if err != nil {
 			return 0, err

@@ -281,7 +281,7 @@ func (c *Copy) assembled() *assembly {
 // read fills p from an offset in the stream of all the build's files. It may not check the bytes.
 func (c *Copy) read(p []byte, offset int64) error {
 	if a := c.assembled(); a != nil {
-		return a.tree.readMapped(p, offset)
+		return a.tree.read(p, offset)
 	}
 	return c.readChecked(p, offset)
 }

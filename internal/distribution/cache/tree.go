@@ -15,7 +15,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
-	"github.com/fleetwave/fleetwave/internal/support/mapped"
 )
 
 // The entries of a build's folder.
@@ -33,7 +32,6 @@ const blockBytes = 4096
 // A tree is a build's files on disk. It alone knows how an entry of the manifest is created, compared, read and written,
 // so new kinds of entries and of metadata belong here. It has no state and no locks: a writer orders the changes to it.
 type tree struct {
-	mapped    mapped.Reader
 	disk      disk
 	manifest  *artifact.Manifest
 	signature *api.Signed
@@ -53,18 +51,6 @@ func (t *tree) path(file int) string { return t.root() + "/" + t.manifest.Files[
 // read fills p from an offset in the stream of all the build's files. It does not check the bytes.
 func (t *tree) read(p []byte, offset int64) error {
 	for extent, part := range t.manifest.Extents(p, offset) {
-		if err := t.disk.read(t.path(extent.File), part, extent.Offset); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (t *tree) readMapped(p []byte, offset int64) error {
-	for extent, part := range t.manifest.Extents(p, offset) {
-		if t.mapped.Read(part, t.path(extent.File), t.manifest.Files[extent.File].Size, extent.Offset, os.Open) {
-			continue
-		}
 		if err := t.disk.read(t.path(extent.File), part, extent.Offset); err != nil {
 			return err
 		}
