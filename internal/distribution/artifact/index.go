@@ -33,25 +33,27 @@ type Index struct {
 	base    Base
 	stretch int
 	slots   []atomic.Uint64
-	added   []atomic.Bool // by chunk
 	// patience is for how many more chunks mayHave answers yes without looking.
 	patience atomic.Int32
 }
 
 // NewIndex indexes a base, on up to workers goroutines.
 func NewIndex(base Base, workers int) (*Index, error) {
-	x := EmptyIndex(base)
-	if err := x.Complete(workers); err != nil {
+	x, m := emptyIndex(base), base.Manifest
+	err := m.EachChunk(workers, func(i int, buf []byte) error {
+		_, err := base.Stream.ReadAt(buf, m.ChunkOffset(i))
+		x.add(buf, m.ChunkOffset(i))
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	return x, nil
 }
 
-// EmptyIndex starts an index to which chunks can be added as they pass, which saves reading them again.
-func EmptyIndex(base Base) *Index {
+func emptyIndex(base Base) *Index {
 	m := base.Manifest
 	x := &Index{base: base, stretch: int(max(m.Size()/maxStretches, minStretchBytes))}
-	x.added = make([]atomic.Bool, m.NumChunks())
 	x.slots = make([]atomic.Uint64, 2<<bits.Len64(uint64(m.Size())/uint64(x.stretch)))
 	askForHugePages(x.slots)
 	// A fresh page that is read before it is written faults twice, and the second fault interrupts every core.
@@ -72,12 +74,8 @@ func askForHugePages(slots []atomic.Uint64) {
 	}
 }
 
-// Add indexes chunk i of the base, unless that has been done.
-func (x *Index) Add(i int, plain []byte) {
-	if x.added[i].Swap(true) {
-		return
-	}
-	offset := x.base.Manifest.ChunkOffset(i)
+// add indexes the chunk at an offset in the base.
+func (x *Index) add(plain []byte, offset int64) {
 	batch := make([]anchor, 0, 32)
 	for start := 0; start < len(plain); batch = batch[:0] {
 		for ; start < len(plain) && len(batch) < cap(batch); start += x.stretch {
@@ -105,21 +103,6 @@ func (x *Index) prefetch(anchors []anchor) {
 }
 
 func (x *Index) slot(hash uint64) *atomic.Uint64 { return &x.slots[hash&uint64(len(x.slots)-1)] }
-
-// Complete reads and adds the chunks that have not been added.
-func (x *Index) Complete(workers int) error {
-	m := x.base.Manifest
-	return m.EachChunk(workers, func(i int, buf []byte) error {
-		if x.added[i].Load() {
-			return nil
-		}
-		if _, err := x.base.Stream.ReadAt(buf, m.ChunkOffset(i)); err != nil {
-			return err
-		}
-		x.Add(i, buf)
-		return nil
-	})
-}
 
 // Size is the memory that the index takes, in bytes.
 func (x *Index) Size() int { return 8 * len(x.slots) }

@@ -88,11 +88,23 @@ func (a *assembly) readSections(i int, p []byte, offset int) error {
 // readPart fills p from any offset in chunk i, and checks it. It may use spare.
 func (a *assembly) readPart(i int, p []byte, offset int, spare *[]byte) error {
 	const section = artifact.SectionBytes
-	start, end := offset/section*section, min((offset+len(p)+section-1)/section*section, a.manifest.ChunkLen(i))
-	*spare = slices.Grow((*spare)[:0], end-start)[:end-start]
-	err := a.readSections(i, *spare, start)
-	copy(p, (*spare)[offset-start:])
-	return err
+	for len(p) > 0 {
+		n := len(p) / section * section
+		if offset%section == 0 && n > 0 {
+			if err := a.readSections(i, p[:n], offset); err != nil {
+				return err
+			}
+		} else {
+			start := offset / section * section
+			*spare = slices.Grow((*spare)[:0], section)[:min(section, a.manifest.ChunkLen(i)-start)]
+			if err := a.readSections(i, *spare, start); err != nil {
+				return err
+			}
+			n = copy(p, (*spare)[offset-start:])
+		}
+		p, offset = p[n:], offset+n
+	}
+	return nil
 }
 
 // readFailed drops a chunk that was read wrongly or not at all, and returns the error to report.

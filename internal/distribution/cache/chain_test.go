@@ -181,6 +181,19 @@ func TestWhatSavesLittleIsAssembled(t *testing.T) {
 	}
 }
 
+func TestALinkThatSavesNothingIsGivenUpEarly(t *testing.T) {
+	d, base := open(t, t.TempDir(), Options{Seed: true}), relinks(t, 1, 16)[0]
+	mustFetch(t, d, base)
+	fresh := program(t, random(2, 70<<20)) // An eighth of it is 70 chunks.
+	c, err := d.Begin(fresh.Manifest, signature, base.Manifest.ID())
+	check(t, err)
+	wantLinks(t, c, 1)
+	for i := range 64 {
+		check(t, put(c, fresh, i))
+	}
+	wantLinks(t, c, 0)
+}
+
 func TestUnchangedChunksNeedNoPieces(t *testing.T) {
 	data, dir := random(1, 16*chunk), t.TempDir()
 	d, base := open(t, dir, Options{Seed: true}), program(t, data)

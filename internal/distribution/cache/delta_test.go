@@ -144,3 +144,20 @@ func TestRestartedStoreStillMakesDeltas(t *testing.T) {
 	next, _ := r.host(t, true)
 	wantShare(t, "the host", pull(t, next, seed), 0, 0.01)
 }
+
+func TestPartOfALargeChunkIsCheckedAlone(t *testing.T) {
+	const section = artifact.SectionBytes
+	data := random(1, 1024*section+99) // large enough for chunks of two sections
+	c := mustFetch(t, open(t, t.TempDir(), Options{}), program(t, data))
+	flip(t, c.Dir()+"/server", 7*section+5)
+	for _, part := range [][2]int{{3, 9}, {section - 1, 5*section + 1}, {2 * section, 7 * section}, {len(data) - 200, len(data)}} {
+		p := make([]byte, part[1]-part[0])
+		if err := c.readChecked(p, int64(part[0])); err != nil || !slices.Equal(p, data[part[0]:part[1]]) {
+			t.Errorf("bytes %v were not read: %v", part, err)
+		}
+	}
+	wantError(t, c.readChecked(make([]byte, 10), 8*section-20), ErrMissing)
+	if c.Has(3) {
+		t.Error("the damaged chunk is still held")
+	}
+}

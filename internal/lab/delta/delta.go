@@ -89,11 +89,15 @@ func reportRow(w io.Writer, name, oldPath, newPath string) error {
 func cpuTime(f func()) time.Duration {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	var before, after unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &before) // Linux always has this clock.
+	began := readClock(unix.CLOCK_THREAD_CPUTIME_ID)
 	f()
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &after)
-	return time.Duration(after.Nano() - before.Nano())
+	return readClock(unix.CLOCK_THREAD_CPUTIME_ID) - began
+}
+
+func readClock(id int32) time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(id, &now) // Linux always has the clocks of processor time.
+	return time.Duration(now.Nano())
 }
 
 // Compare encodes the file or tree at newPath against the one at oldPath, as a store would. It decodes every piece
@@ -108,14 +112,9 @@ func Compare(oldPath, newPath string) (Result, error) {
 		return Result{}, err
 	}
 	base, m := artifact.Base{Manifest: old.Manifest, Stream: old}, next.Manifest
-	index, buf := artifact.EmptyIndex(base), make([]byte, old.Manifest.ChunkBytes())
-	indexing := cpuTime(func() {
-		for i := 0; i < old.Manifest.NumChunks() && err == nil; i++ {
-			if buf, err = old.ReadChunk(i, buf); err == nil {
-				index.Add(i, buf)
-			}
-		}
-	})
+	began := readClock(unix.CLOCK_PROCESS_CPUTIME_ID)
+	index, err := artifact.NewIndex(base, 1)
+	indexing := readClock(unix.CLOCK_PROCESS_CPUTIME_ID) - began
 	if err != nil {
 		return Result{}, err
 	}
