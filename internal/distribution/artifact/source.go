@@ -14,8 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"github.com/fleetwave/fleetwave/internal/support/mapped"
 )
 
 // Source is a build in the place where it was made, from which it is uploaded. It keeps no file open, and is safe for
@@ -104,16 +102,14 @@ func cut(path string, open func(string) (*os.File, error), chunkBytesFor func(si
 		s.singleFile = whole != root
 	}
 	hashes := make([]byte, l.NumChunks()*sha256.Size)
-	hash := func(i int, plain []byte) bool {
-		sum := sha256.Sum256(plain)
-		copy(hashes[i*sha256.Size:], sum[:])
-		s.sums[i] = Sum(plain)
-		return true
-	}
-	err = l.ViewChunks(runtime.GOMAXPROCS(0), s.view, hash, func(i int, buf []byte) error {
-		_, err := s.ReadAt(buf, l.ChunkOffset(i))
-		hash(i, buf)
-		return err
+	err = l.EachChunk(runtime.GOMAXPROCS(0), func(i int, buf []byte) error {
+		if _, err := s.ReadAt(buf, l.ChunkOffset(i)); err != nil {
+			return err
+		}
+		hash := sha256.Sum256(buf)
+		copy(hashes[i*sha256.Size:], hash[:])
+		s.sums[i] = Sum(buf)
+		return nil
 	})
 	if err != nil {
 		return nil, err
@@ -223,48 +219,6 @@ func (s *Source) ReadAt(p []byte, offset int64) (int, error) {
 		}
 	}
 	return len(p), nil
-}
-
-func (s *Source) view(at Extent, n int, look func([]byte)) error {
-	f, err := s.open(filepath.Join(s.root, s.Manifest.Files[at.File].Path))
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return mapped.View(f, at.Offset, n, look)
-}
-
-// maxViewBytes bounds one mapping, which counts as the process's memory while it lasts.
-const maxViewBytes = 8 << 20
-
-// ViewChunks is EachChunk for those who only look at the chunks. It has view map each run of chunks that lie in one file, which
-// is cheaper than reading them, and passes them to look. It calls read for the others, and whenever view or look fails.
-func (l *layout) ViewChunks(workers int, view func(at Extent, n int, look func([]byte)) error,
-	look func(i int, plain []byte) (ok bool), read func(i int, buf []byte) error) error {
-	run := max(1, min(maxViewBytes, int(l.Size()>>8))/l.chunkBytes)
-	return l.EachChunk(workers, func(first int, buf []byte) error {
-		if first%run != 0 {
-			return nil
-		}
-		end := min(first+run, l.NumChunks())
-		seen := make([]bool, end-first)
-		if start := l.ChunkStart(first); l.chunkStarts[end] <= l.fileStarts[start.File+1] {
-			_ = view(start, int(l.chunkStarts[end]-l.chunkStarts[first]), func(bytes []byte) {
-				for i := first; i < end; i++ {
-					seen[i-first] = look(i, bytes[l.chunkStarts[i]-l.chunkStarts[first]:][:l.ChunkLen(i)])
-				}
-			})
-		}
-		for i := first; i < end; i++ {
-			if seen[i-first] {
-				continue
-			}
-			if err := read(i, buf[:l.ChunkLen(i)]); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 // EachChunk calls do for every chunk, roughly in order, on up to workers goroutines, with scratch space of that

@@ -284,9 +284,19 @@ func (t *tree) unallocatedBytes() (need int64) {
 	return need
 }
 
-// view passes n bytes of a file to look, through a memory mapping.
-func (t *tree) view(at artifact.Extent, n int, look func([]byte)) error {
-	return t.disk.view(t.path(at.File), at.Offset, n, look)
+// viewChunks passes the chunks from first up to end to look, through one memory mapping, which is cheaper than reading
+// them. It does nothing unless they all lie in one file, and stops early if that cannot be read.
+func (t *tree) viewChunks(first, end int, look func(i int, plain []byte)) {
+	m := t.manifest
+	start, n := m.ChunkStart(first), m.ChunkOffset(end)-m.ChunkOffset(first)
+	if start.Offset+n > m.Files[start.File].Size {
+		return
+	}
+	_ = t.disk.view(t.path(start.File), start.Offset, int(n), func(mapped []byte) {
+		for i := first; i < end; i++ {
+			look(i, mapped[m.ChunkOffset(i)-m.ChunkOffset(first):][:m.ChunkLen(i)])
+		}
+	})
 }
 
 // A fileVersion changes whenever a file is written, replaced or has its mode changed. It uses ctime because, unlike

@@ -85,17 +85,35 @@ func (a *assembly) verifyOnce(ctx context.Context, writeProtect bool) error {
 
 // dropDamaged reads every chunk, and drops those that have changed.
 func (a *assembly) dropDamaged(ctx context.Context) error {
-	sound := func(i int, plain []byte) bool {
+	// Unmapping interrupts every core that the process runs on, so each worker takes a run of chunks at a time.
+	run := max(1, min(maxMappedBytes, int(a.manifest.Size()>>8))/a.manifest.ChunkBytes())
+	return a.manifest.EachChunk(a.tree.workers, func(first int, buf []byte) error {
+		if first%run != 0 {
+			return nil
+		}
+		return cmp.Or(a.verifyChunks(first, min(first+run, a.manifest.NumChunks()), buf), ctx.Err())
+	})
+}
+
+// maxMappedBytes bounds one mapping, which counts as the process's memory while it lasts.
+const maxMappedBytes = 8 << 20
+
+// verifyChunks drops the damaged chunks from first up to end.
+func (a *assembly) verifyChunks(first, end int, buf []byte) error {
+	sound := make([]bool, end-first)
+	a.tree.viewChunks(first, end, func(i int, plain []byte) {
 		sum, held := a.checksum(i)
-		return held && artifact.Sum(plain) == sum && ctx.Err() == nil
-	}
-	err := a.manifest.ViewChunks(a.tree.workers, a.tree.view, sound, func(i int, buf []byte) error {
+		sound[i-first] = held && artifact.Sum(plain) == sum
+	})
+	for i := first; i < end; i++ {
+		if sound[i-first] {
+			continue
+		}
 		if _, err := a.readChunk(i, buf); err != nil && !errors.Is(err, ErrMissing) {
 			return err
 		}
-		return ctx.Err()
-	})
-	return cmp.Or(err, ctx.Err())
+	}
+	return nil
 }
 
 // maxRereadBytes bounds what Untouched reads, so that it stays quick.
