@@ -218,7 +218,7 @@ func (k *canaries) hostToBorrow(svc *state.Service) uint32 {
 // heldByIncident returns the wait for an incident to end, or none. If no host is left that could show that, a rollout has to.
 func (k *canaries) heldByIncident(svc *state.Service) wait {
 	incident := svc.Incident(api.Incident_KIND_PROGRAMS)
-	if incident == nil || k.hadTimeForReports() && len(k.groupsIn(incident)) == 0 && k.hostToBorrow(svc) == 0 {
+	if incident == nil || k.hadTimeForReports() && len(k.groupsIn(svc, incident)) == 0 && k.hostToBorrow(svc) == 0 {
 		return wait{}
 	}
 	return waitf("the end of an incident: %s", fleet.Line(incident.Reason, fleet.MaxTroubleBytes))

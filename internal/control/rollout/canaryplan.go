@@ -54,6 +54,7 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 		case e.Canaries.Running != nil || offLimits(svc, e, first) || svc.Build(cmp.Or(e.Build, e.Storing)) == nil:
 		case e.Urgency == state.Spare && 4*len(available) <= len(k.groups):
 			// Work that no commit is waiting for leaves a quarter of the groups free for work that comes later.
+		case e.Outdated():
 		case e.Status == state.Failed && e.Suspect && count(k.trusted()) > 1:
 			groups, start := k.trialOf(svc, e, available)
 			if start != nil {
@@ -193,16 +194,21 @@ func trueFirst(a, b bool) int {
 	return 1
 }
 
-// groupsIn returns the groups that could show an incident to be over.
-func (k *canaries) groupsIn(incident *api.Incident) []*canaryGroup {
-	hosts := k.hostsInRegions(incident.Regions)
-	return slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return !g.live.Intersects(hosts) })
+// groupsIn returns the groups that could show an incident to be over. If its regions have no host left for that, any group will do.
+func (k *canaries) groupsIn(svc *state.Service, incident *api.Incident) []*canaryGroup {
+	live := func(hosts *roaring.Bitmap) []*canaryGroup {
+		return slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return !g.live.Intersects(hosts) })
+	}
+	if groups := live(k.hostsInRegions(incident.Regions)); len(groups) > 0 || !k.hadTimeForReports() || k.hostToBorrow(svc) != 0 {
+		return groups
+	}
+	return live(k.reports.Present())
 }
 
-// probeIncident keeps trying two things where the incident showed: the stable release, and the newest build, since the cure may be
-// a commit. If only one group is there, they take turns.
+// probeIncident keeps trying the stable release where the incident showed. The cure may be any of the waiting commits, so each gets
+// a try at once, and then they are tried again in turn. If only one group is there, the stable release has every other run.
 func (k *canaries) probeIncident(svc *state.Service, incident *api.Incident) []placement {
-	groups, failed := k.groupsIn(incident), k.state.HostsNamed(incident.FailedOn)
+	groups, failed := k.groupsIn(svc, incident), k.state.HostsNamed(incident.FailedOn)
 	untouched := func(g *canaryGroup) bool { return !g.live.Intersects(failed) }
 	if svc.Spec.Run.Replace == api.Run_REPLACE_STOP_FIRST && slices.ContainsFunc(groups, func(g *canaryGroup) bool { return !untouched(g) }) {
 		groups = slices.DeleteFunc(groups, untouched) // A run there would stop programs that are healthy.
@@ -213,34 +219,50 @@ func (k *canaries) probeIncident(svc *state.Service, incident *api.Incident) []p
 	}
 	g := slices.MinFunc(groups, func(a, b *canaryGroup) int { return cmp.Compare(a.Freed.GetFleetMs(), b.Freed.GetFleetMs()) })
 	pause := fleet.ProbePause(k.now() - fleet.Millis(incident.Began.FleetMs))
-	stableDue, commitDue := k.lastProbe(svc, incident, false)+pause, k.lastProbe(svc, incident, true)+pause
-	hasStable, first := svc.StableIn(int(g.Stage)) != nil, firstToTry(svc, svc.Queue())
+	stableTried, commitTried := k.lastProbe(svc, incident, ""), time.Duration(0)
+	var next *state.Entry
+	var nextTried time.Duration
+	first := firstToTry(svc, svc.Queue())
 	for _, e := range slices.Backward(svc.Line()) {
-		commitsTurn := k.now() >= commitDue && g.Stage == 0 && (commitDue < stableDue || !hasStable)
-		if commitsTurn && e.Seq > svc.ShippedSeq && e.Seq >= first && ready(svc, e) && e.Status >= state.Untried && e.Status != state.Barred && e.Canaries.Running == nil {
-			return []placement{runOn(svc, g, e)}
+		if e.Seq <= svc.ShippedSeq || e.Seq < first || g.Stage > 0 || !ready(svc, e) || e.Status < state.Untried || e.Status == state.Barred {
+			continue
+		}
+		tried := k.lastProbe(svc, incident, e.Build)
+		if commitTried = max(commitTried, tried); e.Canaries.Running == nil && (next == nil || tried < nextTried) {
+			next, nextTried = e, tried
 		}
 	}
-	if k.now() < stableDue || !hasStable {
-		return nil
+	stableDue := svc.StableIn(int(g.Stage)) != nil && k.now() >= max(stableTried, fleet.Millis(incident.Began.FleetMs))+pause
+	switch commitDue := next != nil && (nextTried == 0 || k.now() >= commitTried+pause); {
+	case stableDue && (!commitDue || stableTried <= commitTried):
+		return []placement{runOn(svc, g, nil)}
+	case commitDue:
+		return []placement{runOn(svc, g, next)}
 	}
-	return []placement{runOn(svc, g, nil)}
+	return nil
 }
 
-// lastProbe returns when an incident's last probe of a commit, or else of the stable release, ended. It is in the future while one runs.
-func (k *canaries) lastProbe(svc *state.Service, incident *api.Incident, ofCommit bool) time.Duration {
-	isProbe := func(run *api.CanaryRun) bool {
-		return run.Started.FleetMs >= incident.Began.FleetMs && (run.Commit != "") == ofCommit
+// lastProbe returns when an incident's last run of a commit's build, or else of the stable release, ended. It is zero if there has been
+// none, and in the future while there is one.
+func (k *canaries) lastProbe(svc *state.Service, incident *api.Incident, build string) time.Duration {
+	matches := func(run *api.CanaryRun) bool {
+		return build == "" && run.Commit == "" || run.Commit != "" && run.Build == build
 	}
-	if slices.ContainsFunc(k.rounds, func(round *canaryRound) bool { return isProbe(round.Sides[0].Run) }) {
+	isProbe := func(round *canaryRound) bool {
+		return matches(round.Sides[0].Run) && round.Sides[0].Run.Started.FleetMs >= incident.Began.FleetMs
+	}
+	if slices.ContainsFunc(k.rounds, isProbe) {
 		return k.now() + time.Hour
 	}
 	for _, run := range slices.Backward(svc.CanaryRuns) {
-		if isProbe(run) {
+		if run.Ended.FleetMs < incident.Began.FleetMs {
+			break
+		}
+		if matches(run) && run.Started.FleetMs >= incident.Began.FleetMs {
 			return fleet.Millis(run.Ended.FleetMs)
 		}
 	}
-	return fleet.Millis(incident.Began.FleetMs)
+	return 0
 }
 
 // A prospect is a commit that the train could take, and when.

@@ -130,3 +130,13 @@ func TestARevertDoesNotWaitForEverForABuildThatMayBeTheFix(t *testing.T) {
 		t.Errorf("it waited only %v", waited)
 	}
 }
+
+func TestNoBuildIsAwaitedWithoutASuspect(t *testing.T) {
+	r := newCIRig(t)
+	r.crashes = is("bad", "on-top")
+	r.Merge("bad", "on-top")
+	r.publish("bad", "on-top")
+	if r.runFor(time.Minute); r.Svc().CommitByID("on-top").Without != nil {
+		t.Errorf("only a builder could make %v", r.Svc().CommitByID("on-top"))
+	}
+}

@@ -91,3 +91,36 @@ func TestWithoutCanariesOneHostFindsTheEndOfAnIncident(t *testing.T) {
 		t.Errorf("the last rollout is %v", r.Svc().Latest())
 	}
 }
+
+func TestACureShipsFromUnderABadCommit(t *testing.T) {
+	r := newCanaryRig(t, 4, 2)
+	r.crashes = func(h *host, build string) bool { return !is("cure")(h, build) }
+	r.land("sound")
+	r.runUntil("an incident", r.inIncident)
+	r.land("cure", "bad")
+	r.untilShipped("cure")
+
+	// The commits before the cure still fail, which is no new incident.
+	if r.settle("bad"); len(r.Svc().Incidents) != 1 || r.inIncident() || r.Svc().DoubtedHosts != nil {
+		t.Errorf("the incidents are %v, and %v are doubted", r.Svc().Incidents, r.Svc().DoubtedHosts)
+	}
+}
+
+func TestAnIncidentEndsWhenItsRegionHasNoHostsLeft(t *testing.T) {
+	r := newCanaryRig(t, 6, 6)
+	r.crashes = func(h *host, _ string) bool { return h.Region == "a" }
+	r.land("sound")
+	r.runUntil("an incident", r.inIncident)
+	if r.runFor(time.Minute); !r.inIncident() {
+		t.Fatal("a pass in the other regions has ended the incident")
+	}
+	for _, h := range r.hosts {
+		if h.dead = h.Region == "a"; h.dead {
+			exclude := &api.ChangeNodeRequest{Name: h.Name, Action: api.ChangeNodeRequest_ACTION_EXCLUDE, Reason: "gone"}
+			if err := r.Apply(r.Index()+1, &api.Command{At: r.Stamp(), Kind: &api.Command_ChangeNode{ChangeNode: exclude}}).Err; err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	r.untilShipped("sound")
+}

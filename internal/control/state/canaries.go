@@ -326,17 +326,21 @@ func (s *State) judgeHosts(svc *Service, round *api.CanaryRound, end *api.EndCan
 		failed.Or(s.HostsNamed(run.FailedOn))
 	}
 	regions, doubted := s.RegionsOf(failed), s.HostsNamed(svc.DoubtedHosts)
+	superseded := svc.fixed(svc.CommitByID(runs[0].Commit))
 	for i, run := range runs {
 		switch run.Result {
 		case api.CanaryRun_RESULT_PASSED:
 			doubted.AndNot(onSide(round.Sides[i], end.Sides[i].HealthyHosts))
 			doubted.Or(s.HostsNamed(run.FailedOn))
-			incident := svc.Incident(api.Incident_KIND_PROGRAMS)
-			if slices.ContainsFunc(incident.GetRegions(), func(region string) bool { return slices.Contains(run.Regions, region) }) {
-				s.endIncident(svc, api.Incident_KIND_PROGRAMS, run.Opened.FleetMs)
+			// A probe that has no host where the incident showed was made because none is left there.
+			affected := func(region string) bool {
+				return slices.Contains(svc.Incident(api.Incident_KIND_PROGRAMS).GetRegions(), region)
+			}
+			if slices.ContainsFunc(run.Regions, affected) || !slices.ContainsFunc(regions, affected) {
+				s.endIncident(svc, api.Incident_KIND_PROGRAMS, run.Started.FleetMs)
 			}
 		case api.CanaryRun_RESULT_FAILED:
-			if run.HadPassed = run.Commit == "" || svc.standing(run.Build, run.Settings, 0).PassedIn(onlyOne(regions)); !run.HadPassed {
+			if run.HadPassed = run.Commit == "" || svc.standing(run.Build, run.Settings, 0).PassedIn(onlyOne(regions)); !run.HadPassed || superseded {
 				continue
 			}
 			if failed.GetCardinality() > 1 && !roaring.AndNot(failed, doubted).IsEmpty() {

@@ -159,7 +159,7 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 	switch {
 	case done.Build != "" || result.Control != "" && !result.ControlFailed && !done.Conflicts:
 		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs-done.TookMs)
-	case result.ControlFailed && len(done.Without) == 0: // Otherwise the control is a commit that has never been built.
+	case result.ControlFailed && !svc.fixed(c) && len(done.Without) == 0: // Otherwise the control is a commit that has never been built.
 		reason := fmt.Sprintf("commit %s was built before, and now fails to build on %s: %s", fleet.Short(done.Control), builder, done.ControlFailure)
 		s.beginIncident(svc, api.Incident_KIND_BUILDS, reason, nil, []string{builder})
 	}
@@ -231,7 +231,7 @@ func (s *State) rebuild(svc *Service, by string, req *api.RebuildRequest) error 
 // It is also so for a build that is needed and not in stores of two regions, because the only copy may have been lost.
 func (svc *Service) MayBuild(c *api.Commit) bool {
 	switch e := svc.line.Entry(c); {
-	case e == nil || e.Urgency == Needless || e.Convicted || svc.BuildsElsewhere():
+	case e == nil || e.Urgency == Needless || e.Convicted || e.Outdated() || svc.BuildsElsewhere():
 		return false
 	case e.Status == BuildFailed:
 		// One failure may be an accident, which would hide the fix if the commit is one.

@@ -103,3 +103,19 @@ func TestAChangeOfSourceForgetsWhatTheOldOneMayHaveCaused(t *testing.T) {
 		t.Errorf("the same rejected bytes came out, and %v are named", named)
 	}
 }
+
+func TestCommitsFromBeforeTheCureBeginNoNewIncident(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("before", "cure")
+	failBesideParent := func() {
+		l.FailedOn("builder-a", "before")
+		l.Finish("builder-b", &api.FinishCommitRequest{Commit: "before", Failure: "no mirror", ControlFailure: "no mirror"})
+	}
+	failBesideParent()
+	l.Built("cure")
+	l.Time += time.Second
+	failBesideParent()
+	if len(l.Svc().Incidents) != 1 || l.Svc().Incident(api.Incident_KIND_BUILDS) != nil || l.Svc().MayBuild(l.Svc().CommitByID("before")) {
+		t.Errorf("the incidents are %v, and the commit is %v", l.Svc().Incidents, l.Svc().CommitByID("before"))
+	}
+}

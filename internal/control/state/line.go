@@ -78,6 +78,21 @@ type Entry struct {
 // Failing reports whether the entry has failed to build or to run.
 func (e *Entry) Failing() bool { return e.Status == BuildFailed || e.Status >= Failed }
 
+// Outdated reports whether the entry's parent has failed its trial too, while a later commit passes. Something that they need has
+// then gone for good, and that commit was the cure, so there is no incident and nothing more to learn.
+func (e *Entry) Outdated() bool {
+	if e.Status == BuildFailed {
+		return e.Fixed && e.attempts.failures[len(e.attempts.failures)-1].ControlFailed
+	}
+	last := e.Canaries.Last
+	return e.Fixed && last.GetRound() > 0 && last.Result == api.CanaryRun_RESULT_FAILED && !last.Outlasted
+}
+
+func (svc *Service) fixed(c *api.Commit) bool {
+	e := svc.line.Entry(c)
+	return e != nil && e.Fixed
+}
+
 // Region returns where the entry must pass, because an earlier fault has shown more than once and only there. It is usually empty.
 func (e *Entry) Region() string {
 	if f := e.Fault; f != nil && (len(f.Canaries.Failures) > 1 || len(f.Canaries.FailedOn()) > 1) {
@@ -255,7 +270,7 @@ func (w *walk) ahead(e *Entry) *Entry {
 // likelyToBeReverted is true of a fault even before it is a suspect, while its parent has yet to finish the same test.
 func (w *walk) likelyToBeReverted(f *Entry) bool {
 	switch {
-	case !w.svc.revertsCulprits() || w.svc.Incident(f.test()) != nil:
+	case !w.svc.revertsCulprits() || w.svc.BuildsElsewhere() || w.svc.Incident(f.test()) != nil:
 		return false
 	case f.Convicted:
 		return len(f.Revert.GetRefusedOn()) == 0
