@@ -6,7 +6,7 @@ found.
 
 A relink moves addresses all through a program, so two builds share almost no chunk: 9 of 898 after a one-line
 change. The early experiments showed that subtracting a window of the old build beats the alternatives. This entry is
-about making that work for each chunk alone, lazily, on a store.
+about making that work for each chunk alone. [The second encoder](#the-second-encoder) is the present one.
 
 ## What a relink costs now
 
@@ -24,7 +24,9 @@ Encoding includes reading the base, but not reading the new build.
 | Encoding, at 200 MB | 1.7 | 3.4 | 3.3 | 3.8 | 5.5 |
 | Decoding with the SHA-256, at 200 MB | 1.2 | 1.6 | 1.7 | 1.8 | 2.3 |
 
-Real programs send much less, and take longer to encode: about 2.5, 4, 5 and 10 at distances of 1, 7, 15 and 40.
+**Real programs send much less, and take up to six times as long to encode:** 2 to 3 s/GB at a distance of 1, 4 to 11 at 7, 5 to 15 at
+15, and 10 to 15 at 40. The lab's bytes are random, so the encoder has no likenesses to weigh. A simulation that uses the table above
+is therefore too kind to a builder of real programs, and too hard on the network.
 
 ## The first result
 
@@ -33,7 +35,7 @@ Real programs send much less, and take longer to encode: about 2.5, 4, 5 and 10 
 
 The command decodes every piece and compares it. The shares include the manifest. The speeds are for one core of a
 shared machine, and decoding includes the SHA-256, which alone runs at about 1,300 MB/s. The first two shares are
-of the present code; the rest of the table is from just before the look-ups that are skipped (below).
+of the first encoder's last version; the rest of the table is from just before the look-ups that are skipped (below).
 
 | Pair | MB | Sent | zstd alone | Index / encode / decode, MB/s |
 |---|--:|--:|--:|--:|
@@ -128,8 +130,76 @@ Only on a mismatch does it decode again, checking each chunk of the base as it r
 dropped and the piece is asked for again without a base. If none is, the sender lied. A store always checks its base
 as it encodes, since a delta made from damaged bytes would make every host blame it.
 
+## The second encoder
+
+Once every build was encoded against a base 9 to 40 commits old, the first encoder was too slow, and from 25 commits on it nearly
+stopped working. The lab's relinks could have misled, so a corpus of real programs came first. `da5669a` has the first encoder with
+this command:
+
+    scripts/history-pairs.sh DIR && scripts/real-pairs.sh DIR
+    bin/fleetwave-lab delta DIR/history-0-{1,7,15,40} DIR/history-0-0
+    bin/fleetwave-lab delta DIR/uv-0.9.0 DIR/uv-0.9.1
+
+Each cell gives the first encoder and then the second. Times are CPU s/GB, from one run of each on a busy machine, and vary by a fifth.
+
+| Pair | Percent sent | Encoding | Decoding and SHA-256 |
+|---|--:|--:|--:|
+| Fleetwave, place 0, distance 1 | 0.60, **0.52** | 5.1, **2.7** | 1.3, **1.0** |
+| Fleetwave, place 0, distance 7 | 1.64, **1.49** | 8.7, **3.9** | 1.7, **1.4** |
+| Fleetwave, place 0, distance 15 | 2.68, **2.35** | 12.7, **5.5** | 1.9, **1.7** |
+| Fleetwave, place 0, distance 40 | 5.28, **5.12** | 22.3, **9.9** | 2.4, **2.0** |
+| Fleetwave, place 61, distance 1 | 0.75, **0.64** | 4.3, **2.4** | 1.1, **1.0** |
+| Fleetwave, place 61, distance 7 | 5.71, **5.68** | 21.7, **11.3** | 2.4, **2.0** |
+| Fleetwave, place 61, distance 15 | 8.37, **8.32** | 29.4, **14.7** | 2.5, **2.2** |
+| Fleetwave, place 61, distance 40 | 8.94, **9.18** | 31.6, **14.9** | 2.7, **2.3** |
+| Fleetwave, place 122, distance 1 | 0.63, **0.63** | 3.6, **2.2** | 1.2, **1.1** |
+| Fleetwave, place 122, distance 7 | 5.65, **5.36** | 24.2, **11.4** | 2.5, **2.1** |
+| Fleetwave, place 122, distance 15 | 6.33, **6.26** | 27.3, **11.8** | 2.6, **2.1** |
+| Fleetwave, place 122, distance 40 | 7.18, **7.11** | 31.2, **13.0** | 2.7, **2.1** |
+| duckdb 1.5.5 to 1.5.6 (C++) | 5.26, **5.16** | 20.4, **8.5** | 2.6, **2.0** |
+| uv 0.9.0 to 0.9.1 (Rust) | 11.92, **12.40** | 37.3, **18.9** | 3.3, **3.1** |
+| libtorch 2.9.0 to 2.9.1 (C++) | 1.27, **1.29** | 8.3, **3.5** | 1.6, **1.3** |
+| The Go program, one line changed | 0.76, **0.80** | 6.9, **3.1** | 1.5, **1.4** |
+| The same with compressed DWARF | 15.72, **15.82** | 7.4, **3.3** | 1.4, **1.2** |
+| The lab's relink of 200 MB, distance 1 | 1.16, **1.03** | 3.0, **1.7** | 1.3, **1.2** |
+| The lab's relink of 200 MB, distance 7 | 7.55, **6.61** | 10.3, **2.9** | 2.1, **1.4** |
+| The lab's relink of 200 MB, distance 15 | 20.45, **13.54** | 17.5, **2.9** | 2.6, **1.5** |
+| The lab's relink of 200 MB, distance 25 | 52.91, **21.52** | 16.1, **3.9** | 2.3, **1.9** |
+| The lab's relink of 200 MB, distance 40 | 87.95, **32.42** | 7.6, **5.3** | 1.4, **2.2** |
+
+No real delta grew by more than 5%. The lab's relinks gained more than real programs did, which take about half as long as before.
+
+What changed, and what each change was worth:
+
+- **One alignment is followed by samples.** After the first hit the base is read there, and 64 bytes in every KiB are compared. Anchors
+  are looked up only where that fails. Unlike skipping blindly, this notices a reordering. Without it (and with all else) real programs
+  took a fifth to two fifths longer.
+- **The aligner steps 64 bytes at a time** while the score is good, and no longer passes over a whole copy again to find its ends. Letting a new
+  copy reach back without limit sent 1 to 3% less, and took half as long again.
+- **The bar falls while searches fail.** After 40 relinks the right alignment scores 50 of 64, below the fixed bar of 52, so every
+  changed byte began a search: 20.7 s/GB against 6.2. It costs real programs up to 2% in size.
+- **Anchors have 16 bytes, not 24.** One in 13 survives 40 relinks, where one in 45 did. The samples by which an unrelated build is
+  recognised then still missed many related chunks, so they are not trusted while other chunks have hits.
+- **A digit stands for a whole addend,** which each chunk chooses by a vote. A shift of more than 127 took two corrections, and now takes
+  one. That sent 13.6% in place of 15.7% for the lab's relink at 15, and 9% less for Fleetwave's own history. An earlier trial of whole
+  words had gained 1%, but on changes of one line.
+- **A stream without repeats gets only a Huffman code.** zstd's fastest level for all streams was the alternative. It saved a fifth of
+  the time on the lab's relinks, and made real deltas 3 to 6% larger.
+- **Plain compression is tried on a sample** before a large delta is compared with it in full.
+
+Tried, and not kept. These were settings of a throwaway harness, and have no commits.
+
+| Trial | Result |
+|---|---|
+| Trusting any plausible score between two hits that agree | As quick as the falling bar, but real deltas were up to 17% larger. |
+| A sparse table of grams at first, and a full one only in chunks with several copies | A tenth quicker, and up to 8% larger. Only random-looking chunks get the sparse one. |
+| Searching only within 4 or 16 KiB of the expected place | Up to 13% and 6% larger. |
+| Anchors of 16 bytes, with the old choice of windows | Tables matched by chance, and libtorch grew by 11%. The table's old place is now tried whenever hits explain little of a chunk. |
+
+Whether a random-looking chunk is searched in full depends on the chunks before it, so two encodings of one build may differ.
+
 ## Limits
 
 - Compressed debug sections defeat all of this. `Source.Warnings` says so, and names the linker flag.
-- Random data with a changed word in every 24 bytes or fewer has no anchors left, and is sent whole.
-- Not measured: real programs over 450 MB, or ones whose functions are reordered between builds.
+- Random data with a changed word in every 16 bytes or fewer has no anchors left, and is sent whole.
+- Not measured: the lab's relinks over 2 GB against an old base, real programs over 450 MB, or ones whose functions are reordered between builds.

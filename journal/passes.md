@@ -86,3 +86,33 @@ on 32 cores. We kept the changes because on separate machines the first store sh
 
 The target of 4 s/GB needs less work, not more overlap. In a profile of 1 GB, of 29 s in all, SHA-256 took 6.8 s, writes to fresh
 pages 4.8, the store's encoding 4.3, TLS and sockets 1.9, and verification 1.4. Most of the rest was reading the base and patching.
+
+## With the second encoder
+
+The [faster encoder](deltas.md#the-second-encoder) alone left `fast-relink` at 0.95 times the floor and 5.2 s/GB. That scenario's base is one
+commit old, and encoding was a twentieth of its CPU. These runs were on virtual machines with 32 AMD cores, whose speed varied by a tenth
+from one machine to the next. A profile found more to remove:
+
+| What was done | CPU seconds before, of 124 | After |
+|---|--:|--:|
+| A store read and checked three whole chunks of the base for each delta. A chunk now has a checksum for each 64 KiB. | 4.4, and their CRCs | 2.9 |
+| Without AVX-512, the Castagnoli CRC takes 0.05 s/GB and the IEEE one 0.11. With it, the IEEE one is quicker. Each process now chooses. | 11.0 | 7.7 |
+| Applying corrections mispredicted the length of each gap. | 3.6 | 1.8 |
+| A store put the first eighth of a whole upload in a link, and then wrote it again. It now gives up after 64 whole chunks. | | |
+| A store that assembles a link checks each chunk by its checksum, and does not hash it a second time. | | |
+
+Together they gave 0.84 times the floor and 4.6 s/GB, in three runs on one machine, and 0.89 and 5.0 on another.
+
+**Mappings were tried twice more, and not kept.** Three alternate runs of each; medians.
+
+| | x floor, without and with | CPU s/GB | |
+|---|--:|--:|---|
+| Reading bases and builds through a mapping that is shared for 16 MB (`d9e0501`) | 0.84, 0.86 | 4.62, 4.54 | The copying moved out of the kernel, and cost nearly as much. Agents took 10 MB more. |
+| Hashing through mappings of 8 MB, with no copy (`17fa2a7`) | 0.90, 0.93 | 4.99, 4.82 | Hashing took 0.2 s longer, with most of its 32 threads idle. |
+
+**What is left.** Of 109 s of CPU, SHA-256 takes 24, writing fresh pages 18, reading the base 14, CRCs 11, the upload's TLS 7, the
+scheduler 6, and encoding and patching 4 each. P2 and P7 need each of the eight copies hashed, and each host reads its files once more
+before it starts them. Of the 5.4 s, hashing takes 0.3 and registering 0.4. The first store then takes 3.4 s to receive and write the
+whole build, since the lab's shipper has no base. The last host has it 0.7 s later, all six verify at once in 0.4 s, and the ending takes 0.2.
+While the build moves, about 23 of the 32 cores are busy, and the hosts speed up as soon as the upload ends. So the limit seems to be the
+one machine's processors and memory, which separate machines would not share.
