@@ -24,8 +24,12 @@ func (m *merger) measure(events []history.Event) {
 		}
 	}
 	for i, step := range r.Steps {
+		from, next := began[i+1], cmp.Or(began[i+2], result.Forever)
 		if step.Transfer != nil {
-			m.measureTransfer(step, began[i+1], cmp.Or(began[i+2], result.Forever))
+			m.measureTransfer(step, from, next)
+		}
+		if step.Commits != nil {
+			record.MeasureHosts(step.Commits, step.Service, from, from+scenario.Seconds(*step.Seconds).Duration())
 		}
 		if step.Ending != nil {
 			for j := range step.Undone {
