@@ -54,6 +54,43 @@ every far rack fell behind, and ended 5 s late. With gateway groups (c2079cc) on
 builds, 3 to 5 s late. At 10fd5f8 it was gone. [swarm-depth](swarm-depth.md) has those changes, which were made in the
 simulator. The machines confirmed the gain, from 1.22 to 1.11.
 
+## A relink of 10 GB
+
+At 9f67a15 a relink that moved 0.8% of 10 GB took 92 s on hosts of one core, where the first ship took 197 s. The target is a third.
+[SCALE.md](../docs/SCALE.md#10-gb-and-a-relink-of-it) has the run after the work on [chains](chains.md) and on the encoder: 68 s against 162 s on
+hosts of one core, and 33 s against 117 s on hosts of four. The earlier run had 108 hosts and this one 16, so they compare only roughly.
+
+The shipper and the stores no longer matter: both stores had the relink after 9 to 14 s. The rest is the hosts', and one host of each
+size was profiled.
+
+| CPU seconds for the relink | 1 core | 4 cores |
+|---|--:|--:|
+| Reading the base | 6.3 | 4.7 |
+| Patching | 1.8 | 1.0 |
+| SHA-256 | 6.8 | 6.2 |
+| Writing the build | 4.2 | 17.7 |
+| Reading it back, to verify it | 5.7 | 1 or less |
+| Seconds until that host had the build | 41.7 | 20.8 |
+
+On one core the passes add up. The kernel spends about as much again outside the agent, presumably on writing back and on
+evicting pages, since 20 GB pass through 4 GiB of memory. On four cores the one thread that may write a file is busy for 17.7 of 20.8 s. I
+do not know why a write costs four times as much there. The first use of a page may be dear in a virtual machine.
+
+I changed nothing. Hashing and reading back are what P2 asks for, and leaving out the second would still give 0.37. The only pass that can go is the write,
+which `--build-memory` already replaces, but these hosts had too little memory for it. The ratio also says as much about the network as about
+Fleetwave: the two fleets ran at the same time, on like machines, and one shipper's upload was half as fast as the other's.
+
+## Commits and canaries
+
+The driver could already play commits, but no scenario with canaries had been tried. Two things were wrong, both in the lab.
+
+- The driver's last wait wanted the status to count every host, and the status leaves canaries out. It now waits for those that are counted. The
+  shares still look at the canaries' programs.
+- `hosts_on_bad_builds` came from the driver's own record, which has no program in it, so it was always 0. `merge` now counts it, and the switches.
+
+A rehearsal on 16 machines, with eight hosts to each core and 80 MB, kept every promise and reverted its three bad commits. But the machines were 95% busy
+in a transfer, which took 1.6 times the floor, and the median commit took 107 s. So `machines-day` has four hosts to a machine, and 50 MB.
+
 ## What was not measured
 
 A whole run on more than 64 machines. I asked for more about every ten minutes for two hours, and got 8, 8 and 16. Later
