@@ -144,3 +144,21 @@ func TestADiskLosesWhatWasNotSyncedAndFillsUp(t *testing.T) {
 		t.Errorf("a power loss filled the disk again: %v", err)
 	}
 }
+
+func TestAFaultOfTheAgentHitsItsLauncherTooAndNoProgram(t *testing.T) {
+	m, err := Boot(Config{
+		// A subshell has its parent's arguments, as an agent has its launcher's.
+		Command: []string{"/bin/sh", "-c", "(sleep 600; :) & wait", "agent"},
+		Log:     os.Stderr,
+		Within:  func(start func() error) error { return start() },
+	})
+	must(t, err)
+	defer m.Close()
+	must(t, m.Start())
+	eventually(t, "a launcher, an agent and a program", func() bool { return len(m.PIDs(Everything)) == 3 })
+	program := m.PIDs(Everything)[2]
+	must(t, m.Kill(Main))
+	if left := m.PIDs(Everything); len(left) != 1 || left[0] != program {
+		t.Errorf("the machine has %v, want only %d", left, program)
+	}
+}
