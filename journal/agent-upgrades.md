@@ -65,3 +65,7 @@ bakes of 20 s, and a binary of 57 MB. The 32 cores had other work too. Of 290,57
 
 These agents differ from the installed one in a few lines, so little had to be sent. A launcher has 6 MB of memory of its own, and maps 27 MB of the installed binary. The
 lab adds both to the agent's figure, which peaked at 87 MB.
+
+A second run (`power-cut rollback`, with `--fleetwave` and `--to`) went to a binary from 35 commits later, which had changed the cache and the encoder. One host lost power during its
+trial, came back on the old agent and began again. It succeeded on 144 hosts in 81.5 s, and the rollback to the older code took 4.3 s. Of 154,383 requests, only 25 to that host failed.
+On six hosts, controllers that were frozen for 40 s in the first bake sent no agent back.
