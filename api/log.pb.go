@@ -124,6 +124,7 @@ type Command struct {
 	//	*Command_Depart
 	//	*Command_Rebuild
 	//	*Command_Publish
+	//	*Command_BeginIncident
 	//	*Command_FinishRevert
 	//	*Command_ForgeReport
 	//	*Command_StartRollout
@@ -512,6 +513,15 @@ func (x *Command) GetPublish() *PublishRequest {
 	return nil
 }
 
+func (x *Command) GetBeginIncident() *Fail {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_BeginIncident); ok {
+			return x.BeginIncident
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetFinishRevert() *FinishRevertRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_FinishRevert); ok {
@@ -834,6 +844,11 @@ type Command_Publish struct {
 	Publish *PublishRequest `protobuf:"bytes,230,opt,name=publish,proto3,oneof"`
 }
 
+type Command_BeginIncident struct {
+	// The stable release has failed on the hosts that a verdict has just rolled back. Only the reason and the hosts count.
+	BeginIncident *Fail `protobuf:"bytes,231,opt,name=begin_incident,json=beginIncident,proto3,oneof"`
+}
+
 type Command_FinishRevert struct {
 	FinishRevert *FinishRevertRequest `protobuf:"bytes,136,opt,name=finish_revert,json=finishRevert,proto3,oneof"`
 }
@@ -986,6 +1001,8 @@ func (*Command_Depart) isCommand_Kind() {}
 func (*Command_Rebuild) isCommand_Kind() {}
 
 func (*Command_Publish) isCommand_Kind() {}
+
+func (*Command_BeginIncident) isCommand_Kind() {}
 
 func (*Command_FinishRevert) isCommand_Kind() {}
 
@@ -3593,7 +3610,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xb8\x19\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xf6\x19\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -3640,7 +3657,8 @@ const file_log_proto_rawDesc = "" +
 	"\rprefetch_next\x18\" \x01(\v2\x12.fleetwave.v1.PickH\x00R\fprefetchNext\x12,\n" +
 	"\x06depart\x18# \x01(\v2\x12.fleetwave.v1.PickH\x00R\x06depart\x128\n" +
 	"\arebuild\x18$ \x01(\v2\x1c.fleetwave.v1.RebuildRequestH\x00R\arebuild\x129\n" +
-	"\apublish\x18\xe6\x01 \x01(\v2\x1c.fleetwave.v1.PublishRequestH\x00R\apublish\x12I\n" +
+	"\apublish\x18\xe6\x01 \x01(\v2\x1c.fleetwave.v1.PublishRequestH\x00R\apublish\x12<\n" +
+	"\x0ebegin_incident\x18\xe7\x01 \x01(\v2\x12.fleetwave.v1.FailH\x00R\rbeginIncident\x12I\n" +
 	"\rfinish_revert\x18\x88\x01 \x01(\v2!.fleetwave.v1.FinishRevertRequestH\x00R\ffinishRevert\x12?\n" +
 	"\fforge_report\x18\xfa\x01 \x01(\v2\x19.fleetwave.v1.ForgeReportH\x00R\vforgeReport\x12H\n" +
 	"\rstart_rollout\x18( \x01(\v2!.fleetwave.v1.StartRolloutRequestH\x00R\fstartRollout\x125\n" +
@@ -4026,87 +4044,88 @@ var file_log_proto_depIdxs = []int32{
 	7,   // 26: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
 	51,  // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
 	52,  // 28: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	53,  // 29: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	21,  // 30: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	54,  // 31: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	8,   // 32: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	9,   // 33: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	10,  // 34: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	11,  // 35: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	55,  // 36: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	56,  // 37: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	57,  // 38: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	12,  // 39: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	13,  // 40: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	14,  // 41: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	37,  // 42: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	58,  // 43: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	24,  // 44: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	59,  // 45: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	37,  // 46: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	60,  // 47: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 48: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	37,  // 49: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	61,  // 50: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	35,  // 51: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	62,  // 52: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	35,  // 53: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	30,  // 54: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	63,  // 55: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	31,  // 56: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	32,  // 57: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	13,  // 58: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	33,  // 59: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	35,  // 60: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	35,  // 61: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	64,  // 62: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	65,  // 63: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 64: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	35,  // 65: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	37,  // 66: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 67: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	60,  // 68: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	19,  // 69: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	29,  // 70: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	66,  // 71: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	46,  // 72: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	67,  // 73: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	44,  // 74: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	68,  // 75: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	69,  // 76: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	70,  // 77: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	28,  // 78: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	71,  // 79: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	7,   // 80: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	27,  // 81: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	17,  // 82: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	26,  // 83: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	16,  // 84: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	72,  // 85: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	15,  // 86: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	73,  // 87: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	25,  // 88: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	22,  // 89: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	20,  // 90: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	74,  // 91: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	34,  // 92: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	74,  // 93: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	75,  // 94: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	23,  // 95: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	75,  // 96: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	35,  // 97: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	72,  // 98: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	73,  // 99: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	63,  // 100: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	35,  // 101: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	76,  // 102: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	72,  // 103: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	75,  // 104: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	105, // [105:105] is the sub-list for method output_type
-	105, // [105:105] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	11,  // 29: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	53,  // 30: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	21,  // 31: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	54,  // 32: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	8,   // 33: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	9,   // 34: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	10,  // 35: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	11,  // 36: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	55,  // 37: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	56,  // 38: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	57,  // 39: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	12,  // 40: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	13,  // 41: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	14,  // 42: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	37,  // 43: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	58,  // 44: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	24,  // 45: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	59,  // 46: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	37,  // 47: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	60,  // 48: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 49: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	37,  // 50: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	61,  // 51: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	35,  // 52: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	62,  // 53: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	35,  // 54: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	30,  // 55: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	63,  // 56: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	31,  // 57: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	32,  // 58: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	13,  // 59: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	33,  // 60: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	35,  // 61: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	35,  // 62: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	64,  // 63: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	65,  // 64: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 65: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	35,  // 66: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	37,  // 67: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 68: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	60,  // 69: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	19,  // 70: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	29,  // 71: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	66,  // 72: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	46,  // 73: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	67,  // 74: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	44,  // 75: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	68,  // 76: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	69,  // 77: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	70,  // 78: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	28,  // 79: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	71,  // 80: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	7,   // 81: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	27,  // 82: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	17,  // 83: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	26,  // 84: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	16,  // 85: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	72,  // 86: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	15,  // 87: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	73,  // 88: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	25,  // 89: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	22,  // 90: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	20,  // 91: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	74,  // 92: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	34,  // 93: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	74,  // 94: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	75,  // 95: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	23,  // 96: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	75,  // 97: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	35,  // 98: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	72,  // 99: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	73,  // 100: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	63,  // 101: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	35,  // 102: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	76,  // 103: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	72,  // 104: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	75,  // 105: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	106, // [106:106] is the sub-list for method output_type
+	106, // [106:106] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -4147,6 +4166,7 @@ func file_log_proto_init() {
 		(*Command_Depart)(nil),
 		(*Command_Rebuild)(nil),
 		(*Command_Publish)(nil),
+		(*Command_BeginIncident)(nil),
 		(*Command_FinishRevert)(nil),
 		(*Command_ForgeReport)(nil),
 		(*Command_StartRollout)(nil),

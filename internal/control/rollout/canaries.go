@@ -207,7 +207,12 @@ func (k *canaries) hostToBorrow(svc *state.Service) uint32 {
 	if last := len(k.groups) - 1; last >= 0 && k.groups[last].Borrowed && k.groups[last].hosts.Intersects(hosts) {
 		return k.groups[last].hosts.Minimum()
 	}
-	for _, choice := range []*roaring.Bitmap{roaring.And(hosts, k.state.HostsNamed(incident.FailedOn)), hosts} {
+	// The hosts that failed may be broken themselves, so another is better, unless its healthy program would have to be stopped.
+	best := roaring.AndNot(hosts, k.state.HostsNamed(incident.FailedOn))
+	if svc.Spec.Run.Replace == api.Run_REPLACE_STOP_FIRST {
+		best = roaring.AndNot(hosts, best)
+	}
+	for _, choice := range []*roaring.Bitmap{best, hosts} {
 		if !choice.IsEmpty() {
 			return choice.Minimum()
 		}
@@ -222,6 +227,12 @@ func (k *canaries) heldByIncident(svc *state.Service) wait {
 		return wait{}
 	}
 	return waitf("the end of an incident: %s", fleet.Line(incident.Reason, fleet.MaxTroubleBytes))
+}
+
+// onlyLaterStageFails reports whether an incident is being probed in a later stage. A commit that cures it can get there only
+// through the canaries and the first stage, so those go on with new commits.
+func (k *canaries) onlyLaterStageFails() bool {
+	return len(k.groups) > 0 && k.groups[len(k.groups)-1].Stage > 0
 }
 
 // scopesBeforeSuccess returns the canaries' permits that the running rollout's success will revoke, once that is near. They

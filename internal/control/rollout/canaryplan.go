@@ -34,8 +34,12 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 	if len(available) == 0 || svc.FrozenBecause != "" {
 		return nil
 	}
-	if incident := svc.Incident(api.Incident_KIND_PROGRAMS); incident != nil {
-		return k.probeIncident(svc, incident)
+	incident := svc.Incident(api.Incident_KIND_PROGRAMS)
+	if incident != nil {
+		if placed = k.probeIncident(svc, incident); !k.onlyLaterStageFails() {
+			return placed
+		}
+		available = slices.DeleteFunc(available, func(g *canaryGroup) bool { return g.Borrowed })
 	}
 	// place starts a run on the first available group that suits it. A nil entry stands for the stable release.
 	place := func(e *state.Entry, suits func(*canaryGroup) bool) {
@@ -54,7 +58,7 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 		case e.Canaries.Running != nil || offLimits(svc, e, first) || svc.Build(cmp.Or(e.Build, e.Storing)) == nil:
 		case e.Urgency == state.Spare && 4*len(available) <= len(k.groups):
 			// Work that no commit is waiting for leaves a quarter of the groups free for work that comes later.
-		case e.Outdated():
+		case e.Outdated() || incident != nil && (e.Failing() || e.Seq <= svc.ShippedSeq):
 		case e.Status == state.Failed && e.Suspect && count(k.trusted()) > 1:
 			groups, start := k.trialOf(svc, e, available)
 			if start != nil {
@@ -79,7 +83,7 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 		place(e, func(g *canaryGroup) bool { return g.free && k.trustedIn(k.regionFor(e))(g) })
 	}
 	place(nil, func(g *canaryGroup) bool {
-		return g.free && !g.live.IsEmpty() && g.trusted.IsEmpty() && k.now() >= fleet.Millis(g.Freed.GetFleetMs())+probeDoubtedEvery
+		return incident == nil && g.free && !g.live.IsEmpty() && g.trusted.IsEmpty() && k.now() >= fleet.Millis(g.Freed.GetFleetMs())+probeDoubtedEvery
 	})
 	return placed
 }
@@ -208,10 +212,13 @@ func (k *canaries) groupsIn(svc *state.Service, incident *api.Incident) []*canar
 // probeIncident keeps trying the stable release where the incident showed. The cure may be any of the waiting commits, so each gets
 // a try at once, and then they are tried again in turn. If only one group is there, the stable release has every other run.
 func (k *canaries) probeIncident(svc *state.Service, incident *api.Incident) []placement {
-	groups, failed := k.groupsIn(svc, incident), k.state.HostsNamed(incident.FailedOn)
-	untouched := func(g *canaryGroup) bool { return !g.live.Intersects(failed) }
-	if svc.Spec.Run.Replace == api.Run_REPLACE_STOP_FIRST && slices.ContainsFunc(groups, func(g *canaryGroup) bool { return !untouched(g) }) {
-		groups = slices.DeleteFunc(groups, untouched) // A run there would stop programs that are healthy.
+	groups := k.groupsIn(svc, incident)
+	if len(groups) > 0 && svc.Spec.Run.Replace == api.Run_REPLACE_STOP_FIRST {
+		// A run stops healthy programs, so it takes the groups that have failed already, or else just one.
+		failed, spare := roaring.Or(k.state.HostsNamed(incident.FailedOn), k.doubted), groups[0]
+		if groups = slices.DeleteFunc(groups, func(g *canaryGroup) bool { return !g.live.Intersects(failed) }); len(groups) == 0 {
+			groups = append(groups, spare)
+		}
 	}
 	groups = slices.DeleteFunc(groups, func(g *canaryGroup) bool { return !g.free })
 	if len(groups) == 0 {

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -129,4 +130,32 @@ func (p *progress) stableFailsToo() (string, *roaring.Bitmap) {
 		return fmt.Sprintf("too many hosts have given up on the build, but there is an incident (%s)", p.exampleHost(p.evidence.gaveUp)), p.failed
 	}
 	return "", nil
+}
+
+// secondThoughtsFor is how long the witnesses of a verdict are watched after it.
+const secondThoughtsFor = time.Minute
+
+// A recentVerdict remembers the witnesses of a verdict. A program may meet an outage only some time after it has got ready, so
+// the stable release can fail there too late to prevent the bar. It is then still an incident, and no commit is to blame.
+type recentVerdict struct {
+	witnesses *roaring.Bitmap
+	stable    *api.Release
+	until     time.Duration
+}
+
+// incident returns the command that begins an incident, if most of the witnesses now keep failing on the stable release.
+func (v *recentVerdict) incident(t *term, svc *state.Service) *api.Command {
+	if svc.Incident(api.Incident_KIND_PROGRAMS) != nil {
+		v.until = 0
+	}
+	if t.now() >= v.until {
+		return nil
+	}
+	failing := roaring.And(v.witnesses, t.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, v.stable.GetRollout()))
+	if 2*count(failing) <= count(v.witnesses) {
+		return nil
+	}
+	reason := fmt.Sprintf("a build was rolled back, but now the stable one fails too on %s (%s)",
+		t.listHosts(failing), t.reports.hostError(svc.Name(), failing.Minimum()))
+	return &api.Command{Kind: &api.Command_BeginIncident{BeginIncident: &api.Fail{Reason: reason, FailedHosts: fleet.EncodeHosts(failing)}}}
 }

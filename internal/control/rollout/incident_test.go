@@ -124,3 +124,53 @@ func TestAnIncidentEndsWhenItsRegionHasNoHostsLeft(t *testing.T) {
 	}
 	r.untilShipped("sound")
 }
+
+func TestAParentThatIsSlowerToNoticeAnOutageConvictsNobody(t *testing.T) {
+	r := newCanaryRig(t, 4, 2)
+	outage := r.Time
+	r.crashes = is("checks-at-once")
+	r.afterStep = func() {
+		for _, h := range r.hosts {
+			if h.serving != nil && h.since > outage && r.Time > h.since+canaryBake-time.Second {
+				h.fail(h.serving)
+			}
+		}
+	}
+	r.land("checks-at-once")
+	r.runUntil("an incident or a culprit", func() bool { return r.inIncident() || r.Culprits() != nil })
+	r.wantNobodyBlamed()
+}
+
+func TestAVerdictIsFollowedByAnIncidentIfTheStableReleaseFailsToo(t *testing.T) {
+	r := newRig(t, 12, threeWaves())
+	r.land("base")
+	r.untilShipped("base")
+	r.crashes = is("sound")
+	r.land("sound")
+	r.runUntil("a culprit", func() bool { return r.Culprits() != nil })
+	for _, h := range r.exposed(r.Svc().Latest()) {
+		h.broken = true
+	}
+	if r.runFor(time.Second); !r.inIncident() || r.Culprits() != nil {
+		t.Errorf("the incidents are %v, and %v are named", r.Svc().Incidents, r.Culprits())
+	}
+}
+
+func TestRolloutsDuringAnIncidentTakeTheHostsThatAreDown(t *testing.T) {
+	r := newRig(t, 12, &api.Policy{WavesPercent: []float64{25, 100}, BakeMs: 1000})
+	wantSuccess(t, r.ending(r.ship("v1")))
+	r.crashes = nothingStarts
+	first := r.ship("v2")
+	r.ending(first)
+	r.afterStep = func() {
+		for _, h := range r.exposed(first) {
+			h.serving = nil
+		}
+	}
+	for _, build := range []string{"v3", "v4", "v5"} {
+		next := r.ship(build)
+		if r.ending(next); !slices.Equal(r.exposed(next), r.exposed(first)) {
+			t.Errorf("%s went to other hosts", build)
+		}
+	}
+}

@@ -24,6 +24,7 @@ type service struct {
 	// soaks has an entry for each release that waits at a gate.
 	soaks    map[releaseAtGate]soak
 	progress *progress // of the running rollout, or else of the last one; nil if this leader has seen none
+	verdict  recentVerdict
 
 	// orders are the operators' commands that have yet to be proposed, oldest first.
 	orders []*Proposal
@@ -184,9 +185,14 @@ func (s *service) decide(svc *state.Service) (d decision) {
 	default:
 		s.observeRollout(svc)
 		d = s.progress.decide(s.waiting.what)
-		if d.command == nil {
+		if d.command.GetFail().GetCause() == api.Cause_CAUSE_VERDICT {
+			s.verdict = recentVerdict{s.progress.witnesses(), s.progress.Previous, s.now() + secondThoughtsFor}
+		} else if d.command == nil {
 			d.command = s.train.prefetchNext(s.progress)
 		}
+	}
+	if incident := s.verdict.incident(s.term, svc); incident != nil && d.command.GetFail() == nil {
+		d.command = incident
 	}
 	if restartSoak != nil && d.command.GetFail() == nil {
 		d.command = restartSoak

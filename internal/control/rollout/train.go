@@ -55,7 +55,11 @@ func (t *train) depart(svc *state.Service) decision {
 	if len(waiting) == 0 {
 		return decision{}
 	}
-	if held := cmp.Or(t.cannotStart(svc, 0), t.canaries.heldByIncident(svc)); held.what != "" {
+	incident := t.canaries.heldByIncident(svc)
+	if t.canaries.onlyLaterStageFails() && svc.Latest().ToSeq != waiting[len(waiting)-1].Seq {
+		incident = wait{}
+	}
+	if held := cmp.Or(t.cannotStart(svc, 0), incident); held.what != "" {
 		return decision{wait: held}
 	}
 	if free := gapEnds(svc); t.now() < free {

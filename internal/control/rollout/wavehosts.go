@@ -6,6 +6,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -17,10 +18,11 @@ import (
 
 // chooseWaveHosts picks up to n more hosts for an early wave, from those that hold the build. Hosts on which the stable
 // build keeps failing would show nothing about the new one, so they are left for later if there are enough others.
-// But under rollout.max_unavailable those that are down go first, since no other host may switch until they are up again.
+// But those that are down go first under rollout.max_unavailable, since no other host may switch until they are up again. They
+// do so in an incident too, when a healthy program that is replaced may not come back.
 func (p *progress) chooseWaveHosts(n int) *roaring.Bitmap {
 	hosts := roaring.New()
-	if p.Previous != nil && fleet.BoundsSwitching(p.Policy) {
+	if p.Previous != nil && (fleet.BoundsSwitching(p.Policy) || p.svc.Incident(api.Incident_KIND_PROGRAMS) != nil) {
 		hosts = p.spreadOverRacks(roaring.And(p.holding, p.down()), n)
 	}
 	for _, eligible := range []*roaring.Bitmap{roaring.AndNot(p.holding, p.evidence.flaky), p.holding} {

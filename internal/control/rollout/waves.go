@@ -72,7 +72,9 @@ func (p *progress) openNextWave() decision {
 		return decision{command: p.openWaveCommand(wave, roaring.New())}
 	}
 	size := state.WaveSize(p.Rollout, wave)
-	if count(p.holding) < size || !p.everyRegionHolds() && 2*count(p.holding) < count(p.present) {
+	awaitsDown := p.svc.Incident(api.Incident_KIND_PROGRAMS) != nil && !roaring.AndNot(p.down(), p.holding).IsEmpty() &&
+		p.now() < fleet.Millis(p.Accepted.FleetMs)+stallPatience
+	if count(p.holding) < size || awaitsDown || !p.everyRegionHolds() && 2*count(p.holding) < count(p.present) {
 		return decision{wait: waitf("the build to reach the hosts of wave %d: %d of %d hosts hold it",
 			wave+1, count(p.holding), p.HostCount)}
 	}

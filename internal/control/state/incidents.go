@@ -33,8 +33,13 @@ func (svc *Service) Incident(kind api.Incident_Kind) *api.Incident {
 // its failures stand, so that nothing is tried again in vain. They accuse nobody meanwhile.
 func (all incidents) explain(kind api.Incident_Kind, from, to int64) bool {
 	return slices.ContainsFunc(all, func(i *api.Incident) bool {
-		return i.Kind == kind && i.Ended != nil && from <= i.Ended.FleetMs && to >= i.Began.FleetMs-incidentLead.Milliseconds()
+		return i.Kind == kind && i.Ended != nil && covers(i, from, to)
 	})
+}
+
+// covers reports whether an incident may have been causing failures at some moment between two fleet times.
+func covers(i *api.Incident, from, to int64) bool {
+	return (i.Ended == nil || from <= i.Ended.FleetMs) && to >= i.Began.FleetMs-incidentLead.Milliseconds()
 }
 
 // beginIncident records an incident, unless one of its kind is going on.

@@ -447,6 +447,8 @@ func (svc *Service) accusation(e *Entry) (because string, provedBy []string) {
 	case e.Status == BuildFailed && svc.BuildsElsewhere() && (e.Fault == nil || e.Fault.Status != BuildFailed):
 		return e.attempts.failures[0].Builder + " reported that its build failed", nil
 	case e.Ahead || e.Parent == nil || svc.Incident(api.Incident_KIND_PROGRAMS) != nil && e.CulpritBecause == "":
+	case e.Status == Barred && e.bar.Convicted != "" && !e.Parent.Failing():
+		return fmt.Sprintf("its build is the same as that of the culprit %s", fleet.Short(e.bar.Convicted)), nil
 	case e.lostToEarlierBuild():
 		return fmt.Sprintf("it is the likely culprit: it failed both rounds of a trial beside the earlier commit %s: %s", parent, e.Canaries.Last.Reason), nil
 	case e.Status == Barred && svc.parentOutdid(e.Parent, e.bar):
@@ -461,7 +463,9 @@ func (svc *Service) accusation(e *Entry) (because string, provedBy []string) {
 // parentOutdid reports whether an entry has succeeded in the stage, and under the settings, in which a verdict barred its child.
 func (svc *Service) parentOutdid(parent *Entry, bar *api.Bar) bool {
 	if bar.Cause != api.Cause_CAUSE_VERDICT || bar.Inherited || parent.Failing() ||
-		svc.incidents().explain(api.Incident_KIND_PROGRAMS, bar.Made.FleetMs, bar.Made.FleetMs) {
+		slices.ContainsFunc(svc.Incidents, func(i *api.Incident) bool {
+			return i.Kind == api.Incident_KIND_PROGRAMS && covers(i, bar.Made.FleetMs, bar.Made.FleetMs)
+		}) {
 		return false
 	}
 	return slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {

@@ -18,6 +18,8 @@ type Standing struct {
 	Running, Last *api.CanaryRun
 	// Failures are the failed runs that still count, oldest first.
 	Failures []*api.CanaryRun
+	// PassedAt is the fleet time at which its latest pass ended, or zero.
+	PassedAt int64
 	// Cancelled counts the runs that showed nothing.
 	Cancelled int
 
@@ -39,7 +41,7 @@ func (svc *Service) standing(build, settings string, since int64) (s Standing) {
 		}
 		switch {
 		case run.Result == api.CanaryRun_RESULT_PASSED:
-			s.passedIn = append(s.passedIn, run.Regions...)
+			s.passedIn, s.PassedAt = append(s.passedIn, run.Regions...), run.Ended.FleetMs
 		case run.Result == api.CanaryRun_RESULT_FAILED && !s.succeeded && run.Ended.FleetMs > since && !svc.excused(run):
 			s.Failures = append(s.Failures, run)
 		case run.Control:

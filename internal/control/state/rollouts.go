@@ -343,6 +343,11 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 	case cause == api.Cause_CAUSE_INCIDENT && opened && err == nil:
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
 		s.beginIncident(svc, api.Incident_KIND_PROGRAMS, failure.Reason, s.RegionsOf(hosts), s.HostNames(hosts))
+		// No change can be rejected now. The cure may be one of them or all together, so those tries take turns.
+		changes := svc.changesIn(r.Release.Sequence-1, r.Release)
+		for _, change := range changes {
+			change.Alone = len(changes) > 1 && r.SettingsOnly
+		}
 	case cause == api.Cause_CAUSE_STALLED && opened, cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
 		if r.SettingsOnly { // They go ahead of every commit, and so must not keep trying.

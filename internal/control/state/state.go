@@ -262,6 +262,12 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.reachWave(svc, kind.ReachWave)
 	case *api.Command_Succeed:
 		return nil, s.succeed(svc, cmd, kind.Succeed)
+	case *api.Command_BeginIncident:
+		hosts, err := fleet.DecodeHosts(kind.BeginIncident.FailedHosts)
+		if err == nil {
+			s.beginIncident(svc, api.Incident_KIND_PROGRAMS, kind.BeginIncident.Reason, s.RegionsOf(hosts), s.HostNames(hosts))
+		}
+		return nil, err
 	case *api.Command_Fail:
 		return nil, s.fail(svc, cmd, kind.Fail)
 	case *api.Command_Rollback:
