@@ -221,5 +221,5 @@ func TestARolloutEndsAtOnceIfNoTwoHostsCanJudgeItsBuild(t *testing.T) {
 			}
 		}
 	}
-	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 10*time.Second)
+	r.wantEnd(v2, api.Cause_CAUSE_INCIDENT, 10*time.Second)
 }

@@ -124,6 +124,8 @@ func (p *progress) stableFailsToo() (string, *roaring.Bitmap) {
 		return fmt.Sprintf("the build failed, but so did the stable one on %s (%s)", p.listHosts(both), p.exampleHost(both)), both
 	case p.evidence.controlFailed && (enough(p.failed) || p.HostCount == 1):
 		return fmt.Sprintf("the build failed, but so did the hosts that were not running it (%s)", p.exampleHost(p.failed)), p.failed
+	case p.cannotSucceed() && p.noVerdictCanCome():
+		return fmt.Sprintf("the build failed, but the stable one had been failing on the hosts that could judge it (%s)", p.exampleHost(p.failed)), p.failed
 	case incident != nil && state.OpenWave(p.Rollout) != nil && p.whyBuildIsBad() != "":
 		return p.whyBuildIsBad() + ", but there is an incident", p.failed
 	case incident != nil && p.cannotSucceed():
@@ -158,4 +160,14 @@ func (v *recentVerdict) incident(t *term, svc *state.Service) *api.Command {
 	reason := fmt.Sprintf("a build was rolled back, but now the stable one fails too on %s (%s)",
 		t.listHosts(failing), t.reports.hostError(svc.Name(), failing.Minimum()))
 	return &api.Command{Kind: &api.Command_BeginIncident{BeginIncident: &api.Fail{Reason: reason, FailedHosts: fleet.EncodeHosts(failing)}}}
+}
+
+// noVerdictCanCome reports whether the failed hosts have shown all that they will, and too few others can be believed.
+func (p *progress) noVerdictCanCome() bool {
+	judges := p.assigned
+	if count(p.failed) == 1 {
+		judges = p.counted // A second host may be added.
+	}
+	return roaring.AndNot(p.failed, roaring.Or(p.evidence.recovered, p.evidence.fallbackFails)).IsEmpty() &&
+		count(roaring.AndNot(judges, p.evidence.flaky)) < min(2, int(p.HostCount))
 }

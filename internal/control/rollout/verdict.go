@@ -53,9 +53,6 @@ func (p *progress) whyStalled() string {
 	case p.cannotSucceed() && allHaveTried && p.outlastedFailure(p.secondHosts()):
 		return fmt.Sprintf("a success needs every host and one cannot run the build, but no other host has failed on it (%s)",
 			p.exampleHost(p.evidence.gaveUp))
-	case p.cannotSucceed() && p.noVerdictCanCome():
-		return fmt.Sprintf("too many hosts have given up on the build, and the stable one keeps failing on those that could judge it (%s)",
-			p.exampleHost(p.evidence.gaveUp))
 	case p.noProgressTooLong():
 		return fmt.Sprintf("no progress for %v: of %d hosts, %d cannot run the build and %d are silent (%s)",
 			(p.now() - p.best.improvedAt).Round(time.Second), p.HostCount, count(p.cannotRun()),
@@ -67,16 +64,6 @@ func (p *progress) whyStalled() string {
 // cannotSucceed reports whether too many hosts have given up on the release. Such a host does not try it again.
 func (p *progress) cannotSucceed() bool {
 	return count(p.evidence.gaveUp) > fleet.MayBeMissing(int(p.HostCount))
-}
-
-// noVerdictCanCome reports whether the failed hosts have shown all that they will, and too few others can be believed.
-func (p *progress) noVerdictCanCome() bool {
-	judges := p.assigned
-	if count(p.failed) == 1 {
-		judges = p.counted // A second host may be added.
-	}
-	return roaring.AndNot(p.failed, roaring.Or(p.evidence.recovered, p.evidence.fallbackFails)).IsEmpty() &&
-		count(roaring.AndNot(judges, p.evidence.flaky)) < min(2, int(p.HostCount))
 }
 
 // cannotRun returns the hosts that have given up on the build, or that keep trying it and failing.

@@ -76,3 +76,18 @@ func TestEverySuccessOfAWithdrawnReleaseSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestARollbackOfSettingsOnlyOvertakesTheBuildThatFollowsThem(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Run.Env = map[string]string{"MODE": "new"}
+	l.Must(&api.Command{RollOut: true, Kind: &api.Command_ApplyService{ApplyService: spec}})
+	settings := settingsOpened(l)
+	l.Must(succeed(settings, 3))
+	opened(l, "v2")
+	l.Must(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: settings}}})
+	if ending := l.Svc().Latest().Ending; ending.Cause != api.Cause_CAUSE_OVERTAKEN || l.Svc().Bars != nil {
+		t.Errorf("the ending is %v, and the bars are %v", ending, l.Svc().Bars)
+	}
+}

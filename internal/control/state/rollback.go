@@ -168,7 +168,7 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 
 	releases := slices.DeleteFunc(slices.Clone(svc.Good()), func(r *api.Release) bool { return !covers(r) })
 	anySuccess := slices.ContainsFunc(releases, func(r *api.Release) bool { return r.Sequence >= origin.Sequence })
-	if r := svc.Running(); r != nil && covers(r.Release) {
+	if r := svc.Running(); r != nil && covers(r.Release) && (newBuild || r.Release.Build == origin.Build) {
 		releases = append(releases, r.Release)
 		s.endRolledBack(svc, w.decided, w.cause, w.reason)
 	} else if r != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
+	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
 const (
@@ -310,7 +311,7 @@ func (h *instance) leaves(build string, until moment) (at moment) {
 
 // P8: a host with nothing healthy and a last good build soon serves again, whatever state the network and the control
 // plane are in. Only a fault of the host's own agent or disk is an excuse, or an outage. A frozen supervisor is none: it can be
-// replaced.
+// replaced. A fault of a store is one, if a restore has left the host with no build that the goal names.
 func (r *record) hostsRecover() {
 	for _, h := range r.instances {
 		for i, p := range h.probes {
@@ -322,9 +323,11 @@ func (r *record) hostsRecover() {
 				back = h.probes[i+j].at
 			}
 			since := moment(p.Sent)
+			needsDownload := i > 0 && r.startedInAWindow(h.probes[i-1].by)
 			due := r.heldFor(since, back, recoveryTime, func(t moment) bool {
 				return !r.mayBeUnableToServe(h, t) && !slices.ContainsFunc(r.tickAt(t).faults, func(f *fault) bool {
-					return f.on(h.Name) && f.is(harmsPrograms) && !(f.ofSupervisors() && f.placed < t)
+					return f.on(h.Name) && f.is(harmsPrograms) && !(f.ofSupervisors() && f.placed < t) ||
+						needsDownload && f.Spec.Target.Role == scenario.Store
 				})
 			})
 			if due != never && r.hasGoodBuild(h, p.at) && !r.affected(h.Name, 0, due, damages...) {

@@ -119,6 +119,11 @@ func (r *record) ofLostGoal(h *instance, a activation) bool {
 	})
 }
 
+// startedInAWindow reports whether a process followed a goal that a restore has undone. Its host may have deleted the older builds.
+func (r *record) startedInAWindow(p *process) bool {
+	return p != nil && slices.ContainsFunc(r.lost, func(w window) bool { return w.backup.began <= p.forked && p.forked <= w.restore.began })
+}
+
 // lostAfter is the start of the first window that is not over at a moment, or never.
 func (r *record) lostAfter(t moment) moment {
 	if i := slices.IndexFunc(r.lost, func(w window) bool { return w.restore.began > t }); i >= 0 {

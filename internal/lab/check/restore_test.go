@@ -37,3 +37,15 @@ func TestAProgramOnASharedSocketMayBeginToAnswerDuringARestore(t *testing.T) {
 		"and one after a rollback":      {serves(shipped("tcp").timesOut(17, "new"), 15, 19.95), switched},
 	})
 }
+
+func TestAHostThatARestoreLeftWithoutItsGoalMayWaitForAStore(t *testing.T) {
+	down := func(backup, storeBack float64) *story {
+		return newStory().runs(15, "old", h1).restores(backup, 20).fault(22, storeBack, scenario.Lie, scenario.Store, "store-0", "store-1").
+			fault(23, 24, scenario.Kill, scenario.Host, h1).fails(23).runs(90, "old", h1)
+	}
+	judgeAll(t, map[string]telling{
+		"while the stores lie":          {down(10, 89), ""},
+		"long after":                    {down(10, 30), "P8.*nothing healthy"},
+		"on a goal that was not undone": {down(18, 89), "P8.*nothing healthy"},
+	})
+}
