@@ -433,9 +433,11 @@ func (s *State) recordRound(svc *Service, round *api.CanaryRound, runs []*api.Ca
 	for _, run := range runs {
 		run.Ended = s.data.Now
 		for i, c := range svc.Commits {
-			if c.Canary.GetId() == run.Id && svc.line.Entry(c) == nil {
-				// The commit has left the line, and a dry run may share it with the real state.
-				svc.Commits[i] = proto.CloneOf(c)
+			if c.Canary.GetId() == run.Id {
+				// The commit may be about to leave the line. If it has left already, a dry run may share it with the real state.
+				if svc.line.Entry(c) == nil {
+					svc.Commits[i] = proto.CloneOf(c)
+				}
 				svc.Commits[i].Canary = run
 			}
 		}

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -27,10 +28,14 @@ func AddStages(s *scenario.Scenario) error {
 	return s.Complete()
 }
 
-// keepApproving approves each release a few seconds after it has reached a gate, until ctx ends.
+// keepApproving approves each release a few seconds after it has reached a gate, until ctx ends. It also thaws a service that a
+// verdict in a later stage has frozen.
 func (o *operator) keepApproving(ctx context.Context) {
 	for len(o.Stages) > 0 && wait.Sleep(ctx, 3*time.Second) {
 		service, _ := o.bed.API.GetService(ctx, &api.GetServiceRequest{Service: o.Name})
+		if strings.Contains(service.GetFrozenBecause(), "rejected in stage") {
+			_ = o.thaw(ctx) // If that fails, the next turn tries again.
+		}
 		for _, stage := range service.GetStages() {
 			if len(stage.Waiting) > 0 && stage.Waiting[0].NeedsApproval {
 				testbed.Order(ctx, func(key string) (*api.Rollout, error) {

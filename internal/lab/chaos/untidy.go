@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/branch"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
@@ -82,6 +84,8 @@ func (u *untidyOperator) mend(ctx context.Context) error {
 	}
 	if u.badSettings {
 		if err := u.ChangeSettings(ctx, testbed.SettingsChange{Retry: u.rng.IntN(2) == 0}); err != nil {
+			// A restore may have undone the secret that the settings name.
+			u.badSecret = connect.CodeOf(err) == connect.CodeInvalidArgument
 			return err
 		}
 		u.badSettings = false

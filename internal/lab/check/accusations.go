@@ -256,7 +256,7 @@ func (r *record) onlyBadCommitsAreNamed() {
 // that conflict with it and no others, and no culprit is reverted twice.
 func (r *record) revertsAreExact() {
 	// landedIn has the commit that last brought each reverted change back, or nil while the change is out.
-	landedIn := map[string]*merge{}
+	landedIn, removedBy := map[string]*merge{}, map[string]string{}
 	for _, push := range r.merges {
 		if push.ByFleetwave && (r.Scenario.Service(push.Service).OnCulprit != scenario.OnCulpritRevert || len(push.Removes) == 0) {
 			r.violation("P9", "Fleetwave pushed %s to %s by %v, which was not asked for or reverts nothing",
@@ -272,12 +272,12 @@ func (r *record) revertsAreExact() {
 			case !push.ByFleetwave || goesWithAnother:
 			case wasOut && again == nil:
 				r.violation("P9", "%v was reverted a second time by %v", m, push.at)
-			case wasOut && (len(again.Drops) == 0 || again.Sound):
+			case wasOut && !slices.Contains(again.Drops, removedBy[id]) && (len(again.Drops) == 0 || again.Sound):
 				r.checkRevert(*again, push.at)
 			default: // A force push that drops a revert brings back the culprit itself.
 				r.checkRevert(m, push.at)
 			}
-			landedIn[id] = nil
+			landedIn[id], removedBy[id] = nil, push.Commit
 		}
 		for _, id := range push.Restores {
 			landedIn[id] = &push

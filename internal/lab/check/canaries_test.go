@@ -251,5 +251,16 @@ func TestAForcePushThatDropsALandingLeavesTheFirstCommitToBeJudged(t *testing.T)
 		}
 		return s.reverts(20, "bad")
 	}
-	judgeAll(t, map[string]telling{"kept": {reverted(), "P9.*is not bad"}, "dropped": {reverted("by hand", "again"), "P9.*after 0 starts"}})
+	// Here a force push brings the change back, by dropping the revert or by landing it anew.
+	forced := func(drops string) *story {
+		m := &history.Merge{Service: "web", Commit: "forced", Program: "good", Sound: true, Restores: []string{"bad"}, Drops: []string{drops}}
+		return newCanaryStory().add(8, history.Event{Merge: &history.Merge{Service: "web", Commit: "by hand", Removes: []string{"bad"}}}).
+			add(9, history.Event{Merge: m}).reverts(20, "bad")
+	}
+	judgeAll(t, map[string]telling{
+		"kept":                    {reverted(), "P9.*is not bad"},
+		"dropped":                 {reverted("by hand", "again"), "P9.*after 0 starts"},
+		"the revert dropped":      {forced("by hand"), "P9.*after 0 starts"},
+		"something else, instead": {forced("next"), "P9.*is not bad"},
+	})
 }

@@ -50,9 +50,11 @@ func (o *rollout) hasTheReleaseOf(other *rollout) bool {
 	return o.Service == other.Service && o.build() == other.build() && o.Release.GetId() == other.Release.GetId()
 }
 
-// changesOnlySettings reports whether the rollout keeps the build and changes the release. To undo it leaves that build in place.
-func (o *rollout) changesOnlySettings() bool {
-	return o.build() == o.Previous.GetBuild() && o.Release.GetId() != o.Previous.GetId()
+// isOfSettings reports whether a rollout's release came in as new settings for the stable build. To undo it leaves that build in place.
+func (r *record) isOfSettings(o *rollout) bool {
+	return slices.ContainsFunc(r.rollouts[:slices.Index(r.rollouts, o)+1], func(first *rollout) bool {
+		return first.hasTheReleaseOf(o) && first.build() == first.Previous.GetBuild() && first.Release.GetId() != first.Previous.GetId()
+	})
 }
 
 // undone is when the rollout's build was first known to have been taken back, during it or after.
@@ -146,7 +148,7 @@ func (r *record) gatherRollouts() {
 	for i, o := range r.rollouts {
 		o.recalled = never
 		for _, same := range r.rollouts[i:] {
-			if same.Service == o.Service && same.build() == o.build() && (same == o || !same.changesOnlySettings()) {
+			if same.Service == o.Service && same.build() == o.build() && (same.hasTheReleaseOf(o) || !r.isOfSettings(same)) {
 				o.recalled = min(o.recalled, same.rejected())
 			}
 		}

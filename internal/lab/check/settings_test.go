@@ -89,3 +89,15 @@ func TestARepeatedReleaseKeepsItsFallback(t *testing.T) {
 	}
 	judgeAll(t, map[string]telling{"the same release": {fallsBack(""), ""}, "other settings": {fallsBack("other"), "P4.*although.*\nP4"}})
 }
+
+func TestABuildThatWasReadyMayBeUnreadyOnlyAfterAStoresRestart(t *testing.T) {
+	reads := func(s *story, t float64, ready *api.Stamp) *story {
+		return s.call(t, "GetBuild", history.OK, &api.GetBuildRequest{Build: "old"}, &api.Build{Id: "old", Ready: ready})
+	}
+	restart := func() *story { return newStory().fault(8, 9, scenario.Kill, scenario.Store, "store-0") }
+	judgeAll(t, map[string]telling{
+		"ready before the start":     {reads(reads(restart(), 1, stamp(1)), 10, nil), ""},
+		"ready only after it":        {reads(reads(restart(), 3, stamp(3)), 10, nil), "P7.*was not ready"},
+		"with no restart of a store": {reads(reads(newStory(), 1, stamp(1)), 10, nil), "P7.*was not ready"},
+	})
+}

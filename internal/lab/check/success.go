@@ -210,7 +210,8 @@ func (r *record) readyMeansTwoRegions() {
 			if !ok || b.Id != o.build() || b.Ready != nil || r.storesDamaged(c.returned) {
 				continue
 			}
-			if started := r.lastStart(o, c.invoked); started > 0 && !r.registeredAgain(o, started, c) && !r.storeRevoked(started, c) {
+			if started := r.lastStart(o, c.invoked); started > 0 && !r.registeredAgain(o, started, c) && !r.storeRevoked(started, c) &&
+				!r.storeRestartedSinceReady(b.Id, started, c) {
 				r.violation("P7", "build %s was started at %v, but was not ready at %v", short(b.Id), started, c.invoked)
 				break
 			}
@@ -226,6 +227,17 @@ func (r *record) readyMeansTwoRegions() {
 			r.violation("P7", "build %s was shown as ready, but at %v it was whole in %v only", short(c.Build), at, c.Whole)
 		}
 	}
+}
+
+// storeRestartedSinceReady reports whether a build had been shown as ready before a start, and a store was restarted between the last such
+// answer and a read. A store that starts counts each build only once it has verified it again.
+func (r *record) storeRestartedSinceReady(build string, started moment, read *call) bool {
+	for _, c := range slices.Backward(r.calls) {
+		if b, ok := c.response.(*api.Build); ok && b.Id == build && b.Ready != nil && c.returned < started {
+			return r.roleAffected(scenario.Store, c.invoked, read.returned, restarts...)
+		}
+	}
+	return false
 }
 
 // lastStart is when a host last started a rollout's build before some moment, or 0.

@@ -58,14 +58,14 @@ func (s *rollback) act(ctx context.Context) {
 	s.thaw(ctx)
 }
 
-// followsARollback reports whether the last rollout to end was rolled back. Nothing else is a reason to refuse an order
+// followsARollback reports whether the last rollout to end was rolled back or withdrawn. Nothing else is a reason to refuse an order
 // for not naming its rollout.
 func (s *rollback) followsARollback(ctx context.Context) (follows bool) {
 	testbed.Await(ctx, func() bool {
 		found, err := s.API.ListRollouts(ctx, &api.ListRolloutsRequest{Service: s.service.Name})
 		newestFirst := found.GetRollouts()
 		if i := slices.IndexFunc(newestFirst, func(r *api.Rollout) bool { return r.Ending != nil }); i >= 0 {
-			follows = newestFirst[i].Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK
+			follows = newestFirst[i].Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK || newestFirst[i].Withdrawal != nil
 		}
 		return err == nil
 	})
