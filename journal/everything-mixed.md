@@ -13,9 +13,12 @@ violation we read the history, and asked whether the product or the checker was 
 | 24, 28 | A sound build was barred during an outage of health checks. | With the `inherit` front, a check is skipped while two programs share the socket, and a skipped check counted as a pass. So starting a replacement made both programs look cured, and their hosts became witnesses against the build. Now an unhealthy program stays so, and its replacement shows nothing until it has passed a check. |
 | 1 | After a withdrawal the first stage ran one release and the others an older one, for good. | That release had left its gate when the bad one carried it. It now goes back to the gate. |
 | 7 | A stage took no release for five minutes. | The pause after a stall held every build, and not only the one that had stalled. |
-| 1, 16 | A rollout that its hosts had given up on ran to its deadline, and held up the fix, or the probes of an incident. | The stable release had been failing on those hosts, so none was a witness, and the rollout waited for evidence that could not come. It now ends at once, with no bar. |
+| 1, 16 | A rollout that its hosts had given up on ran to its deadline, and held up the fix, or the probes of an incident. | The stable release had been failing on those hosts, so none was a witness, and the rollout waited for evidence that could not come. It now ends at once, as an incident. |
+| 50, 63, 67, 70 | A rollout ended "by an operator", and its build was not barred. | The order was about the settings before it, so the build is rightly free. Its cause is now `CAUSE_OVERTAKEN`. |
+| 86, 89 | A commit that its author had reverted showed a canary run as still going on, for good. | The run's ending took the commit out of the line before it was shown there. |
 
-For the last we first thought of believing such a host again once it is healthy. That would bar a sound build which had failed in the same outage.
+For the rollout that nobody could judge we first thought of believing such a host again once it is healthy. That would bar a sound build which had
+failed in the same outage. We then ended it as stalled, and the next runs showed that a sound build paid for an outage with a pause of five minutes.
 
 `explore` had missed all of them.
 
@@ -33,6 +36,16 @@ stage, as canaries do in whichever region they are.
 | A build whose rollout ended in an incident may run on canaries again. | It does so in a run, and is not barred. |
 | Bad settings that are held go out with every commit. | The 30 minutes of P9 start when they are replaced. |
 | A force push can drop the commit that landed a change again. | The first commit to make the change is judged. |
+| A store that restarts counts a build only once it has verified it again. | The build was shown as ready before the start, and a store has restarted since. |
+| After a restore a host may have deleted the build that is its goal again. | Only then does a fault of a store put off its recovery. |
+
+The lab's operators had to learn too: to wait until no release is at a gate, to thaw a service that a later stage's verdict has frozen, and to
+name the rollout when they roll back twice.
+
+## What remains
+
+A sound build is still barred if an outage ends between its failure on two hosts and their start of the stable release. The checker excuses and counts that.
+In a later stage it also freezes a service with a `source`, until an operator thaws it.
 
 ## The two failures that were left
 

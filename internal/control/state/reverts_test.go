@@ -414,7 +414,7 @@ func TestACommitThatLeavesTheLineAsItsRunEndsShowsThatEnding(t *testing.T) {
 	l.Merge("bad")
 	l.Built("bad")
 	startRound(l, &api.StartCanaryRound_Side{Commit: "bad", Build: BuildID("bad"), Hosts: hostsUpTo(2)})
-	observe(l, &api.Commit{Id: "by hand", Reverts: []string{"bad"}})
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"bad"}})
 	endRound(l, fails)
 	if run := l.Svc().CommitByID("bad").Canary; run.GetResult() != api.CanaryRun_RESULT_FAILED {
 		t.Errorf("it shows the run {%v}", run)
