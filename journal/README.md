@@ -102,6 +102,7 @@ day and a 10 GB program.
 | | |
 |---|---|
 | [upgrades](upgrades.md) | What an old program does with a new one's bytes. |
+| [first-release](first-release.md) | Reproducible releases, and the checks that keep each one's data and messages readable. |
 | [agent-upgrades](agent-upgrades.md) | The agent is a service like any other, and a small launcher is the way back. |
 | [under-systemd](under-systemd.md) | Draining programs at a reboot, restarting a stuck agent, and testing the package without a virtual machine. |
 | [metrics](metrics.md) | Metrics are read at each scrape, and served by Prometheus's client library. |

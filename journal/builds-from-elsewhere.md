@@ -24,3 +24,24 @@ commit that has one, nothing is built ahead without a suspect, and the train doe
   candidates are named at once, the build stays held back, and each build that arrives narrows them down by another trial.
 - **Fetching a base is a flag.** Whether a download and a small upload beat a whole upload depends on the two directions of the CI machine's link, which
   the command cannot know without trying both.
+
+## What it costs
+
+The target was a p99 within 10% of that with Fleetwave's builders, on a day with no bad commits. The lab's stand-in CI runs the real command,
+one job at a time on each builder's machine. With 72 hosts and 50 commits, in alternate runs on a quiet machine of 32 cores:
+
+| | p99 of each run | From built to ready |
+|---|---|---|
+| `good-day` | 35.8, 36.2 and 36.4 s | 0.95 to 1.07 s |
+| `good-day-ci` | 37.2, 37.3 and 37.4 s | 2.02 to 2.10 s |
+
+    sed 's/count: 400/count: 50/' scenarios/good-day-ci.yaml >short.yaml
+    sudo bin/fleetwave-lab run short.yaml --out out/ci --data /dev/shm
+
+That is 3%, so the product was not changed. One pair of 80 commits on a busy machine gave 36.8 and 37.2 s. Nobody has run all 400.
+
+The second that is lost lies between the end of the build and its being ready. A builder fetches its base while it builds, whereas `publish` starts only
+afterwards, and must first connect. We expected a job with no base to be slower still, but one run gave 36.6 s, and 1.54 s from built to ready.
+Sending 20 MB to a store nearby is quicker than updating a base and indexing it. We did not look for the size at which that turns.
+
+The comparison favours CI in one way: its job starts at the merge, and a builder must first poll the branch.

@@ -37,4 +37,4 @@ A new version that gives an old command a new meaning is not noticed: it must ad
 still skip unknown fields, so a host that is too old ignores a new key of `run`.
 
 `TestUpgradeOneNodeAtATimeUnderLoad` replaces the binary and restarts twelve nodes in turn. Its second binary differs only
-in its version string, because there is no earlier release yet.
+in its version string, because there is no earlier release yet. [The first release](first-release.md) has the checks that keep old data readable.
