@@ -157,7 +157,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "ship-a-trial-build", Promise: "P9", What: "the train takes a build that leaves out a suspect, before that has been reverted",
-		Edits: []Edit{{"internal/control/state/line.go", "ahead.Ahead, ahead.Fault = true, e.Fault", ""}},
+		Edits: []Edit{{"internal/control/state/line.go", "ahead.Ahead, ahead.Fault, ahead.skipped = true, e.Fault,", "ahead.skipped ="}},
 		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "20"},
 	},
 	{
