@@ -2367,9 +2367,11 @@ type ServiceRecord struct {
 	// The sequence of the newest release.
 	LastSequence uint64 `protobuf:"varint,171,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// Absent unless the service has a forge.
-	Forge         *ForgeRecord `protobuf:"bytes,250,opt,name=forge,proto3" json:"forge,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Forge *ForgeRecord `protobuf:"bytes,250,opt,name=forge,proto3" json:"forge,omitempty"`
+	// When the build command or its output last changed, on the fleet's clock. Earlier builds were made differently.
+	RecipeChangedMs int64 `protobuf:"varint,232,opt,name=recipe_changed_ms,json=recipeChangedMs,proto3" json:"recipe_changed_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -2610,6 +2612,13 @@ func (x *ServiceRecord) GetForge() *ForgeRecord {
 		return x.Forge
 	}
 	return nil
+}
+
+func (x *ServiceRecord) GetRecipeChangedMs() int64 {
+	if x != nil {
+		return x.RecipeChangedMs
+	}
+	return 0
 }
 
 // A ForgeRecord is what a new leader needs to know about a service's forge, besides each commit's forge_checksum.
@@ -3810,7 +3819,7 @@ const file_log_proto_rawDesc = "" +
 	"\asecrets\x18Z \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\x12,\n" +
 	"\x06access\x18\x0e \x01(\v2\x14.fleetwave.v1.AccessR\x06access\x12,\n" +
 	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\x12'\n" +
-	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\"\x8f\n" +
+	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\"\xbc\n" +
 	"\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -3848,7 +3857,8 @@ const file_log_proto_rawDesc = "" +
 	"\rignored_hosts\x18\xa1\x01 \x01(\fR\fignoredHosts\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageRecordR\x06stages\x12$\n" +
 	"\rlast_sequence\x18\xab\x01 \x01(\x04R\flastSequence\x120\n" +
-	"\x05forge\x18\xfa\x01 \x01(\v2\x19.fleetwave.v1.ForgeRecordR\x05forge\"\x9b\x01\n" +
+	"\x05forge\x18\xfa\x01 \x01(\v2\x19.fleetwave.v1.ForgeRecordR\x05forge\x12+\n" +
+	"\x11recipe_changed_ms\x18\xe8\x01 \x01(\x03R\x0frecipeChangedMs\"\x9b\x01\n" +
 	"\vForgeRecord\x12\x1f\n" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12\x1b\n" +

@@ -234,6 +234,9 @@ func (k *canaries) probeIncident(svc *state.Service, incident *api.Incident) []p
 		if e.Seq <= svc.ShippedSeq || e.Seq < first || g.Stage > 0 || !ready(svc, e) || e.Status < state.Untried || e.Status == state.Barred {
 			continue
 		}
+		if g.Borrowed && k.state.HostsNamed(e.Canaries.FailedOn()).Intersects(k.state.Canaries(svc)) {
+			continue // What has failed on canaries may run only there.
+		}
 		tried := k.lastProbe(svc, incident, e.Build)
 		if commitTried = max(commitTried, tried); e.Canaries.Running == nil && (next == nil || tried < nextTried) {
 			next, nextTried = e, tried

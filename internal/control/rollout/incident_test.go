@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
@@ -172,5 +174,48 @@ func TestRolloutsDuringAnIncidentTakeTheHostsThatAreDown(t *testing.T) {
 		if r.ending(next); !slices.Equal(r.exposed(next), r.exposed(first)) {
 			t.Errorf("%s went to other hosts", build)
 		}
+	}
+}
+
+func (r *rig) applyChange(change func(*api.Service)) {
+	spec := proto.CloneOf(r.Svc().Spec)
+	change(spec)
+	r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+}
+
+func TestABuildCommandThatMakesCrashingProgramsRevertsNobody(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.applyChange(func(s *api.Service) {
+		s.Source.OnCulprit, s.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, 10
+		s.Source.BuildCommand += " --mistyped"
+	})
+	r.crashes = func(_ *host, build string) bool { return build != statetest.BuildID("base") } // All that is built from now on.
+	r.land("sound")
+	r.runFor(2 * time.Minute)
+	if c := r.Svc().CommitByID("sound"); r.Svc().RevertPending(c) {
+		t.Errorf("a sound commit is to be reverted: %s", c.CulpritBecause)
+	}
+}
+
+func TestABorrowedHostRunsNoBuildThatHasFailedOnCanaries(t *testing.T) {
+	r := newCanaryRig(t, 2, 2) // The canaries are in two regions, and the third has only a counted host.
+	outage := func(h *host) bool { return h.Region != r.hosts[0].Region && h.Region != r.hosts[1].Region }
+	r.crashes = func(h *host, build string) bool { return outage(h) || build == statetest.BuildID("bad") }
+	for _, name := range []string{"x1", "x2", "x3"} {
+		r.Enrol(api.Role_ROLE_HOST, &api.Node{Name: name, Region: r.hosts[2].Region})
+		r.hosts = append(r.hosts, &host{Node: r.Host(uint32(len(r.hosts) + 1)), started: map[string]bool{}, serving: r.Svc().Stable()})
+	}
+	r.land("sound")
+	r.runUntil("a rollout", func() bool { return r.Svc().Running() != nil })
+	r.land("bad")
+	r.runUntil("an incident", r.inIncident)
+	r.runFor(5 * time.Minute)
+	failedOnCanaries := false
+	for _, run := range r.runsOf("bad") {
+		onCanaries := run.Hosts[0] == "h1" || run.Hosts[0] == "h2"
+		if failedOnCanaries && !onCanaries {
+			t.Fatalf("after it had failed on canaries, the build was run on the counted host %v", run.Hosts)
+		}
+		failedOnCanaries = failedOnCanaries || onCanaries && run.Result == api.CanaryRun_RESULT_FAILED
 	}
 }

@@ -393,8 +393,8 @@ func (svc *Service) OnTrial(round *api.CanaryRound) bool {
 // convict bars a suspect's build, and rolls it back if an operator has sent it ahead of the canaries.
 func (s *State) convict(svc *Service, cmd *api.Command, round *api.CanaryRound, provedBy []string, failure string) {
 	suspect, parent := round.Sides[0].Release, round.Sides[1].Release
-	if len(svc.line.Entry(svc.CommitByID(suspect.Commit)).Skips) > 0 {
-		return // The fault may be in a commit that has no build. If one comes yet, there can be another trial.
+	if svc.line.Entry(svc.CommitByID(suspect.Commit)).differsInMore() {
+		return // It is not barred, so that there can be another trial if a nearer build comes yet.
 	}
 	reason := fmt.Sprintf("it failed both rounds of a trial beside its parent %s, which did not: %s", fleet.Short(parent.Commit), failure)
 	if r := svc.Running(); r.GetRelease().GetBuild() == suspect.Build {

@@ -193,7 +193,13 @@ func (svc *Service) worthRebuilding(c *api.Commit) bool {
 
 // sourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings. With other
 // paths, the commits that have been ignored since the last build may matter after all.
-func (svc *Service) sourceChanged(next *api.Source) {
+func (s *State) sourceChanged(svc *Service, next *api.Source) {
+	if old := svc.Spec.Source; old.GetBuildCommand() != next.GetBuildCommand() || old.GetOutput() != next.GetOutput() {
+		svc.RecipeChangedMs = s.data.Now.FleetMs
+	}
+	if next.GetBuildCommand() == "" {
+		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs) // No builder could show that any more.
+	}
 	for _, c := range svc.Queue() {
 		if svc.worthRebuilding(c) && next.GetBuildCommand() != "" {
 			svc.startAfresh(c)
@@ -268,7 +274,8 @@ func (svc *Service) BuildJob(c *api.Commit) *api.ClaimCommitResponse {
 		job.LeaveOut = append(job.LeaveOut, svc.Change(svc.CommitByID(id)))
 	}
 	if e := svc.line.Entry(c); e != nil && e.Suspect && e.Status == BuildFailed {
-		if job.Control = e.Parent.Id; len(c.Without) > 0 {
+		// An ignored commit may have broken the build, if source.paths leaves out something that the build reads.
+		if job.Control = e.Parent.Id; len(c.Without) > 0 || svc.CommitByID(svc.Change(c).Before).GetIgnored() {
 			job.Control = svc.Change(c).Before
 		}
 	}

@@ -119,3 +119,34 @@ func TestCommitsFromBeforeTheCureBeginNoNewIncident(t *testing.T) {
 		t.Errorf("the incidents are %v, and the commit is %v", l.Svc().Incidents, l.Svc().CommitByID("before"))
 	}
 }
+
+func TestAFaultInAnIgnoredCommitRevertsNobody(t *testing.T) {
+	l := reverting(t, 10)
+	observe(l, &api.Commit{Id: "breaks", Ignored: true})
+	l.Merge("innocent")
+	for range 3 {
+		done := &api.FinishCommitRequest{Commit: "innocent", Failure: "exit status 1"}
+		if l.Svc().BuildJob(l.Svc().CommitByID("innocent")).Control == "breaks" {
+			done.ControlFailure = "exit status 1"
+		}
+		l.Finish("builder-a", done)
+	}
+	if pending(l, "innocent") {
+		t.Errorf("it is to be reverted: %s", l.Svc().CommitByID("innocent").CulpritBecause)
+	}
+}
+
+func TestAnIncidentOfBuildsEndsWhenCITakesOver(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("c1")
+	l.FailedOn("builder-a", "c1")
+	l.Finish("builder-a", &api.FinishCommitRequest{Commit: "c1", Failure: "no mirror", ControlFailure: "no mirror"})
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Source.BuildCommand, spec.Source.Output = "", ""
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	l.Time += time.Second
+	l.Must(&api.Command{By: "ci", Kind: &api.Command_Publish{Publish: &api.PublishRequest{Commit: "c1", Build: l.Publish("c1")}}})
+	if incident := l.Svc().Incident(api.Incident_KIND_BUILDS); incident != nil {
+		t.Errorf("nothing can end the incident any more: %v", incident)
+	}
+}

@@ -76,11 +76,11 @@ func (e *Entry) skipUnbuilt() {
 	}
 }
 
-// lostToEarlierBuild reports whether an entry has failed a trial that could not convict it, because of the commits that it skips.
+// lostToEarlierBuild reports whether an entry has failed a trial that could not convict it.
 func (e *Entry) lostToEarlierBuild() bool {
 	rounds := e.Canaries.Failures[max(0, len(e.Canaries.Failures)-failuresToConvict):]
 	other := func(run *api.CanaryRun) bool { return !run.Outlasted || run.Beside != e.Parent.Id }
-	return len(e.Skips) > 0 && e.Parent != nil && len(rounds) == failuresToConvict && !slices.ContainsFunc(rounds, other)
+	return e.differsInMore() && e.Parent != nil && len(rounds) == failuresToConvict && !slices.ContainsFunc(rounds, other)
 }
 
 // awaitsBuild reports whether an unbuilt commit can be expected to get a build. CI is given as long as a builder would be.

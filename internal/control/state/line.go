@@ -57,6 +57,8 @@ type Entry struct {
 	Parent *Entry
 	// Skips are the ids of the commits in between, for which CI has published no build.
 	Skips []string
+	// NewRecipe means that the build command has changed between its parent's build and its own.
+	NewRecipe bool
 	// Fault is the nearest earlier entry in which a failure began that this one has not been shown to be free of, or nil.
 	Fault *Entry
 	// Suspect means that it failed where its parent did not, and is to have a trial.
@@ -92,6 +94,14 @@ func (svc *Service) fixed(c *api.Commit) bool {
 	e := svc.line.Entry(c)
 	return e != nil && e.Fixed
 }
+
+func (e *Entry) builtBefore(fleetMs int64) bool {
+	built := e.attempts.settled
+	return built != nil && built.Ended.FleetMs-built.TookMs < fleetMs
+}
+
+// differsInMore reports whether something besides its own change sets its build apart from its parent's. No trial can then convict it.
+func (e *Entry) differsInMore() bool { return len(e.Skips) > 0 || e.NewRecipe }
 
 // Region returns where the entry must pass, because an earlier fault has shown more than once and only there. It is usually empty.
 func (e *Entry) Region() string {
@@ -184,6 +194,8 @@ func (w *walk) next(c *api.Commit) *Entry {
 	e.Parent, e.Fault, w.parent = w.parent, at(w.faults, len(w.faults)-1), e
 	if w.svc.BuildsElsewhere() {
 		e.skipUnbuilt()
+	} else if e.Parent != nil {
+		e.NewRecipe = e.Parent.builtBefore(w.svc.RecipeChangedMs) && !e.builtBefore(w.svc.RecipeChangedMs)
 	}
 
 	sameTest := func(f *Entry) bool { return (f.Status == BuildFailed) == (e.Status == BuildFailed) }
@@ -399,6 +411,9 @@ func (svc *Service) showLine() {
 			c.OtherCandidates = e.Skips[max(0, len(e.Skips)-maxNamedCommits):]
 			c.CulpritBecause += fmt.Sprintf(". The fault may instead have begun in a commit that has no build: %s", shortIDs(c.OtherCandidates))
 		}
+		if c.CulpritBecause != "" && e.NewRecipe && !e.Convicted {
+			c.CulpritBecause += ". The change to source.build since then may be at fault instead"
+		}
 		if c.CulpritBecause != "" && !named {
 			svc.announce(fmt.Sprintf("%s-blamed-%d", fleet.Short(c.Id), svc.ChangedIndex), &api.Notice{Type: "commit.blamed", Commit: c.Id})
 		}
@@ -436,7 +451,9 @@ func (svc *Service) accusation(e *Entry) (because string, provedBy []string) {
 	if e.Parent != nil {
 		parent = fleet.Short(e.Parent.Id)
 	}
-	alone := slices.DeleteFunc(slices.Clone(e.Canaries.Failures), func(run *api.CanaryRun) bool { return run.Round > 0 })
+	alone := slices.DeleteFunc(slices.Clone(e.Canaries.Failures), func(run *api.CanaryRun) bool {
+		return run.Round > 0 || run.Commit != e.Id || e.Parent != nil && run.Ended.FleetMs <= e.Parent.Canaries.PassedAt
+	})
 	switch {
 	case e.Convicted && e.Status == BuildFailed:
 		builders := e.attempts.convictedBy()

@@ -52,6 +52,8 @@ func (s *State) whyNotRevert(svc *Service, e *Entry) string {
 		return fmt.Sprintf("%s was closed without being merged. `fleetwave rebuild %s` proposes it again", proposal.Url, fleet.Short(e.Id))
 	case len(e.Skips) > 0 && e.Status != BuildFailed:
 		return "an earlier commit that has no build may be at fault instead: revert whichever is"
+	case e.NewRecipe && !e.Convicted:
+		return "source.build has changed since its parent was built, and may be at fault instead: correct that, or revert it yourself"
 	case !e.Convicted:
 		return "only a trial can convict a commit, and this one can have none: revert it yourself if it is at fault"
 	case slices.ContainsFunc(e.Reverts, func(id string) bool { return svc.CommitByID(id).GetRevertedWith() != "" }):

@@ -140,7 +140,7 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 		svc.setStages(spec.Stages)
 	}
 	if !proto.Equal(withoutForge(svc.Spec.Source), withoutForge(spec.Source)) {
-		svc.sourceChanged(spec.Source)
+		s.sourceChanged(svc, spec.Source)
 	}
 	s.applyForge(svc, spec)
 	s.applySettings(svc, cmd, spec.Run)
