@@ -10,7 +10,7 @@ Figures are from `go test ./internal/host/supervisor -run xxx -bench . -count 3`
 
 The launcher arms a SIGKILL timer on the boot clock, and `exec` deletes it, as planned. One addition: a timer
 set in the past fires soon but not at once, so the launcher also reads the clock after arming it.
-`TestALauncherFrozenBeforeExecIsKilledWhenThePermitEnds` stops a real launcher in the gap.
+`TestAStarterFrozenBeforeExecIsKilledWhenThePermitEnds` stops a real starter in the gap.
 
 The supervisor cannot see whether the timer or `exec` closed the launcher's connection. If it closed after the permit's end
 and the process died of SIGKILL, the host takes the blame. A wrong guess costs one more try.

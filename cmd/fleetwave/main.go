@@ -9,7 +9,7 @@ import (
 )
 
 func main() {
-	// Agents start this binary as a supervisor, and supervisors as a launcher. Neither has a use for the command line's setup.
+	// Agents start this binary as a supervisor, and supervisors as a starter. Neither has a use for the command line's setup.
 	if len(os.Args) > 1 && os.Args[1] == "supervisor" {
 		supervisor.Version = cli.Version()
 		os.Exit(supervisor.Main(os.Args[2:]))

@@ -75,7 +75,7 @@ type Config struct {
 	Progress func()
 	Version  string
 	// Launcher is what replaces this agent in an upgrade. If it is nil, the agent cannot be upgraded.
-	Launcher *launcher.Link
+	Launcher *launcher.Client
 
 	// beforeStep lets a test fail a step on the disk, or crash there.
 	beforeStep func(step string) error

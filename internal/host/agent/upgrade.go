@@ -42,9 +42,9 @@ const (
 //
 // One goroutine does all the work.
 type upgrader struct {
-	folder launcher.Folder
-	link   *launcher.Link
-	log    *slog.Logger
+	folder   launcher.Folder
+	launcher *launcher.Client
+	log      *slog.Logger
 	// hearsLeader reports whether the host's relay hears a leader.
 	hearsLeader func() bool
 
@@ -89,10 +89,10 @@ func (p *agentProgram) fail(fault api.Program_Fault, why string) {
 	p.Phase, p.Fault, p.Why, p.FaultNs = api.Program_PHASE_ENDED, fault, why, int64(clock.Boot())
 }
 
-func newUpgrader(dataDir string, link *launcher.Link, hearsLeader func() bool, log *slog.Logger) *upgrader {
+func newUpgrader(dataDir string, client *launcher.Client, hearsLeader func() bool, log *slog.Logger) *upgrader {
 	const maxQueuedOrders = 256
 	return &upgrader{
-		folder: launcher.FolderIn(dataDir), link: link, hearsLeader: hearsLeader, log: log.With("service", fleet.AgentService),
+		folder: launcher.FolderIn(dataDir), launcher: client, hearsLeader: hearsLeader, log: log.With("service", fleet.AgentService),
 		orders: make(chan *api.SupervisorOrder, maxQueuedOrders), goals: make(chan *api.Goal, 1),
 	}
 }
@@ -123,8 +123,8 @@ func (u *upgrader) run(ctx context.Context, tell func(*api.SupervisorState)) {
 
 // begin works out the programs from the record, and from what the launcher has said.
 func (u *upgrader) begin(ctx context.Context) {
-	u.record, u.self = u.folder.Read(), programOf(u.link.Agent)
-	if u.link.OnTrial {
+	u.record, u.self = u.folder.Read(), programOf(u.launcher.Agent)
+	if u.launcher.OnTrial {
 		before := programOf(u.fallback())
 		before.Id, u.self.Phase = u.self.Id-1, api.Program_PHASE_READY
 		before.serve()
@@ -133,7 +133,7 @@ func (u *upgrader) begin(ctx context.Context) {
 	}
 
 	onTrial := u.record.OnTrial
-	for _, f := range u.link.Failures {
+	for _, f := range u.launcher.Failures {
 		p := programOf(f.Agent)
 		wasOnTrial := onTrial != nil && p.is(*onTrial)
 		switch {
@@ -178,7 +178,7 @@ func (u *upgrader) listenForLeader(ctx context.Context) bool {
 
 // fallback is the agent that the launcher would start if this one, being on trial, failed.
 func (u *upgrader) fallback() launcher.Agent {
-	return append(slices.Clone(u.record.Confirmed), launcher.Agent{})[0].Given(u.link.Installed)
+	return append(slices.Clone(u.record.Confirmed), launcher.Agent{})[0].Given(u.launcher.Installed)
 }
 
 func (u *upgrader) carryOut(ctx context.Context, order *api.SupervisorOrder) {
@@ -214,7 +214,7 @@ func (u *upgrader) start(ctx context.Context, start *api.StartProgram) {
 
 // binaryIn returns the agent that a verified build means for this host, and makes sure that the launcher can start it.
 func (u *upgrader) binaryIn(dir string) (a launcher.Agent, err error) {
-	installed := a.Given(u.link.Installed)
+	installed := a.Given(u.launcher.Installed)
 	if _, err := os.Stat(filepath.Join(dir, fleet.AgentInstalledFile)); err == nil {
 		return installed, nil
 	}
@@ -239,7 +239,7 @@ func (u *upgrader) switchTo(p *agentProgram, permitEnds time.Duration) {
 		u.programs = slices.DeleteFunc(u.programs, func(old *agentProgram) bool { return old.Phase == api.Program_PHASE_SERVING })
 		u.self = p
 		p.serve()
-		u.link.Proved()
+		u.launcher.Proved()
 		return
 	}
 
@@ -282,7 +282,7 @@ func (u *upgrader) stop(p *agentProgram) {
 
 func (u *upgrader) handOver(h launcher.Handover) error {
 	u.log.Info("handing over to another agent", "version", h.To.Version)
-	return u.link.HandOver(h)
+	return u.launcher.HandOver(h)
 }
 
 // confirm brings the record into line with the goal. It confirms this agent once its release has succeeded, and takes out those

@@ -15,7 +15,7 @@ func agentOf(build string, sequence uint64) launcher.Agent {
 }
 
 func beginUpgrader(t *testing.T, record launcher.Record, launch launcher.Launch, hearsLeader bool) *upgrader {
-	u := newUpgrader(t.TempDir(), &launcher.Link{Launch: launch}, func() bool { return hearsLeader }, slog.New(slog.DiscardHandler))
+	u := newUpgrader(t.TempDir(), &launcher.Client{Launch: launch}, func() bool { return hearsLeader }, slog.New(slog.DiscardHandler))
 	if err := u.folder.Write(record); err != nil {
 		t.Fatal(err)
 	}

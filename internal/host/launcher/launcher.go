@@ -35,9 +35,9 @@ const (
 	steadyTicks = 60
 
 	selfPath = "/proc/self/exe"
-	// launchEnv carries a Launch to a child, which writes its messages to linkFD. handoverEnv carries a Handover through exec.
+	// launchEnv carries a Launch to a child, which writes its messages to pipeFD. handoverEnv carries a Handover through exec.
 	launchEnv, handoverEnv = "FLEETWAVE_LAUNCH", "FLEETWAVE_HANDOVER"
-	linkFD                 = 3
+	pipeFD                 = 3
 )
 
 // Config is what a launcher needs.
@@ -52,21 +52,21 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-// Enter is the first thing that `fleetwave agent` does. If this process is to be the agent, it returns a Link at once. Otherwise it
+// Enter is the first thing that `fleetwave agent` does. If this process is to be the agent, it returns a Client at once. Otherwise it
 // runs other agents until it is told to stop, and returns none.
-func Enter(ctx context.Context, c Config) (*Link, error) {
-	link := &Link{Launch: Launch{Installed: c.Version}}
-	if takeEnv(launchEnv, &link.Launch) {
-		syscall.CloseOnExec(linkFD)
-		link.pipe = os.NewFile(linkFD, "launcher")
-		return link, nil
+func Enter(ctx context.Context, c Config) (*Client, error) {
+	client := &Client{Launch: Launch{Installed: c.Version}}
+	if takeEnv(launchEnv, &client.Launch) {
+		syscall.CloseOnExec(pipeFD)
+		client.pipe = os.NewFile(pipeFD, "launcher")
+		return client, nil
 	}
 	l := &launcher{Config: c}
 	var first Handover
 	if !takeEnv(handoverEnv, &first) {
 		if first.To = l.fallback(); first.To.SHA256 == "" {
-			link.Agent = first.To
-			return link, nil
+			client.Agent = first.To
+			return client, nil
 		}
 	}
 	return nil, l.run(ctx, first)
@@ -168,7 +168,7 @@ func (l *launcher) start(c *child) error {
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "NOTIFY_SOCKET=") })
 	launch := Launch{Agent: c.To, OnTrial: c.ProveWithin != 0, Installed: l.Version, Failures: l.failures}
 	attr := &syscall.ProcAttr{
-		Env: slices.Concat(env, l.Env, []string{envOf(launchEnv, launch)}), Files: []uintptr{0, 1, 2, linkFD: out.Fd()},
+		Env: slices.Concat(env, l.Env, []string{envOf(launchEnv, launch)}), Files: []uintptr{0, 1, 2, pipeFD: out.Fd()},
 		Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 	}
 

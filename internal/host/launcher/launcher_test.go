@@ -112,8 +112,8 @@ func TestWithoutAnOlderPackageThereIsNoLauncher(t *testing.T) {
 	r := newRig(t)
 	trial := r.agent("9.0.0", stops)
 	r.must(r.folder.Write(Record{Confirmed: []Agent{r.agent("2.0.0", stops)}, OnTrial: &trial}))
-	link, err := Enter(t.Context(), Config{Folder: r.folder, Version: "2.0.1"})
-	if err != nil || link.Launched() || link.Agent.Version != "2.0.1" {
-		t.Errorf("got %+v and %v, but want this process to be the agent", link, err)
+	client, err := Enter(t.Context(), Config{Folder: r.folder, Version: "2.0.1"})
+	if err != nil || client.Launched() || client.Agent.Version != "2.0.1" {
+		t.Errorf("got %+v and %v, but want this process to be the agent", client, err)
 	}
 }

@@ -24,16 +24,16 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/oci"
 )
 
-// A program in an OCI container is started by the same launcher as any other, so its permit holds just as exactly. This
+// A program in an OCI container is started by the same starter as any other, so its permit holds just as exactly. This
 // binary is static, and reaches the container as an open file. The chain of processes is:
 //
-//	launcher   mounts the container's root, and becomes runc
+//	starter   mounts the container's root, and becomes runc
 //	init       the container's first process, which the kernel would shield from the permit's timer and the stop signal
-//	launcher   changes to the image's user, and becomes the program
+//	starter   changes to the image's user, and becomes the program
 //
-// A health command goes from runc straight to the second launcher.
+// A health command goes from runc straight to the second starter.
 
-// The further file descriptors that a container's first launcher inherits.
+// The further file descriptors that a container's first starter inherits.
 const (
 	selfFD      = 5 // this binary
 	namespaceFD = 6 // the mount namespace to start from, which is not passed on
@@ -140,9 +140,9 @@ func (s *supervisor) startBeside(p *program, command spec) (*process, error) {
 	return startProcess(s.containers, command, nil, io.Discard)
 }
 
-// addContainerFiles gives a launcher the files that it needs for a container. runc passes on only an unbroken run of
+// addContainerFiles gives a starter the files that it needs for a container. runc passes on only an unbroken run of
 // files, so this binary also stands in for a socket that is absent.
-func addContainerFiles(launcher *exec.Cmd, c *containerSpec) (release func(), err error) {
+func addContainerFiles(starter *exec.Cmd, c *containerSpec) (release func(), err error) {
 	if c == nil {
 		return func() {}, nil
 	}
@@ -150,19 +150,19 @@ func addContainerFiles(launcher *exec.Cmd, c *containerSpec) (release func(), er
 	if err != nil {
 		return nil, err
 	}
-	launcher.ExtraFiles[listenFD-3] = cmp.Or(launcher.ExtraFiles[listenFD-3], self)
-	launcher.ExtraFiles = append(launcher.ExtraFiles, self, c.namespace)
+	starter.ExtraFiles[listenFD-3] = cmp.Or(starter.ExtraFiles[listenFD-3], self)
+	starter.ExtraFiles = append(starter.ExtraFiles, self, c.namespace)
 	return func() { self.Close() }, nil
 }
 
-// inside returns the spec for the launcher inside the container.
+// inside returns the spec for the starter inside the container.
 func (s spec) inside() spec {
 	s.Dir, s.User = path.Join("/", s.Container.config.WorkingDir), s.Container.user
 	s.Container, s.Inside = nil, true
 	return s
 }
 
-// execRunc replaces the first launcher with runc. It returns only if it fails.
+// execRunc replaces the first starter with runc. It returns only if it fails.
 func (s spec) execRunc() error {
 	if _, err := unix.FcntlInt(controlFD, unix.F_SETFD, 0); err != nil {
 		return err
@@ -178,7 +178,7 @@ func (s spec) execRunc() error {
 	return c.Start(namespaceFD, oci.Command{Args: []string{self, "supervisor", "init"}, Files: files})
 }
 
-// initMain is a container's first process. It runs the program through the launcher, and tells the supervisor how that
+// initMain is a container's first process. It runs the program through the starter, and tells the supervisor how that
 // ended. When it exits, the kernel kills the rest of the container.
 func initMain() int {
 	// The container dies with runc, which is tethered to the supervisor. The program cannot trace this process to undo that.
@@ -197,9 +197,9 @@ func initMain() int {
 		return 1
 	}
 	send := json.NewEncoder(control).Encode
-	_ = send(launcherStatus{Executing: true})
-	if err := s.runUnderInit(func() { _ = send(launcherStatus{Started: true}) }); err != nil {
-		_ = send(launcherStatus{Why: err.Error(), HostFault: errors.As(err, new(hostError))})
+	_ = send(starterStatus{Executing: true})
+	if err := s.runUnderInit(func() { _ = send(starterStatus{Started: true}) }); err != nil {
+		_ = send(starterStatus{Why: err.Error(), HostFault: errors.As(err, new(hostError))})
 		return 1
 	}
 	return 0
@@ -211,15 +211,15 @@ func (s spec) runUnderInit(started func()) error {
 		return hostError{err}
 	}
 	socket := os.NewFile(listenFD, "socket")
-	launcher := launcherCommand(os.Stdout, socket, theirControl)
-	err = launcher.Start()
+	starter := starterCommand(os.Stdout, socket, theirControl)
+	err = starter.Start()
 	theirControl.Close()
 	socket.Close()
 	if err != nil {
 		return hostError{fmt.Errorf("was not started: %w", err)}
 	}
-	go reapAllBut(launcher.Process.Pid)
-	return awaitExit(launcher.Process, control, s, started)
+	go reapAllBut(starter.Process.Pid)
+	return awaitExit(starter.Process, control, s, started)
 }
 
 // reapAllBut reaps the container's orphans as they end.

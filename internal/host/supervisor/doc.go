@@ -4,5 +4,5 @@
 // the agent can die or be upgraded while the program goes on serving.
 //
 // An order to start or to switch carries the time at which its permit ends, on the boot clock, and is never carried out
-// after that time: see launch.go and (*supervisor).switchTo. A program's life is told in (*supervisor).run.
+// after that time: see starter.go and (*supervisor).switchTo. A program's life is told in (*supervisor).run.
 package supervisor

@@ -13,7 +13,7 @@ func limitsOf(run *api.Run) contain.Limits {
 }
 
 // explainWithLimits says so if a program that has failed had run into one of its limits. The failure is then the release's
-// and not the host's, even if it hit the launcher, so the result does not wrap it.
+// and not the host's, even if it hit the starter, so the result does not wrap it.
 func (p *program) explainWithLimits(failure error) error {
 	switch limits := p.run.GetLimits(); {
 	case failure == nil:

@@ -36,7 +36,7 @@ const (
 	tailBytes, quotedBytes = 16 << 10, 160
 )
 
-// A process is a command, started through the launcher in a container of its own.
+// A process is a command, started through the starter in a container of its own.
 type process struct {
 	pid       int
 	output    tail.Buffer
@@ -44,7 +44,7 @@ type process struct {
 	limiter   contain.Limiter
 	untether  func()
 
-	started      context.Context // done once the launcher has become the command
+	started      context.Context // done once the starter has become the command
 	exited       context.Context // done once the first process has exited
 	err          error           // why it exited; nil for status 0
 	outputClosed context.Context // done once nothing is left that could write to its output
@@ -65,23 +65,23 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 	// Programs such as nginx open /dev/stdout again. The pipe has no name, so only those who have it open gain by this.
 	_ = theirOutput.Chmod(0o666)
 
-	launcher := launcherCommand(theirOutput, socket, theirControl)
-	release, err := addContainerFiles(launcher, s.Container)
+	starter := starterCommand(theirOutput, socket, theirControl)
+	release, err := addContainerFiles(starter, s.Container)
 	if err != nil {
 		control.Close()
 		output.Close()
 		return nil, fmt.Errorf("was not started: %w", err)
 	}
 	defer release()
-	container, err := containers.Start(launcher)
+	container, err := containers.Start(starter)
 	if err != nil {
 		control.Close()
 		output.Close()
 		return nil, fmt.Errorf("was not started: %w", err)
 	}
 
-	p := &process{pid: launcher.Process.Pid, container: container, output: tail.Buffer{MaxBytes: tailBytes}}
-	// The launcher waits for its spec, so it starts nothing that is not contained, limited and tethered.
+	p := &process{pid: starter.Process.Pid, container: container, output: tail.Buffer{MaxBytes: tailBytes}}
+	// The starter waits for its spec, so it starts nothing that is not contained, limited and tethered.
 	if p.limiter, err = contain.Limit(container, p.pid, s.Limits); err == nil {
 		err = applyFilter(s.portFilter, p.pid)
 	}
@@ -90,7 +90,7 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 	}
 	if err != nil {
 		_ = container.Stop(context.Background())
-		_ = launcher.Wait()
+		_ = starter.Wait()
 		control.Close()
 		output.Close()
 		return nil, fmt.Errorf("was not started: %w", err)
@@ -107,7 +107,7 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 	}()
 	s.Inherits = socket != nil
 	go func() {
-		p.err = awaitExit(launcher.Process, control, s, markStarted)
+		p.err = awaitExit(starter.Process, control, s, markStarted)
 		markExited()
 	}()
 	return p, nil
@@ -121,7 +121,7 @@ func controlPair() (ours, theirs *os.File, err error) {
 	return os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "control"), nil
 }
 
-func launcherCommand(output, socket, control *os.File) *exec.Cmd {
+func starterCommand(output, socket, control *os.File) *exec.Cmd {
 	return &exec.Cmd{
 		Path:        selfPath,
 		Args:        []string{"fleetwave", "supervisor", "launch"},
@@ -134,12 +134,12 @@ func launcherCommand(output, socket, control *os.File) *exec.Cmd {
 	}
 }
 
-// awaitExit gives the launcher its spec, waits for the process to exit, and returns why it did. Meanwhile it calls started if the
-// launcher becomes the command.
+// awaitExit gives the starter its spec, waits for the process to exit, and returns why it did. Meanwhile it calls started if the
+// starter becomes the command.
 func awaitExit(child *os.Process, control *os.File, s spec, started func()) error {
 	send := json.NewEncoder(control).Encode
 	_ = send(s)
-	var last launcherStatus
+	var last starterStatus
 	executing := false
 	for in := json.NewDecoder(control); in.Decode(&last) == nil; {
 		switch {
@@ -176,7 +176,7 @@ func awaitExit(child *os.Process, control *os.File, s spec, started func()) erro
 	case late && status.Signal() == syscall.SIGKILL:
 		return errPermitEnded
 	case !executing:
-		return hostError{fmt.Errorf("was not started: its launcher ended with %v", state)}
+		return hostError{fmt.Errorf("was not started: its starter ended with %v", state)}
 	case status.Signaled():
 		return fmt.Errorf("was killed by %s", unix.SignalName(status.Signal()))
 	case status.ExitStatus() != 0:

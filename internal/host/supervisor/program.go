@@ -35,7 +35,7 @@ type program struct {
 	retire   context.CancelFunc
 	grace    context.Context // ends if the program's drain is cut short
 	endGrace context.CancelFunc
-	permits  chan time.Duration // the end of a further permit, for a launcher that waits for one
+	permits  chan time.Duration // the end of a further permit, for a starter that waits for one
 
 	// These are set by launch, before the program is ready, and do not change afterwards.
 	process    *process

@@ -24,7 +24,7 @@ import (
 func TestMain(m *testing.M) {
 	supervisortest.RunProgram()
 	if len(os.Args) > 1 && os.Args[1] == "supervisor" {
-		// The launcher is in the build's folder by then.
+		// The starter is in the build's folder by then.
 		beforeExec = func(step string) {
 			if _, err := os.Stat("die"); err == nil {
 				panic("out of threads")

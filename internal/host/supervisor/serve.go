@@ -46,7 +46,7 @@ func Main(args []string) int {
 	case len(args) == 2 && args[0] == "serve":
 		err = serve(args[1])
 	case len(args) == 1 && args[0] == "launch":
-		return launcherMain()
+		return starterMain()
 	case len(args) == 1 && args[0] == "init":
 		return initMain()
 	default:

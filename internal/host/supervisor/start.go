@@ -9,23 +9,23 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// maxPermitWait bounds a launcher's wait for a further permit, because the build was verified before that wait.
+// maxPermitWait bounds a starter's wait for a further permit, because the build was verified before that wait.
 const maxPermitWait = fleet.ExtendedPermitLife
 
-// awaitStart returns nil once the launcher has become the program.
+// awaitStart returns nil once the starter has become the program.
 func (s *supervisor) awaitStart(ctx context.Context, p *program) error {
 	// A short start_timeout is meant for the program, and not for a slow host's preparations.
 	limit := max(fleet.Millis(p.order.GetStartTimeoutMs()), time.Minute)
 	ctx, cancel := withRunningTimeout(ctx, limit)
 	defer cancel()
 	if wait.For(ctx, p.process.started.Done()); p.process.started.Err() == nil {
-		return hostError{fmt.Errorf("was not started: its launcher did not finish within %v", limit)}
+		return hostError{fmt.Errorf("was not started: its starter did not finish within %v", limit)}
 	}
 	s.logf(p, "started as process %d", p.process.pid)
 	return nil
 }
 
-// awaitPermit asks the agent for a further permit, for a launcher whose preparations have used up the last. Preparing again would take
+// awaitPermit asks the agent for a further permit, for a starter whose preparations have used up the last. Preparing again would take
 // just as long. It returns the permit's end, or zero if none comes.
 func (s *supervisor) awaitPermit(p *program) time.Duration {
 	if !p.order.GetRenewable() {
@@ -39,7 +39,7 @@ func (s *supervisor) awaitPermit(p *program) time.Duration {
 	return ends
 }
 
-// renewPermit passes a further permit to a launcher that waits for one. The caller holds mu.
+// renewPermit passes a further permit to a starter that waits for one. The caller holds mu.
 func (p *program) renewPermit(ends time.Duration) {
 	if p.status.AwaitsPermit {
 		p.status.AwaitsPermit = false

@@ -10,7 +10,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
-func TestALauncherWhosePermitHasRunOutWaitsForOneThatHasNot(t *testing.T) {
+func TestAStarterWhosePermitHasRunOutWaitsForOneThatHasNot(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_NONE)
 	r.run.Command = []string{"sleep", "600"}
 	id := r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{

@@ -31,10 +31,10 @@ func TestNothingStartsAfterItsPermit(t *testing.T) {
 	}
 }
 
-func TestALauncherFrozenBeforeExecIsKilledWhenThePermitEnds(t *testing.T) {
+func TestAStarterFrozenBeforeExecIsKilledWhenThePermitEnds(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)
 	r.touch("freeze")
-	// On a busy machine a short permit can end before the launcher gets as far as freezing, which is not the case to test.
+	// On a busy machine a short permit can end before the starter gets as far as freezing, which is not the case to test.
 	for life := 500 * time.Millisecond; ; life *= 2 {
 		r.awaitFault(r.startBy(clock.Boot()+life, supervisortest.Command("late")), api.Program_FAULT_HOST, "permit ran out")
 		if _, err := os.Stat(filepath.Join(r.build, "../frozen")); err == nil {
@@ -46,10 +46,10 @@ func TestALauncherFrozenBeforeExecIsKilledWhenThePermitEnds(t *testing.T) {
 	}
 }
 
-func TestALauncherThatDiesIsTheHostsFault(t *testing.T) {
+func TestAStarterThatDiesIsTheHostsFault(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)
 	r.touch("die")
-	r.awaitFault(r.start(supervisortest.Command("v1")), api.Program_FAULT_HOST, "its launcher ended")
+	r.awaitFault(r.start(supervisortest.Command("v1")), api.Program_FAULT_HOST, "its starter ended")
 }
 
 func TestAHostOutOfThreadsIsRecognised(t *testing.T) {

@@ -29,7 +29,7 @@ type node struct {
 	metricsAddress, debugAddress string
 	log                          *slog.Logger
 	metrics                      *metrics.Registry
-	launcher                     *launcher.Link // set for a host
+	launcher                     *launcher.Client // set for a host
 }
 
 // nodeCommand makes the command that starts a role. The command enrols the node if it has no credentials, keeps its

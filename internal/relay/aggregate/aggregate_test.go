@@ -79,7 +79,7 @@ func (b *bench) want(what string, got, want any) {
 }
 
 func (b *bench) lead(term uint64, goals ...*api.Signed) *Leader {
-	l := b.Link()
+	l := b.AddLeader()
 	b.must(b.FromLeader(b.now, l, &api.FromLeader{Term: term, Goals: goals}))
 	return l
 }
@@ -250,8 +250,8 @@ func TestAsksFollowAFailoverUntilTheyAreDead(t *testing.T) {
 
 	b.ask(h, 2, "new")
 	b.up(next)
-	b.Unlink(old)
-	b.Unlink(next)
+	b.RemoveLeader(old)
+	b.RemoveLeader(next)
 	b.pass(fleet.PermitLife + ExpireEvery)
 	b.want("a dead ask", b.up(b.lead(3)).Asks, (*api.AskBatch)(nil))
 	b.want("outstanding", h.asks, 0)
@@ -367,7 +367,7 @@ func TestSummariesAddUpToTheLiveReports(t *testing.T) {
 			},
 			"wait": func(t *rapid.T) { b.pass(time.Duration(rapid.IntRange(0, 4).Draw(t, "s")) * time.Second) },
 			"fail over": func(*rapid.T) {
-				b.Unlink(l)
+				b.RemoveLeader(l)
 				l, aggregates, present = b.lead(b.term+1), map[string]*api.Aggregate{}, nil
 			},
 			"check": func(*rapid.T) {
@@ -476,7 +476,7 @@ func TestTwoHostsCannotShareANumber(t *testing.T) {
 
 func TestAnAskForAnExtendedPermitOutlivesOthersAndExtendsItsBatch(t *testing.T) {
 	b := newBench(t)
-	b.Unlink(b.lead(1, goal("web", 1)))
+	b.RemoveLeader(b.lead(1, goal("web", 1)))
 	near, far := b.join(1, "us"), b.join(2, "us")
 	extended := func(release string) *api.Activation {
 		return &api.Activation{Service: "web", Release: release, Extended: true}

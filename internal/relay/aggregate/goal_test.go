@@ -97,7 +97,7 @@ func TestALargeFanInIsAnsweredLessOftenUnlessTheLeaderIsLost(t *testing.T) {
 	gap := fleet.ReportGap(fanIn)
 	b.want("answers", []bool{answered(0), answered(gap), answered(gap), answered(gap)}, "[true false true false]")
 
-	b.Unlink(l)
+	b.RemoveLeader(l)
 	b.report(h)
 	b.want("within the ack interval", b.down(h), []string{"leaderless"})
 	b.pass(fleet.ReportFresh(fanIn))

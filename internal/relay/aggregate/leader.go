@@ -48,9 +48,9 @@ type Leader struct {
 	nextBatch time.Duration
 }
 
-// Link adds a session. Nothing is sent on it before the leader's first message, which brings the goals that summaries
+// AddLeader adds a session. Nothing is sent on it before the leader's first message, which brings the goals that summaries
 // depend on.
-func (r *Relay) Link() *Leader {
+func (r *Relay) AddLeader() *Leader {
 	l := &Leader{change: urgent, presentChanged: true, factsChanged: len(r.hostFacts.facts) > 0, changed: map[*service]bool{}}
 	for _, s := range r.services {
 		l.changed[s] = true
@@ -59,8 +59,8 @@ func (r *Relay) Link() *Leader {
 	return l
 }
 
-// Unlink ends a session.
-func (r *Relay) Unlink(l *Leader) {
+// RemoveLeader ends a session.
+func (r *Relay) RemoveLeader(l *Leader) {
 	r.leaders = slices.DeleteFunc(r.leaders, func(other *Leader) bool { return other == l })
 	r.challenges = slices.DeleteFunc(r.challenges, func(c *challenge) bool { return c.leader == l })
 	r.requeueAsks()

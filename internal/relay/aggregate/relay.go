@@ -5,9 +5,9 @@
 // sending. A message is built from the current state when its connection is ready for one, so a slow peer uses no extra
 // memory, delays nobody else, and is never sent anything outdated.
 //
-// A driver calls Join, FromHost and Leave for hosts, and Link, FromLeader and Unlink for leaders. After any of these,
-// Woken lists the hosts for which to call ToHost, and Due says when to call ToLeader. The driver also calls Expire
-// every ExpireEvery, and from time to time gives a Survey to a Planner and passes the result to Place.
+// A driver calls Join, FromHost and Leave for hosts, and AddLeader, FromLeader and RemoveLeader for leaders. After
+// any of these, Woken lists the hosts for which to call ToHost, and Due says when to call ToLeader. The driver also calls
+// Expire every ExpireEvery, and from time to time gives a Survey to a Planner and passes the result to Place.
 package aggregate
 
 import (

@@ -146,7 +146,7 @@ type LeaderLink struct {
 
 // AttachLeader adds the connection to a controller that leads.
 func (r *Relay) AttachLeader(conn LeaderConn) *LeaderLink {
-	l := &LeaderLink{relay: r, leader: r.core.Link(), conn: conn, wakeAt: aggregate.Never}
+	l := &LeaderLink{relay: r, leader: r.core.AddLeader(), conn: conn, wakeAt: aggregate.Never}
 	r.leaders = append(r.leaders, l)
 	r.wakeConnections()
 	return l
@@ -177,6 +177,6 @@ func (l *LeaderLink) Deposed() bool { return l.relay.core.Deposed(l.leader) }
 func (l *LeaderLink) Detach() {
 	r := l.relay
 	r.leaders = slices.DeleteFunc(r.leaders, func(other *LeaderLink) bool { return other == l })
-	r.core.Unlink(l.leader)
+	r.core.RemoveLeader(l.leader)
 	r.wakeConnections()
 }

@@ -24,18 +24,18 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/redact"
 )
 
-// The launcher is a second run of this binary, which prepares a process and then executes the program in it. A process
-// can be frozen for any length of time between checking its permit and calling exec. So the launcher sets a timer that
+// The starter is a second run of this binary, which prepares a process and then executes the program in it. A process
+// can be frozen for any length of time between checking its permit and calling exec. So the starter sets a timer that
 // makes the kernel kill it when the permit ends. A successful exec deletes the timer. A program therefore starts within
-// its permit or not at all. If preparing takes longer than the permit lasts, the launcher first waits for another.
+// its permit or not at all. If preparing takes longer than the permit lasts, the starter first waits for another.
 
-// The file descriptors that a launcher inherits.
+// The file descriptors that a starter inherits.
 const (
 	listenFD  = 3 // where the systemd convention puts the first socket
-	controlFD = 4 // carries the spec in and each launcherStatus out; exec closes it
+	controlFD = 4 // carries the spec in and each starterStatus out; exec closes it
 )
 
-// A spec is everything that the launcher needs. It is not passed in arguments, which any user can read.
+// A spec is everything that the starter needs. It is not passed in arguments, which any user can read.
 type spec struct {
 	Args, Env  []string
 	Dir        string
@@ -43,8 +43,8 @@ type spec struct {
 	Passwd     string   // the line for /etc/passwd of a user that the host does not list
 	Shared     []string // folders of the host that the program must be able to reach, besides Dir
 	Limits     contain.Limits
-	Container  *containerSpec // set if the launcher is to run runc
-	Inside     bool           // the launcher is in a container already
+	Container  *containerSpec // set if the starter is to run runc
+	Inside     bool           // the starter is in a container already
 	Inherits   bool
 	PermitEnds time.Duration     // on the boot clock; zero for a health command, which needs no permit
 	SecretsDir string            // the folder with the program's secret files, if it has any
@@ -55,8 +55,8 @@ type spec struct {
 	renewPermit func() time.Duration
 }
 
-// A launcherStatus tells the supervisor that the launcher is about to call exec, or why it cannot.
-type launcherStatus struct {
+// A starterStatus tells the supervisor that the starter is about to call exec, or why it cannot.
+type starterStatus struct {
 	NeedsPermit bool // it waits to be sent what renewPermit returns
 	Executing   bool
 	Started     bool // from a container's init: exec has succeeded
@@ -70,7 +70,7 @@ type hostError struct{ error }
 
 var errPermitEnded = hostError{errors.New("was not started: its permit ran out first")}
 
-// beforeExec is where tests freeze the launcher, or make it die.
+// beforeExec is where tests freeze the starter, or make it die.
 var beforeExec = func(step string) {}
 
 func (s spec) command(args []string) spec {
@@ -85,14 +85,14 @@ func receiveSpec(control *os.File) (s spec, err error) {
 	in := json.NewDecoder(control)
 	err = in.Decode(&s)
 	s.renewPermit = func() (ends time.Duration) {
-		_ = json.NewEncoder(control).Encode(launcherStatus{NeedsPermit: true})
+		_ = json.NewEncoder(control).Encode(starterStatus{NeedsPermit: true})
 		_ = in.Decode(&ends)
 		return ends
 	}
 	return s, err
 }
 
-func launcherMain() int {
+func starterMain() int {
 	syscall.CloseOnExec(controlFD)
 	control := os.NewFile(controlFD, "control")
 	s, err := receiveSpec(control)
@@ -102,14 +102,14 @@ func launcherMain() int {
 	}
 	send := json.NewEncoder(control).Encode
 	if s.Container != nil {
-		_ = send(launcherStatus{Entering: true})
+		_ = send(starterStatus{Entering: true})
 		if err = fmt.Errorf("was not started: %w", s.execRunc()); !errors.Is(err, image.ErrInvalid) {
 			err = hostError{err}
 		}
 	} else {
-		err = s.exec(func() { _ = send(launcherStatus{Executing: true}) })
+		err = s.exec(func() { _ = send(starterStatus{Executing: true}) })
 	}
-	_ = send(launcherStatus{Why: err.Error(), HostFault: errors.As(err, new(hostError))})
+	_ = send(starterStatus{Why: err.Error(), HostFault: errors.As(err, new(hostError))})
 	return 1
 }
 
