@@ -62,6 +62,8 @@ func TestImportsGoOneWay(t *testing.T) {
 				t.Errorf("%s is part of the product, and imports %s", name, own)
 			case isOwn && slices.Contains(roles, name) && slices.Contains(roles, own):
 				t.Errorf("the role %s imports the role %s", name, own)
+			case isOwn && strings.HasPrefix(name, "distribution/") && strings.HasPrefix(own, "control/"):
+				t.Errorf("%s lies below the control plane, and imports %s", name, own)
 			case isOwn && name == "lab/check" && !inLab(own):
 				t.Errorf("the checker imports %s, which it is to judge", own)
 			}

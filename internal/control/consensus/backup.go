@@ -109,7 +109,7 @@ func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err er
 		if backup != nil {
 			at.index = max(from.index, newest.LastIndex, e.highestMark().GetIndex()) + 1
 		}
-		return bootDecision{by: byOperator, floor: at, term: at.term}, n.writeNewCluster(at, configurationOf(voters), state)
+		return bootDecision{by: byOperator, catchUpTo: at, term: at.term}, n.writeNewCluster(at, configurationOf(voters), state)
 	})
 	if errors.Is(err, ErrNotWaiting) {
 		err = errors.New("this controller has been vouched for, so a majority is up and nothing needs restoring")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/witness"
 )
 
 const (
@@ -49,10 +50,10 @@ func markOf(m *api.Mark) position     { return position{m.GetTerm(), m.GetIndex(
 type evidence struct {
 	self        string
 	memberList  *api.MemberList
-	controllers map[string]*api.Standing // by name: the controllers that answered, and this one
-	stores      map[string]testimony     // by name: the stores that answered
-	marked      *api.Mark                // the highest mark that any store has reported, even one that is now silent
-	waited      time.Duration            // for how long a grace period has been the only reason to wait
+	controllers map[string]*api.Standing     // by name: the controllers that answered, and this one
+	stores      map[string]witness.Testimony // by name: the stores that answered
+	marked      *api.Mark                    // the highest mark that any store has reported, even one that is now silent
+	waited      time.Duration                // for how long a grace period has been the only reason to wait
 }
 
 // A voucher says who vouched for a controller.
@@ -68,11 +69,11 @@ const (
 )
 
 // A bootDecision says whether a controller may start Raft. If so, the controller must assume that it has voted in every
-// term up to term, and acknowledged every entry up to floor.
+// term up to term, and acknowledged every entry up to catchUpTo.
 type bootDecision struct {
-	by    voucher
-	floor position
-	term  uint64
+	by        voucher
+	catchUpTo position
+	term      uint64
 	// whyWait is set if the controller may not start yet. inGrace is set too if it is only waiting out a grace period.
 	whyWait string
 	inGrace bool
@@ -92,16 +93,16 @@ type bootDecision struct {
 func decideBoot(e evidence) bootDecision {
 	newest, term := e.newest()
 	mark := e.highestMark()
-	v := bootDecision{floor: lastOf(newest), term: term}
+	v := bootDecision{catchUpTo: lastOf(newest), term: term}
 	wait := func(format string, args ...any) bootDecision {
 		v.whyWait = fmt.Sprintf(format, args...)
 		return v
 	}
-	if v.floor.below(markOf(mark)) {
-		v.floor = markOf(mark)
+	if v.catchUpTo.below(markOf(mark)) {
+		v.catchUpTo = markOf(mark)
 	}
-	if v.floor.below(markOf(e.marked)) {
-		v.floor = markOf(e.marked)
+	if v.catchUpTo.below(markOf(e.marked)) {
+		v.catchUpTo = markOf(e.marked)
 	}
 	if !genesis.below(lastOf(newest)) {
 		absent := e.absent(names(e.memberList, api.Role_ROLE_CONTROLLER))
@@ -141,9 +142,9 @@ func decideBoot(e evidence) bootDecision {
 		hasLeader = hasLeader || s.Led
 		peersCaughtUp = peersCaughtUp && (s.Sound || name == e.self)
 	}
-	if lastOf(newest).below(v.floor) && !hasLeader {
+	if lastOf(newest).below(v.catchUpTo) && !hasLeader {
 		return wait("a store has marked %v, which no controller that answers has: start the one that has it, "+
-			"or restore a backup", v.floor)
+			"or restore a backup", v.catchUpTo)
 	}
 	if empty > len(voters)/2 && len(e.stores) < len(stores) {
 		return wait("most controllers have lost their data, so only the stores can tell whether the rest have all of it, " +
@@ -169,7 +170,7 @@ func decideBoot(e evidence) bootDecision {
 		}
 		v.by = byWitnesses
 		for _, t := range e.stores {
-			v.term = max(v.term, t.fence)
+			v.term = max(v.term, t.Fence)
 		}
 		if !alone {
 			grace = witnessGrace
@@ -196,7 +197,7 @@ func (e evidence) whyWitnessesCannotVouch(stores []string) string {
 		switch t, ok := e.stores[name]; {
 		case !ok:
 			return fmt.Sprintf("store %s gave no answer", name)
-		case t.mark == nil:
+		case t.Mark == nil:
 			return fmt.Sprintf("store %s is new or has lost its disk", name)
 		}
 	}
@@ -223,7 +224,7 @@ func (e evidence) newest() (newest *api.Standing, term uint64) {
 
 func (e evidence) highestMark() (highest *api.Mark) {
 	for _, name := range slices.Sorted(maps.Keys(e.stores)) {
-		if m := e.stores[name].mark; markOf(highest).below(markOf(m)) {
+		if m := e.stores[name].Mark; markOf(highest).below(markOf(m)) {
 			highest = m
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/fleetwave/fleetwave/internal/support/checksum"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -148,7 +149,7 @@ func (d *disk) raiseTerm(ctx context.Context, term uint64) error {
 func (d *disk) tryWriting(ctx context.Context) error { return d.set(ctx, []byte("Trial"), nil) }
 
 func (d *disk) set(ctx context.Context, key, value []byte) error {
-	return d.write(ctx, func() error { return d.storage.Set(key, withChecksum(value)) })
+	return d.write(ctx, func() error { return d.storage.Set(key, checksum.Append(value)) })
 }
 
 func (d *disk) setNumber(ctx context.Context, key []byte, number uint64) error {
@@ -170,7 +171,11 @@ func (d *disk) get(key []byte) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return checked(value)
+	value, ok := checksum.Strip(value)
+	if !ok {
+		return nil, errDamaged
+	}
+	return value, nil
 }
 
 func (d *disk) getNumber(key []byte) (number uint64, err error) {
@@ -210,18 +215,6 @@ func (d *disk) read(index uint64, into *raft.Log) error {
 func entrySum(e *raft.Log) uint32 {
 	header, _ := binary.Append(nil, binary.BigEndian, []uint64{e.Index, e.Term, uint64(e.Type), uint64(len(e.Data))})
 	return crc32.Update(crc32.Update(crc32.Checksum(header, castagnoli), castagnoli, e.Data), castagnoli, e.Extensions)
-}
-
-func withChecksum(value []byte) []byte {
-	return binary.BigEndian.AppendUint32(slices.Clip(value), crc32.Checksum(value, castagnoli))
-}
-
-func checked(summed []byte) ([]byte, error) {
-	size := len(summed) - crc32.Size
-	if size < 0 || binary.BigEndian.Uint32(summed[size:]) != crc32.Checksum(summed[:size], castagnoli) {
-		return nil, errDamaged
-	}
-	return summed[:size], nil
 }
 
 // span returns the first and the last index of the log, or zeros. Reading them fails only once the storage is closed.

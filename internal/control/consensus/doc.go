@@ -11,7 +11,7 @@
 //
 //   - A position is the term and index of a log entry.
 //   - A booting controller is vouched for when others have told it an upper bound on all that it may have promised. The
-//     bound is a term, and a position called its floor.
+//     bound is a term, and a position called its catch-up point.
 //   - To fence a node is to raise its term, so that it refuses leaders and candidates of earlier terms.
 //   - A witness is a store that keeps the leader's latest mark: the signed position of the last committed entry.
 //     Witnesses vouch for a controller when only a bare majority is up, since its peers alone then cannot.
@@ -22,7 +22,7 @@
 // # Invariants
 //
 //   - A controller does not start Raft until it has been vouched for. It then votes only in later terms, and never for
-//     a candidate, itself included, whose log ends below its floor.
+//     a candidate, itself included, whose log ends below its catch-up point.
 //   - The caller must show a decision to nobody until it is durable (Term.MakeDurable).
 //   - An entry that is committed but not durable can be lost, but only at the start of a new era. The next leader can
 //     therefore tell (Term.LostEntries), and a follower that has applied a lost entry rebuilds its state.
@@ -32,6 +32,6 @@
 // model/guard.pml checks these rules.
 //
 // node.go is a controller's life cycle, and term.go a leader's interface. boot.go decides whether a controller may
-// start, and guard.go gathers the evidence. durability.go and witness.go are the two ends of marking. transport.go and
-// receive.go filter what Raft sends and receives, over the connections of link.go. disk.go and folder.go store the log.
+// start, and guard.go gathers the evidence. durability.go has the witnesses mark the log. transport.go and receive.go
+// filter what Raft sends and receives, over the connections of package guardcall. disk.go and folder.go store the log.
 package consensus

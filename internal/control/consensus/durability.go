@@ -9,6 +9,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
+	"github.com/fleetwave/fleetwave/internal/transport/witness"
 )
 
 const (
@@ -173,25 +174,25 @@ func (t *Term) keepMarked(ctx context.Context, store string, witnesses []string)
 		committed, _, changed := t.progress()
 		if committed > 0 {
 			mark := t.r.sign(&api.Mark{Term: t.Number, Index: committed, Witnesses: witnesses})
-			reply, _ := t.r.link(store, wire.Guard).call(ctx, &api.GuardCall{Probe: true, Mark: mark, Nonce: nonce})
-			state, err := verifyTestimony(t.r.id, reply.GetTestimony())
+			reply, _ := t.r.link(store, wire.Guard).Call(ctx, &api.GuardCall{Probe: true, Mark: mark, Nonce: nonce})
+			state, err := witness.Verify(t.r.id, reply.GetTestimony())
 			switch {
 			case err != nil:
 				wait.Sleep(ctx, retryEvery)
 				continue
-			case state.fence > t.Number:
+			case state.Fence > t.Number:
 				// Either another controller leads, or one fenced the stores and then failed. Only a later term can mark
 				// them now, so step down.
-				_ = t.r.raiseTerm(ctx, state.fence)
-			case state.mark == nil:
+				_ = t.r.raiseTerm(ctx, state.Fence)
+			case state.Mark == nil:
 				// The store has no mark, and would take a deposed leader's for the latest. So confirm the leadership
 				// after receiving the store's nonce, and only then send the nonce back.
-				if !slices.Equal(nonce, state.nonce) && wait.Sleep(ctx, roundGap) && t.Confirm(ctx) == nil {
-					nonce = state.nonce
+				if !slices.Equal(nonce, state.Nonce) && wait.Sleep(ctx, roundGap) && t.Confirm(ctx) == nil {
+					nonce = state.Nonce
 					continue
 				}
-			case state.mark.Term == t.Number:
-				t.update(func() { t.marked[store] = state.mark.Index })
+			case state.Mark.Term == t.Number:
+				t.update(func() { t.marked[store] = state.Mark.Index })
 			}
 		}
 		for refresh, now := time.After(remarkEvery), committed; now == committed && refresh != nil; {

@@ -7,10 +7,12 @@ import (
 	"io"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 )
 
 // MaxStateBytes is the largest snapshot that can be sent to a controller that is catching up.
-const MaxStateBytes = 1 << 30
+const MaxStateBytes = guardcall.MaxBodyBytes
 
 // stateFormat opens every snapshot.
 const stateFormat = 1

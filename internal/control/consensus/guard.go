@@ -10,6 +10,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
+	"github.com/fleetwave/fleetwave/internal/transport/witness"
 )
 
 const (
@@ -103,8 +104,8 @@ func (n *Node) fence(ctx context.Context, first bootDecision) bootDecision {
 		v.whyWait = "too few controllers could be fenced"
 	}
 	v.term = max(v.term, term)
-	if v.floor.below(first.floor) && first.by == byMostPeers {
-		v.floor = first.floor // The stores were not asked again, so keep what they said before.
+	if v.catchUpTo.below(first.catchUpTo) && first.by == byMostPeers {
+		v.catchUpTo = first.catchUpTo // The stores were not asked again, so keep what they said before.
 	}
 	return v
 }
@@ -114,7 +115,7 @@ func (n *Node) fence(ctx context.Context, first bootDecision) bootDecision {
 func (n *Node) probe(ctx context.Context, fence *api.Signed, roles ...api.Role) evidence {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	e := evidence{self: n.name, memberList: n.id.MemberList(), stores: map[string]testimony{},
+	e := evidence{self: n.name, memberList: n.id.MemberList(), stores: map[string]witness.Testimony{},
 		controllers: map[string]*api.Standing{n.name: n.standing()}, marked: n.marked.Load()}
 	type answer struct {
 		from  *api.Node
@@ -125,7 +126,7 @@ func (n *Node) probe(ctx context.Context, fence *api.Signed, roles ...api.Role) 
 		if server.Name != n.name && slices.Contains(roles, server.Role) {
 			asked++
 			go func() {
-				reply, _ := n.link(server.Name, wire.Guard).call(ctx, &api.GuardCall{Probe: true, Mark: fence})
+				reply, _ := n.link(server.Name, wire.Guard).Call(ctx, &api.GuardCall{Probe: true, Mark: fence})
 				answers <- answer{server, reply}
 			}()
 		}
@@ -137,11 +138,11 @@ func (n *Node) probe(ctx context.Context, fence *api.Signed, roles ...api.Role) 
 		}
 		if s := a.reply.GetStanding(); s != nil && a.from.Role == api.Role_ROLE_CONTROLLER {
 			e.controllers[a.from.Name] = s
-		} else if t, err := verifyTestimony(n.id, a.reply.GetTestimony()); err == nil && a.from.Role == api.Role_ROLE_STORE {
+		} else if t, err := witness.Verify(n.id, a.reply.GetTestimony()); err == nil && a.from.Role == api.Role_ROLE_STORE {
 			e.stores[a.from.Name] = t
-			if markOf(e.marked).below(markOf(t.mark)) {
-				e.marked = t.mark
-				n.marked.Store(t.mark)
+			if markOf(e.marked).below(markOf(t.Mark)) {
+				e.marked = t.Mark
+				n.marked.Store(t.Mark)
 			}
 		}
 		if v := n.decideBoot(e); v.by == byEveryPeer && v.whyWait == "" && fence == nil {
@@ -182,15 +183,15 @@ func (n *Node) standing() *api.Standing {
 
 // raiseTerm returns once the node will acknowledge nothing from a term before this one.
 func (n *Node) raiseTerm(ctx context.Context, term uint64) error {
-	if err := n.lifecycle.lock(ctx); err != nil {
+	if err := n.lifecycle.Lock(ctx); err != nil {
 		return err
 	}
 	r := n.replica.Load()
 	if r == nil {
-		defer n.lifecycle.unlock()
+		defer n.lifecycle.Unlock()
 		return n.disk.raiseTerm(ctx, term)
 	}
-	n.lifecycle.unlock()
+	n.lifecycle.Unlock()
 	return r.raiseTerm(ctx, term)
 }
 
@@ -208,7 +209,7 @@ func (n *Node) Overrule() error {
 	return n.submitOverride(func(e evidence) (bootDecision, error) {
 		newest, term := e.newest()
 		if genesis.below(lastOf(newest)) {
-			return bootDecision{by: byOperator, floor: lastOf(newest), term: e.overrideTerm(0)}, nil
+			return bootDecision{by: byOperator, catchUpTo: lastOf(newest), term: e.overrideTerm(0)}, nil
 		}
 		if e.memberList.GetVersion() > 0 {
 			return bootDecision{}, errors.New("no controller that answers has any data: start one that has, or restore a backup")
@@ -221,7 +222,7 @@ func (n *Node) Overrule() error {
 func (e evidence) overrideTerm(known uint64) uint64 {
 	_, term := e.newest()
 	for _, t := range e.stores {
-		term = max(term, t.fence)
+		term = max(term, t.Fence)
 	}
 	return nextEra(max(term, known)) + (1+rand.Uint64N(maxErasOverruled))*eraTerms + rand.Uint64N(eraTerms/4)
 }

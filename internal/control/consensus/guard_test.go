@@ -10,7 +10,9 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
+	"github.com/fleetwave/fleetwave/internal/transport/witness"
 )
 
 // Each of these is a deliberately flawed guard, which must lose a word in the schedules that name it.
@@ -30,9 +32,9 @@ var flaws = map[string]func(evidence) bootDecision{
 		return v
 	},
 	"no marks": func(e evidence) bootDecision {
-		stores := map[string]testimony{}
+		stores := map[string]witness.Testimony{}
 		for name := range e.stores {
-			stores[name] = testimony{mark: &api.Mark{Term: 1, Index: 1}}
+			stores[name] = witness.Testimony{Mark: &api.Mark{Term: 1, Index: 1}}
 		}
 		e.stores, e.marked = stores, nil
 		return decideBoot(e)
@@ -213,7 +215,7 @@ func lastHolder(w *world, oldDisk bool) fate {
 	a, b, c, d, e := w.cast()
 	disk := c.disk.read()
 	w.split(d, e)
-	time.Sleep(2*maxSilence + time.Second) // until no connection is left on which the word could arrive late
+	time.Sleep(2*guardcall.MaxSilence + time.Second) // until no connection is left on which the word could arrive late
 	w.mustMakeDurable("W")
 	w.powerCut(a, b, c)
 	if !oldDisk {
@@ -330,14 +332,14 @@ func TestAForgottenVoteIsNotCastAgain(t *testing.T) {
 				Term: term, LastLogTerm: last.term, LastLogIndex: last.index, LeadershipTransfer: true}))
 			return resp.(*raft.RequestVoteResponse).Granted
 		}
-		floor := b.node.replica.Load().floor
-		if ask(term, floor) {
+		point := b.node.replica.Load().catchUpTo
+		if ask(term, point) {
 			t.Error("it voted in a term in which it may have voted before")
 		}
-		if ask(term+1, position{floor.term, floor.index - 1}) {
-			t.Error("it voted for a log below its floor")
+		if ask(term+1, position{point.term, point.index - 1}) {
+			t.Error("it voted for a log below its catch-up point")
 		}
-		if !ask(term+1, floor) {
+		if !ask(term+1, point) {
 			t.Error("it refused a vote that is safe")
 		}
 	})

@@ -23,10 +23,10 @@ const (
 // which is where the guard looks for peers. It joins as a learner first, because a voter with an empty log would count
 // as a damaged disk. The call is safe to repeat.
 func (t *Term) AddVoter(ctx context.Context, name string) error {
-	if err := t.changing.lock(ctx); err != nil {
+	if err := t.changing.Lock(ctx); err != nil {
 		return fmt.Errorf("%w: another change of controllers is under way", ErrNotProposed)
 	}
-	defer t.changing.unlock()
+	defer t.changing.Unlock()
 	id, address := raft.ServerID(name), raft.ServerAddress(name)
 	switch voters, _ := t.r.members(); {
 	case slices.Contains(voters, name):
@@ -62,10 +62,10 @@ func (t *Term) AddVoter(ctx context.Context, name string) error {
 // RemoveVoter takes a controller out of the log's membership, if a majority of the rest has the whole log. Only then
 // may it leave the member list. A leader steps down instead, and returns ErrDeposed: repeat the call on the next one.
 func (t *Term) RemoveVoter(ctx context.Context, name string) error {
-	if err := t.changing.lock(ctx); err != nil {
+	if err := t.changing.Lock(ctx); err != nil {
 		return fmt.Errorf("%w: another change of controllers is under way", ErrNotProposed)
 	}
-	defer t.changing.unlock()
+	defer t.changing.Unlock()
 	if !t.r.isMember(name) {
 		return t.makeAllDurable(ctx)
 	}

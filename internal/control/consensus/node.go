@@ -5,17 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/raft"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
+
+// retryEvery is the pause before a failed call or write is tried again.
+const retryEvery = 100 * time.Millisecond
 
 var errClosed = errors.New("the controller is shutting down")
 
@@ -34,7 +38,7 @@ type Config struct {
 // A Node is one controller's member of the Raft cluster.
 type Node struct {
 	*resources
-	dial dialer
+	dial guardcall.Dialer
 	fsm  *fsmAdapter
 
 	ctx   context.Context
@@ -43,7 +47,7 @@ type Node struct {
 
 	overrides chan override
 
-	lifecycle     ctxMutex                           // held to start or stop Raft, or to write the term while Raft is stopped
+	lifecycle     wait.Mutex                         // held to start or stop Raft, or to write the term while Raft is stopped
 	replica       atomic.Pointer[replica]            // nil while the node waits to be vouched for
 	configuration atomic.Pointer[raft.Configuration] // what the disk held when Raft last stopped
 	waiting       atomic.Pointer[string]
@@ -60,7 +64,7 @@ type resources struct {
 	terms chan *Term
 
 	mu    sync.Mutex
-	links map[linkKey]*link
+	links map[linkKey]*guardcall.Client
 }
 
 // A linkKey names a link. There are two to each controller, one for each protocol, so that votes and heartbeats never
@@ -87,7 +91,7 @@ func Open(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	dial := func(ctx context.Context, to *api.Node, protocol string) (conn, error) {
+	dial := func(ctx context.Context, to *api.Node, protocol string) (guardcall.Conn, error) {
 		return wire.Dial(ctx, cfg.Identity, to, protocol)
 	}
 	n, err := newNode(cfg, d, dial, standard)
@@ -96,19 +100,19 @@ func Open(cfg Config) (*Node, error) {
 	}
 	for _, protocol := range []string{wire.Raft, wire.Guard} {
 		listener := cfg.Server.Stream(protocol, api.Role_ROLE_CONTROLLER)
-		n.tasks.Go(func() { accept(n.ctx, listener, func(c conn) { n.serve(c, protocol) }) })
+		n.tasks.Go(func() { guardcall.Accept(n.ctx, listener, func(c guardcall.Conn) { n.serve(c, protocol) }) })
 	}
 	return n, nil
 }
 
-func newNode(cfg Config, d *disk, dial dialer, tune tuning) (*Node, error) {
+func newNode(cfg Config, d *disk, dial guardcall.Dialer, tune tuning) (*Node, error) {
 	m, err := newFSMAdapter(cfg.FSM)
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{dial: dial, fsm: m, overrides: make(chan override), lifecycle: newCtxMutex()}
+	n := &Node{dial: dial, fsm: m, overrides: make(chan override), lifecycle: wait.NewMutex()}
 	n.resources = &resources{name: cfg.Identity.Node().Name, id: cfg.Identity, log: cfg.Log, disk: d, tuning: tune,
-		terms: make(chan *Term), links: map[linkKey]*link{}}
+		terms: make(chan *Term), links: map[linkKey]*guardcall.Client{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.configuration.Store(d.configuration())
 	n.waiting.Store(new("asking the other controllers what this one may have forgotten"))
@@ -125,13 +129,13 @@ func (n *Node) run() {
 		if err != nil {
 			continue
 		}
-		n.log.Info("vouched for", "by", v.by, "term", v.term, "floor", v.floor.String(), "has", n.disk.last().String())
+		n.log.Info("vouched for", "by", v.by, "term", v.term, "catch_up_to", v.catchUpTo.String(), "has", n.disk.last().String())
 		var lost *logConflict
 		for err = n.replicate(v); errors.As(err, &lost); err = n.replicate(v) {
 			n.log.Warn("the leader lacks an entry that was applied here, so the state is being rebuilt", "index", lost.index)
 			if lost.startOver {
-				if last := n.disk.last(); v.floor.below(last) {
-					v.floor = last
+				if last := n.disk.last(); v.catchUpTo.below(last) {
+					v.catchUpTo = last
 				}
 				if err = n.disk.clear(n.ctx); err != nil {
 					break
@@ -148,19 +152,19 @@ func (n *Node) run() {
 
 // replicate runs Raft until it cannot continue, and returns the reason.
 func (n *Node) replicate(v bootDecision) error {
-	if err := n.lifecycle.lock(n.ctx); err != nil {
+	if err := n.lifecycle.Lock(n.ctx); err != nil {
 		return err
 	}
 	r, err := n.startReplica(v)
 	n.replica.Store(r)
-	n.lifecycle.unlock()
+	n.lifecycle.Unlock()
 	if err != nil {
 		return fmt.Errorf("starting Raft: %w", err)
 	}
 	err = r.watch()
 
-	_ = n.lifecycle.lock(context.Background())
-	defer n.lifecycle.unlock()
+	_ = n.lifecycle.Lock(context.Background())
+	defer n.lifecycle.Unlock()
 	r.shutDown()
 	n.configuration.Store(n.disk.configuration())
 	n.replica.Store(nil)
@@ -194,7 +198,7 @@ func (n *Node) Status() Status {
 		s.Leading = s.Leader == n.name
 		s.Voters, s.Learners = r.members()
 		if r.behind() {
-			s.Waiting = fmt.Sprintf("catching up to %v", r.floor)
+			s.Waiting = fmt.Sprintf("catching up to %v", r.catchUpTo)
 		}
 		if t := r.term.Load(); t != nil {
 			s.NotDurable = t.notDurable()
@@ -234,17 +238,17 @@ func (n *Node) keepLinks() {
 		}
 		n.mu.Lock()
 		for key, l := range n.links {
-			if to := wanted[key]; to == nil || to.Address != l.to.Address {
-				l.stop()
+			if to := wanted[key]; to == nil || to.Address != l.To.Address {
+				l.Stop()
 				delete(n.links, key)
 			}
 		}
 		for key, to := range wanted {
 			if n.links[key] == nil {
 				ctx, stop := context.WithCancel(n.ctx)
-				l := &link{to: to, stop: stop}
+				l := &guardcall.Client{To: to, Stop: stop}
 				n.links[key] = l
-				n.tasks.Go(func() { l.keep(ctx, n.id, n.dial, key.protocol) })
+				n.tasks.Go(func() { l.Keep(ctx, n.id, n.dial, key.protocol) })
 			}
 		}
 		n.mu.Unlock()
@@ -252,7 +256,7 @@ func (n *Node) keepLinks() {
 	}
 }
 
-func (e *resources) link(to, protocol string) *link {
+func (e *resources) link(to, protocol string) *guardcall.Client {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.links[linkKey{to, protocol}]
@@ -260,8 +264,8 @@ func (e *resources) link(to, protocol string) *link {
 
 func (e *resources) sign(m *api.Mark) *api.Signed { return e.id.Authority().Sign(m) }
 
-func (n *Node) serve(c conn, protocol string) {
-	serve(n.ctx, c, n.id, protocol == wire.Raft, func(ctx context.Context, call *api.GuardCall) (*api.GuardReply, error) {
+func (n *Node) serve(c guardcall.Conn, protocol string) {
+	guardcall.Serve(n.ctx, c, n.id, protocol == wire.Raft, func(ctx context.Context, call *api.GuardCall) (*api.GuardReply, error) {
 		if protocol == wire.Guard {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, probeTimeout)
@@ -278,31 +282,3 @@ func (n *Node) serve(c conn, protocol string) {
 		return &api.GuardReply{Raft: body}, err
 	})
 }
-
-// accept serves a wire.Listener's connections, and returns once the context has ended and they all have.
-func accept(ctx context.Context, listener net.Listener, serve func(conn)) {
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	var served sync.WaitGroup
-	defer served.Wait()
-	for {
-		c, err := listener.Accept()
-		if err != nil {
-			return
-		}
-		served.Go(func() { serve(c.(*wire.Conn)) })
-	}
-}
-
-// A ctxMutex is a lock whose waiters can give up. It is for locks that are held across disk writes, which can hang.
-type ctxMutex chan struct{}
-
-func newCtxMutex() ctxMutex { return make(ctxMutex, 1) }
-
-func (t ctxMutex) lock(ctx context.Context) error {
-	if !wait.Send(ctx, t, struct{}{}) {
-		return ctx.Err()
-	}
-	return nil
-}
-
-func (t ctxMutex) unlock() { <-t }

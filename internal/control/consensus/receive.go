@@ -90,7 +90,7 @@ func (r *replica) receiveHeartbeat(ctx context.Context, req *raft.AppendEntriesR
 // vote obsolete.
 func (r *replica) receivePreVote(ctx context.Context, req *raft.RequestPreVoteRequest) (any, error) {
 	theirs := position{req.LastLogTerm, req.LastLogIndex}
-	if theirs.below(r.floor) {
+	if theirs.below(r.catchUpTo) {
 		return &raft.RequestPreVoteResponse{Term: r.raft.CurrentTerm()}, nil
 	}
 	answer, err := r.deliver(ctx, req, nil)
@@ -114,7 +114,7 @@ func (r *replica) leaderIsSilent() bool {
 }
 
 func (r *replica) receiveVote(ctx context.Context, req *raft.RequestVoteRequest) (any, error) {
-	if req.Term <= r.bootTerm || (position{req.LastLogTerm, req.LastLogIndex}).below(r.floor) {
+	if req.Term <= r.bootTerm || (position{req.LastLogTerm, req.LastLogIndex}).below(r.catchUpTo) {
 		return &raft.RequestVoteResponse{Term: r.raft.CurrentTerm()}, nil
 	}
 	req.LeadershipTransfer = r.leaderIsSilent() // This only stops Raft from refusing because it still has a leader.
@@ -122,10 +122,10 @@ func (r *replica) receiveVote(ctx context.Context, req *raft.RequestVoteRequest)
 }
 
 func (r *replica) receiveEntries(ctx context.Context, req request) (resp any, err error) {
-	if err := r.appending.lock(ctx); err != nil {
+	if err := r.appending.Lock(ctx); err != nil {
 		return nil, err
 	}
-	defer r.appending.unlock()
+	defer r.appending.Unlock()
 	// The comparison below must still hold when Raft acts on it. So this node first becomes the sender's follower, and
 	// holds the lock until Raft has finished, even if the sender disconnects.
 	ctx = r.ctx

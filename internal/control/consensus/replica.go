@@ -12,6 +12,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 const (
@@ -23,8 +24,8 @@ const (
 	// A leader steps down once a majority has been silent for this long, plus heartbeatTimeout.
 	leaderPatience = time.Second
 
-	// The floor can be an entry that only a dead leader had, and then no candidate can reach it. A node that has been
-	// below its floor for catchUpTimeout with no leader stops Raft, and asks to be vouched for again.
+	// The catch-up point can be an entry that only a dead leader had, and then no candidate can reach it. A node that has been
+	// below its catch-up point for catchUpTimeout with no leader stops Raft, and asks to be vouched for again.
 	catchUpTimeout = 4 * time.Second
 	watchEvery     = 100 * time.Millisecond
 
@@ -40,16 +41,16 @@ type replica struct {
 	// ready is closed once raft is set.
 	ready chan struct{}
 
-	// The node may have voted in any term up to bootTerm, and acknowledged any entry up to floor.
-	bootTerm uint64
-	floor    position
-	caughtUp atomic.Bool // the log has reached floor at some time during this run
+	// The node may have voted in any term up to bootTerm, and acknowledged any entry up to catchUpTo.
+	bootTerm  uint64
+	catchUpTo position
+	caughtUp  atomic.Bool // the log has reached catchUpTo at some time during this run
 
 	abstainsUntil atomic.Pointer[time.Time] // until when it does not stand for election: see RemoveVoter
 
 	inbox     chan raft.RPC
-	appending ctxMutex // held from checking a leader's entries until Raft has handled them
-	lastAck   sync.Map // by name: when that peer last acknowledged this node as leader or voted for it
+	appending wait.Mutex // held from checking a leader's entries until Raft has handled them
+	lastAck   sync.Map   // by name: when that peer last acknowledged this node as leader or voted for it
 	term      atomic.Pointer[Term]
 	tasks     sync.WaitGroup
 }
@@ -58,8 +59,8 @@ func (n *Node) startReplica(v bootDecision) (*replica, error) {
 	if err := n.disk.raiseTerm(n.ctx, max(v.term, genesis.term)); err != nil {
 		return nil, err
 	}
-	r := &replica{resources: n.resources, bootTerm: n.disk.term.Load(), floor: v.floor, ready: make(chan struct{}),
-		inbox: make(chan raft.RPC, 1), appending: newCtxMutex()}
+	r := &replica{resources: n.resources, bootTerm: n.disk.term.Load(), catchUpTo: v.catchUpTo, ready: make(chan struct{}),
+		inbox: make(chan raft.RPC, 1), appending: wait.NewMutex()}
 	r.ctx, r.end = context.WithCancelCause(n.ctx)
 	store := raftDisk{n.disk, r}
 	var err error
@@ -125,7 +126,7 @@ func (r *replica) watch() error {
 		if !r.behind() || r.leader() != "" {
 			lastProgress = time.Now()
 		} else if time.Since(lastProgress) > catchUpTimeout {
-			return fmt.Errorf("no leader has brought this controller up to %v", r.floor)
+			return fmt.Errorf("no leader has brought this controller up to %v", r.catchUpTo)
 		}
 	}
 }
@@ -147,9 +148,9 @@ func (r *replica) leader() string {
 	return string(id)
 }
 
-// behind reports whether the log has yet to reach the floor.
+// behind reports whether the log has yet to reach the catch-up point.
 func (r *replica) behind() bool {
-	if !r.caughtUp.Load() && !r.disk.last().below(r.floor) {
+	if !r.caughtUp.Load() && !r.disk.last().below(r.catchUpTo) {
 		r.caughtUp.Store(true)
 	}
 	return !r.caughtUp.Load()

@@ -15,8 +15,10 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
+	"github.com/fleetwave/fleetwave/internal/transport/witness"
 )
 
 const (
@@ -51,7 +53,7 @@ type box struct {
 type life struct {
 	power context.Context
 	end   func(powerCut bool)
-	serve func(c conn, protocol string)
+	serve func(c guardcall.Conn, protocol string)
 	node  *Node
 	fsm   *words
 	term  *Term
@@ -163,13 +165,13 @@ func (b *box) boot() *life {
 		time.AfterFunc(ample/2, cutPower)
 	}
 	if b.id.Authority() == nil {
-		witness := newWitness(b.id, log, disk.read().testimony, func(t *api.Testimony) error {
+		store := witness.New(b.id, log, disk.read().testimony, func(t *api.Testimony) error {
 			return disk.write(func(i *image) { i.testimony = t })
 		})
-		l.serve = func(c conn, _ string) { witness.serve(running, c) }
+		l.serve = func(c guardcall.Conn, _ string) { store.ServeConn(running, c) }
 		return l
 	}
-	dial := func(ctx context.Context, to *api.Node, protocol string) (conn, error) {
+	dial := func(ctx context.Context, to *api.Node, protocol string) (guardcall.Conn, error) {
 		there, back := route{b.name, to.Name, protocol}, route{to.Name, b.name, protocol}
 		for _, r := range []route{there, back, there, back} {
 			if !wait.Sleep(ctx, w.net.delay(r)) || !w.net.open(ctx, r) {

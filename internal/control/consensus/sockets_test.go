@@ -15,6 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
+	"github.com/fleetwave/fleetwave/internal/transport/witness"
 )
 
 // realNode is a controller or a store, on a real port and in a real folder.
@@ -34,7 +35,7 @@ func (n *realNode) start(t *testing.T, terms chan<- leading) {
 	done := make(chan struct{})
 	n.stop = func() { cancel(); <-done; server.Close() }
 	if n.id.Node().Role == api.Role_ROLE_STORE {
-		w, listener := must(OpenWitness(n.id, n.dir, log)), server.Stream(wire.Guard, api.Role_ROLE_CONTROLLER)
+		w, listener := must(witness.Open(n.id, n.dir, log)), server.Stream(wire.Guard, api.Role_ROLE_CONTROLLER)
 		go func() { w.Serve(ctx, listener); close(done) }()
 		return
 	}

@@ -48,7 +48,7 @@ type Term struct {
 	ctx      context.Context
 	end      context.CancelCauseFunc
 	slots    chan struct{}
-	changing ctxMutex // held during a change of membership
+	changing wait.Mutex // held during a change of membership
 
 	mu         sync.Mutex
 	lastSerial uint64
@@ -70,7 +70,7 @@ type round struct {
 
 // lead begins a Term, and delivers it once its barrier has been applied.
 func (r *replica) lead(number uint64) {
-	t := &Term{Number: number, r: r, slots: make(chan struct{}, maxProposals), changing: newCtxMutex(),
+	t := &Term{Number: number, r: r, slots: make(chan struct{}, maxProposals), changing: wait.NewMutex(),
 		proposals:  map[uint64]chan outcome{},
 		durability: durability{held: map[string]uint64{}, marked: map[string]uint64{}, changed: make(chan struct{})}}
 	t.ctx, t.end = context.WithCancelCause(r.ctx)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 )
 
 // The times in these tests are virtual, so a busy machine cannot change them.
@@ -55,7 +56,7 @@ func TestADeposedLeaderIsNotConfirmed(t *testing.T) {
 		"replies to earlier heartbeats arrive late": func(w *world, a, _ *box) {
 			w.net.change(func() {
 				w.net.oneWay = func(_, to string) time.Duration {
-					return map[bool]time.Duration{false: roundTrip / 2, true: maxSilence - 2*roundTrip}[to == a.name]
+					return map[bool]time.Duration{false: roundTrip / 2, true: guardcall.MaxSilence - 2*roundTrip}[to == a.name]
 				}
 			})
 			time.Sleep(time.Second)
@@ -312,7 +313,7 @@ func TestTheLogStaysShortAndASnapshotBringsAControllerBack(t *testing.T) {
 		a, b, _, _, _ := w.cast()
 		w.powerCut(b)
 		for i := range 500 {
-			a.order(fmt.Sprint(i, strings.Repeat(".", partBytes/100)))
+			a.order(fmt.Sprint(i, strings.Repeat(".", guardcall.PartBytes/100)))
 		}
 		time.Sleep(ample)
 		if kept := len(a.disk.read().entries); kept > 70 {

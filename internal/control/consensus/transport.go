@@ -13,6 +13,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -44,13 +45,13 @@ func decodeRequest(body []byte) (req request, err error) {
 }
 
 // send starts a call. Every outgoing Raft request passes through it.
-func (r *replica) send(ctx context.Context, to raft.ServerID, protocol string, req request) (*pendingCall, error) {
+func (r *replica) send(ctx context.Context, to raft.ServerID, protocol string, req request) (*guardcall.PendingCall, error) {
 	// While the disk cannot be written, Raft's main loop is blocked. Its heartbeats must stop too, or the followers
 	// would never elect another leader.
 	if err := errors.Join(r.disk.writeError(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	return r.link(string(to), protocol).start(ctx, &api.GuardCall{Raft: encode(req)})
+	return r.link(string(to), protocol).Start(ctx, &api.GuardCall{Raft: encode(req)})
 }
 
 func (r *replica) ask(ctx context.Context, to raft.ServerID, protocol string, req request, resp any) error {
@@ -58,7 +59,7 @@ func (r *replica) ask(ctx context.Context, to raft.ServerID, protocol string, re
 	if err != nil {
 		return err
 	}
-	reply, err := f.wait(ctx)
+	reply, err := f.Wait(ctx)
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,7 @@ func (r *replica) sendHeartbeat(ctx context.Context, to string, term uint64) (ba
 	if err != nil {
 		return false, 0
 	}
-	reply, err := f.wait(ctx)
+	reply, err := f.Wait(ctx)
 	var resp raft.AppendEntriesResponse
 	if err != nil || decode(reply.Raft, &resp) != nil || !resp.Success {
 		return false, 0
@@ -152,7 +153,7 @@ func (r *replica) askUntilAnswered(to raft.ServerID, term uint64, req request, r
 				return err
 			}
 			// Probe before retrying, because the request may be a large snapshot.
-			reply, _ := r.link(string(to), wire.Guard).call(r.ctx, &api.GuardCall{Probe: true})
+			reply, _ := r.link(string(to), wire.Guard).Call(r.ctx, &api.GuardCall{Probe: true})
 			ready = reply.GetStanding().GetRunning() && !reply.GetStanding().GetStuck()
 		}
 	}
@@ -185,7 +186,7 @@ type pipeline struct {
 }
 
 type appendFuture struct {
-	pendingCall *pendingCall
+	pendingCall *guardcall.PendingCall
 	start       time.Time
 	req         *raft.AppendEntriesRequest
 	resp        *raft.AppendEntriesResponse
@@ -222,7 +223,7 @@ func (p *pipeline) collect() {
 		if !ok {
 			return
 		}
-		reply, err := f.pendingCall.wait(p.ctx)
+		reply, err := f.pendingCall.Wait(p.ctx)
 		if err != nil || decode(reply.Raft, f.resp) != nil {
 			return
 		}

@@ -31,7 +31,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
-	"github.com/fleetwave/fleetwave/internal/control/consensus"
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/distribution/transfer"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -42,6 +41,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/rights"
 	"github.com/fleetwave/fleetwave/internal/transport/uplink"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
+	"github.com/fleetwave/fleetwave/internal/transport/witness"
 )
 
 // Config is how a store is run.
@@ -123,7 +123,7 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 	if err != nil {
 		return fmt.Errorf("opening the build logs: %w", err)
 	}
-	witness, err := consensus.OpenWitness(s.id, filepath.Join(cfg.DataDir, "witness"), s.log)
+	marks, err := witness.Open(s.id, filepath.Join(cfg.DataDir, "witness"), s.log)
 	if err != nil {
 		return err
 	}
@@ -141,7 +141,7 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 	s.running.Go(s.emptyTrash)
 	s.running.Go(func() { s.findRemoteBuilds(ctx) })
 	s.running.Go(func() { stop(s.swarm.Run(ctx)) })
-	s.running.Go(func() { witness.Serve(ctx, server.Stream(wire.Guard, api.Role_ROLE_CONTROLLER)) })
+	s.running.Go(func() { marks.Serve(ctx, server.Stream(wire.Guard, api.Role_ROLE_CONTROLLER)) })
 	s.running.Go(func() { s.watchSwarm(ctx) })
 	s.running.Go(func() { s.acceptPublishers(ctx, uploads, s.serveUpload) })
 	s.running.Go(func() { s.acceptPublishers(ctx, downloads, s.serveDownload) })

@@ -196,8 +196,8 @@ var Bugs = []Bug{
 	{
 		Name: "drop-the-boot-guard", Promise: "P10", What: "a controller trusts its own disk",
 		Edits: []Edit{{
-			"internal/control/consensus/boot.go", "\tif v.floor.below(markOf(mark)) {",
-			"\tif genesis.below(v.floor) {\nreturn bootDecision{by: byEveryPeer, term: term}\n}\nif v.floor.below(markOf(mark)) {",
+			"internal/control/consensus/boot.go", "\tif v.catchUpTo.below(markOf(mark)) {",
+			"\tif genesis.below(v.catchUpTo) {\nreturn bootDecision{by: byEveryPeer, term: term}\n}\nif v.catchUpTo.below(markOf(mark)) {",
 		}},
 		Check: scenario("bare-majority"),
 	},

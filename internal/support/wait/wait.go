@@ -104,3 +104,20 @@ func (s *Signal) Fire() {
 		s.waiting = nil
 	}
 }
+
+// A Mutex is a lock whose waiters can give up. It is for locks that are held across disk writes, which can hang.
+type Mutex chan struct{}
+
+// NewMutex returns a Mutex that is not held.
+func NewMutex() Mutex { return make(Mutex, 1) }
+
+// Lock takes the lock, or returns the context's error if that ends first.
+func (m Mutex) Lock(ctx context.Context) error {
+	if !Send(ctx, m, struct{}{}) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// Unlock releases the lock.
+func (m Mutex) Unlock() { <-m }

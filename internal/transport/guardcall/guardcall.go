@@ -1,9 +1,12 @@
-package consensus
+// Package guardcall carries the calls that a controller makes to other controllers and to witnesses. Its connections are kept
+// open in advance, and pass the member list along.
+package guardcall
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,52 +16,59 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 const (
 	// Keep-alives hold connections open, so that an election never waits for a handshake or discovers a dead
 	// connection.
 	keepAliveEvery = 500 * time.Millisecond
-	maxSilence     = 3 * time.Second
-	retryEvery     = 100 * time.Millisecond
-	maxRedialWait  = 400 * time.Millisecond
+	// MaxSilence is how long a caller waits for any message before it drops the connection.
+	MaxSilence    = 3 * time.Second
+	minRedialWait = 100 * time.Millisecond
+	maxRedialWait = 400 * time.Millisecond
 
-	// A large call is sent in parts that are acknowledged one by one, so that a slow link is not mistaken for a dead
-	// one.
-	partBytes     = 64 << 10
+	// MaxBodyBytes is the most that one call can carry.
+	MaxBodyBytes = 1 << 30
+	// PartBytes is the size of the parts of a large call. They are acknowledged one by one, so that a slow link is not
+	// mistaken for a dead one.
+	PartBytes     = 64 << 10
 	maxFrameBytes = 16 << 20 // a part and a member list
-	maxCallBytes  = MaxStateBytes + partBytes
+	maxCallBytes  = MaxBodyBytes + PartBytes
 	maxOpenCalls  = 256
 )
 
-// A conn is the part of wire.Conn that is needed here. Send is safe for concurrent use.
-type conn interface {
+// A Conn is the part of wire.Conn that is needed here. Send is safe for concurrent use.
+type Conn interface {
 	Send(proto.Message) error
 	Receive(m proto.Message, maxBytes int) error
 	Close() error
 }
 
-type dialer func(ctx context.Context, to *api.Node, protocol string) (conn, error)
+// A Dialer opens a connection to a server.
+type Dialer func(ctx context.Context, to *api.Node, protocol string) (Conn, error)
 
 var errNotConnected = errors.New("not connected")
 
-// A link keeps a connection to one server, and makes calls on it. While there is none, calls fail at once.
-type link struct {
-	to      *api.Node
-	stop    context.CancelFunc
+// A Client keeps a connection to one server, and makes calls on it. While there is none, calls fail at once.
+type Client struct {
+	To *api.Node
+	// Stop cancels the context of Keep.
+	Stop    context.CancelFunc
 	session atomic.Pointer[session]
 }
 
-func (l *link) keep(ctx context.Context, id *identity.Identity, dial dialer, protocol string) {
-	for pause := retryEvery; ; pause = min(2*pause, maxRedialWait) {
-		dialing, cancel := context.WithTimeout(ctx, maxSilence)
-		c, err := dial(dialing, l.to, protocol)
+// Keep connects, and connects again whenever it must, until the context ends.
+func (client *Client) Keep(ctx context.Context, id *identity.Identity, dial Dialer, protocol string) {
+	for pause := minRedialWait; ; pause = min(2*pause, maxRedialWait) {
+		dialing, cancel := context.WithTimeout(ctx, MaxSilence)
+		c, err := dial(dialing, client.To, protocol)
 		cancel()
 		if err == nil {
 			s := newSession(ctx, c, id)
-			l.session.Store(s)
+			client.session.Store(s)
 			s.run()
-			l.session.Store(nil)
+			client.session.Store(nil)
 		}
 		if !wait.Sleep(ctx, pause) {
 			return
@@ -66,16 +76,16 @@ func (l *link) keep(ctx context.Context, id *identity.Identity, dial dialer, pro
 	}
 }
 
-// start queues a call. Calls arrive in the order in which they were queued.
-func (l *link) start(ctx context.Context, call *api.GuardCall) (*pendingCall, error) {
-	if l == nil {
+// Start queues a call. Calls arrive in the order in which they were queued.
+func (client *Client) Start(ctx context.Context, call *api.GuardCall) (*PendingCall, error) {
+	if client == nil {
 		return nil, errors.New("not in the member list")
 	}
-	s := l.session.Load()
+	s := client.session.Load()
 	if s == nil {
 		return nil, errNotConnected
 	}
-	f := &pendingCall{session: s, id: s.lastID.Add(1), call: call, reply: make(chan *api.GuardReply, 1)}
+	f := &PendingCall{session: s, id: s.lastID.Add(1), call: call, reply: make(chan *api.GuardReply, 1)}
 	select {
 	case s.queue <- f:
 		return f, nil
@@ -86,23 +96,25 @@ func (l *link) start(ctx context.Context, call *api.GuardCall) (*pendingCall, er
 	}
 }
 
-func (l *link) call(ctx context.Context, call *api.GuardCall) (*api.GuardReply, error) {
-	f, err := l.start(ctx, call)
+// Call makes a call, and waits for its reply.
+func (client *Client) Call(ctx context.Context, call *api.GuardCall) (*api.GuardReply, error) {
+	f, err := client.Start(ctx, call)
 	if err != nil {
 		return nil, err
 	}
-	return f.wait(ctx)
+	return f.Wait(ctx)
 }
 
-// A pendingCall is a call that awaits its reply.
-type pendingCall struct {
+// A PendingCall is a call that awaits its reply.
+type PendingCall struct {
 	session *session
 	id      uint64
 	call    *api.GuardCall
 	reply   chan *api.GuardReply
 }
 
-func (f *pendingCall) wait(ctx context.Context) (*api.GuardReply, error) {
+// Wait returns the reply. It fails if the connection or the context ends first.
+func (f *PendingCall) Wait(ctx context.Context) (*api.GuardReply, error) {
 	select {
 	case reply := <-f.reply:
 		if reply.Error != "" {
@@ -120,15 +132,15 @@ func (f *pendingCall) wait(ctx context.Context) (*api.GuardReply, error) {
 type session struct {
 	ctx     context.Context
 	end     context.CancelFunc
-	conn    conn
+	conn    Conn
 	gossip  gossip
 	lastID  atomic.Uint64
-	queue   chan *pendingCall
+	queue   chan *PendingCall
 	pending sync.Map // by id, until the reply arrives; the server answers every call, even when it is busy
 }
 
-func newSession(ctx context.Context, c conn, id *identity.Identity) *session {
-	s := &session{conn: c, gossip: gossip{id: id}, queue: make(chan *pendingCall, maxOpenCalls)}
+func newSession(ctx context.Context, c Conn, id *identity.Identity) *session {
+	s := &session{conn: c, gossip: gossip{id: id}, queue: make(chan *PendingCall, maxOpenCalls)}
 	s.ctx, s.end = context.WithCancel(ctx)
 	return s
 }
@@ -137,17 +149,17 @@ func (s *session) run() {
 	context.AfterFunc(s.ctx, func() { s.conn.Close() })
 	defer s.end()
 	go s.write()
-	watchdog := time.AfterFunc(maxSilence, s.end)
+	watchdog := time.AfterFunc(MaxSilence, s.end)
 	defer watchdog.Stop()
 	for {
 		reply := new(api.GuardReply)
 		if s.conn.Receive(reply, maxFrameBytes) != nil {
 			return
 		}
-		watchdog.Reset(maxSilence)
+		watchdog.Reset(MaxSilence)
 		s.gossip.receive(reply.MemberListVersion, reply.MemberList)
 		if f, ok := s.pending.LoadAndDelete(reply.Id); ok {
-			f.(*pendingCall).reply <- reply
+			f.(*PendingCall).reply <- reply
 		}
 	}
 }
@@ -172,8 +184,8 @@ func (s *session) write() {
 // send writes a call, in parts if it is large. It does not modify the call, which may be going to several servers.
 func (s *session) send(id uint64, call *api.GuardCall) error {
 	body := call.Raft
-	for ; len(body) > partBytes; body = body[partBytes:] {
-		if err := s.conn.Send(&api.GuardCall{Raft: body[:partBytes]}); err != nil {
+	for ; len(body) > PartBytes; body = body[PartBytes:] {
+		if err := s.conn.Send(&api.GuardCall{Raft: body[:PartBytes]}); err != nil {
 			return err
 		}
 	}
@@ -204,13 +216,14 @@ func (g *gossip) receive(version uint64, memberList *api.Signed) {
 	g.theirs.Store(max(g.theirs.Load(), version+1))
 }
 
-type handler func(context.Context, *api.GuardCall) (*api.GuardReply, error)
+// A Handler answers one call.
+type Handler func(context.Context, *api.GuardCall) (*api.GuardReply, error)
 
-// serve answers the calls on a connection until it ends. Keep-alives never wait for a handler.
-func serve(ctx context.Context, c conn, id *identity.Identity, inOrder bool, handle handler) {
+// Serve answers the calls on a connection until it ends. Keep-alives never wait for a handler.
+func Serve(ctx context.Context, c Conn, id *identity.Identity, inOrder bool, handle Handler) {
 	ctx, end := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { c.Close() })
-	watchdog := time.AfterFunc(2*maxSilence, end)
+	watchdog := time.AfterFunc(2*MaxSilence, end)
 	defer watchdog.Stop()
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
@@ -235,7 +248,7 @@ func serve(ctx context.Context, c conn, id *identity.Identity, inOrder bool, han
 		if c.Receive(call, maxFrameBytes) != nil || len(body)+len(call.Raft) > maxCallBytes {
 			return
 		}
-		watchdog.Reset(2 * maxSilence)
+		watchdog.Reset(2 * MaxSilence)
 		gossip.receive(call.MemberListVersion, call.MemberList)
 		body = append(body, call.Raft...)
 		if call.Id == 0 {
@@ -259,5 +272,19 @@ func serve(ctx context.Context, c conn, id *identity.Identity, inOrder bool, han
 			reply, err := handle(ctx, call)
 			send(call.Id, reply, err)
 		})
+	}
+}
+
+// Accept serves a wire.Listener's connections, and returns once the context has ended and they all have.
+func Accept(ctx context.Context, listener net.Listener, serve func(Conn)) {
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	var served sync.WaitGroup
+	defer served.Wait()
+	for {
+		c, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		served.Go(func() { serve(c.(*wire.Conn)) })
 	}
 }

@@ -1,7 +1,10 @@
-package consensus
+// Package witness is the part of a store that remembers how far the controllers' log has got. Package consensus says why
+// that is needed, and what marks and fences are.
+package witness
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -18,6 +21,9 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+	"github.com/fleetwave/fleetwave/internal/support/checksum"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -37,44 +43,45 @@ type Witness struct {
 	log  *slog.Logger
 	save func(*api.Testimony) error
 
-	mu    ctxMutex       // guards kept and state
+	mu    wait.Mutex     // guards kept and state
 	kept  *api.Testimony // the signed mark and fence, as saved on disk
-	state testimony      // the same, parsed
+	state Testimony      // the same, parsed
 }
 
-// A testimony is what a witness knows of the log: the leader's latest mark, and the term below which it refuses marks.
-// It is an api.Testimony whose signatures have been checked. The package comment defines these words.
-type testimony struct {
-	mark  *api.Mark // nil if the witness is new or has lost its disk
-	fence uint64    // marks from earlier terms are refused
-	nonce []byte    // a witness with no mark accepts one only with this random value, which proves that the mark is recent
+// A Testimony is what a witness knows of the log: the leader's latest mark, and the term below which it refuses marks.
+// It is an api.Testimony whose signatures have been checked.
+type Testimony struct {
+	Mark  *api.Mark // nil if the witness is new or has lost its disk
+	Fence uint64    // marks from earlier terms are refused
+	Nonce []byte    // a witness with no mark accepts one only with this random value, which proves that the mark is recent
 }
 
-func verifyTestimony(id *identity.Identity, t *api.Testimony) (testimony, error) {
+// Verify checks the signatures in what a witness has said.
+func Verify(id *identity.Identity, t *api.Testimony) (Testimony, error) {
 	if t == nil {
-		return testimony{}, errors.New("no testimony")
+		return Testimony{}, errors.New("no testimony")
 	}
-	state, fence := testimony{nonce: t.Nonce}, new(api.Mark)
+	state, fence := Testimony{Nonce: t.Nonce}, new(api.Mark)
 	if t.Fence != nil {
 		if err := id.Recall(t.Fence, fence); err != nil {
-			return testimony{}, err
+			return Testimony{}, err
 		}
 	}
 	if t.Mark != nil {
-		state.mark = new(api.Mark)
-		if err := id.Recall(t.Mark, state.mark); err != nil {
-			return testimony{}, err
+		state.Mark = new(api.Mark)
+		if err := id.Recall(t.Mark, state.Mark); err != nil {
+			return Testimony{}, err
 		}
-		if state.mark.Index == 0 {
-			return testimony{}, errors.New("a fence was passed off as a mark")
+		if state.Mark.Index == 0 {
+			return Testimony{}, errors.New("a fence was passed off as a mark")
 		}
 	}
-	state.fence = max(fence.Term, state.mark.GetTerm())
+	state.Fence = max(fence.Term, state.Mark.GetTerm())
 	return state, nil
 }
 
-// OpenWitness loads a witness's state from a local folder. If there is none, the witness starts with no mark.
-func OpenWitness(id *identity.Identity, dir string, log *slog.Logger) (*Witness, error) {
+// Open loads a witness's state from a local folder. If there is none, the witness starts with no mark.
+func Open(id *identity.Identity, dir string, log *slog.Logger) (*Witness, error) {
 	if log == nil {
 		log = slog.Default()
 	}
@@ -83,31 +90,35 @@ func OpenWitness(id *identity.Identity, dir string, log *slog.Logger) (*Witness,
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("reading the witness's mark: %w", err)
 	}
-	return newWitness(id, log, parseSlots(slots), func(t *api.Testimony) error { return writeSlots(path, t) }), nil
+	return New(id, log, parseSlots(slots), func(t *api.Testimony) error { return writeSlots(path, t) }), nil
 }
 
-func newWitness(id *identity.Identity, log *slog.Logger, kept *api.Testimony, save func(*api.Testimony) error) *Witness {
-	state, err := verifyTestimony(id, kept)
+// New returns a witness that begins with the state kept, and calls save before each change takes effect.
+func New(id *identity.Identity, log *slog.Logger, kept *api.Testimony, save func(*api.Testimony) error) *Witness {
+	state, err := Verify(id, kept)
 	if err != nil {
 		kept = new(api.Testimony)
 	}
-	state.nonce = make([]byte, fleet.NonceBytes)
-	rand.Read(state.nonce)
-	return &Witness{id: id, log: log, save: save, mu: newCtxMutex(), kept: kept, state: state}
+	state.Nonce = make([]byte, fleet.NonceBytes)
+	rand.Read(state.Nonce)
+	return &Witness{id: id, log: log, save: save, mu: wait.NewMutex(), kept: kept, state: state}
 }
 
 // Serve answers on a wire.Listener for wire.Guard until the context ends. The listener should admit controllers only.
 func (w *Witness) Serve(ctx context.Context, listener net.Listener) {
-	accept(ctx, listener, func(c conn) { w.serve(ctx, c) })
+	guardcall.Accept(ctx, listener, func(c guardcall.Conn) { w.ServeConn(ctx, c) })
 }
 
-func (w *Witness) serve(ctx context.Context, c conn) { serve(ctx, c, w.id, false, w.answer) }
+// ServeConn answers on one connection until it ends.
+func (w *Witness) ServeConn(ctx context.Context, c guardcall.Conn) {
+	guardcall.Serve(ctx, c, w.id, false, w.answer)
+}
 
 func (w *Witness) answer(ctx context.Context, call *api.GuardCall) (*api.GuardReply, error) {
-	if err := w.mu.lock(ctx); err != nil {
+	if err := w.mu.Lock(ctx); err != nil {
 		return nil, err
 	}
-	defer w.mu.unlock()
+	defer w.mu.Unlock()
 	if call.Mark != nil {
 		if err := w.record(call.Mark, call.Nonce); err != nil {
 			return nil, err
@@ -115,7 +126,7 @@ func (w *Witness) answer(ctx context.Context, call *api.GuardCall) (*api.GuardRe
 	}
 	t := &api.Testimony{Mark: w.kept.Mark, Fence: w.kept.Fence}
 	if t.Mark == nil {
-		t.Nonce = w.state.nonce
+		t.Nonce = w.state.Nonce
 	}
 	return &api.GuardReply{Testimony: t}, nil
 }
@@ -127,12 +138,13 @@ func (w *Witness) record(signed *api.Signed, nonce []byte) error {
 		return err
 	}
 	kept, state := &api.Testimony{Mark: w.kept.Mark, Fence: w.kept.Fence}, w.state
-	if mark.Term > state.fence {
-		kept.Fence, state.fence = signed, mark.Term
+	if mark.Term > state.Fence {
+		kept.Fence, state.Fence = signed, mark.Term
 	}
-	believed := state.mark != nil || bytes.Equal(nonce, state.nonce)
-	if believed && mark.Index > 0 && mark.Term == state.fence && !markOf(mark).below(markOf(state.mark)) {
-		kept.Mark, state.mark = signed, mark
+	believed := state.Mark != nil || bytes.Equal(nonce, state.Nonce)
+	older := cmp.Or(cmp.Compare(mark.Term, state.Mark.GetTerm()), cmp.Compare(mark.Index, state.Mark.GetIndex())) < 0
+	if believed && mark.Index > 0 && mark.Term == state.Fence && !older {
+		kept.Mark, state.Mark = signed, mark
 	}
 	if proto.Equal(kept, w.kept) {
 		return nil
@@ -140,8 +152,8 @@ func (w *Witness) record(signed *api.Signed, nonce []byte) error {
 	if err := w.save(kept); err != nil {
 		return fmt.Errorf("writing the witness's mark: %w", err)
 	}
-	if w.state.mark == nil && state.mark != nil {
-		w.log.Info("a leader has marked this store, which can now vouch for controllers", "mark", markOf(mark).String())
+	if w.state.Mark == nil && state.Mark != nil {
+		w.log.Info("a leader has marked this store, which can now vouch for controllers", "mark", fmt.Sprintf("entry %d of term %d", mark.Index, mark.Term))
 	}
 	w.kept, w.state = kept, state
 	return nil
@@ -154,7 +166,7 @@ func writeSlots(path string, t *api.Testimony) error {
 	if err != nil {
 		return err
 	}
-	body = withChecksum(body)
+	body = checksum.Append(body)
 	slot := append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...)
 	if len(slot) > slotBytes {
 		return fmt.Errorf("it has %d bytes, and the limit is %d", len(slot), slotBytes)
@@ -186,7 +198,7 @@ func parseSlots(slots []byte) *api.Testimony {
 	for ; len(slots) > 4; slots = slots[min(slotBytes, len(slots)):] {
 		if size := int(binary.BigEndian.Uint32(slots)); size <= len(slots)-4 {
 			t := new(api.Testimony)
-			if body, err := checked(slots[4 : 4+size]); err == nil && proto.Unmarshal(body, t) == nil && len(body) > 0 {
+			if body, ok := checksum.Strip(slots[4 : 4+size]); ok && proto.Unmarshal(body, t) == nil && len(body) > 0 {
 				return t
 			}
 		}
