@@ -26,7 +26,7 @@ ask() {
 expect() {
 	local host answer
 	printf '\nAsking the program on every host:\n'
-	for host in $(fleetwave hosts | awk 'NR > 1 { print $1 }'); do
+	for host in $(fleetwave hosts | awk 'NR > 1 && /^[^ ]/ { print $1 }'); do
 		answer=$(ask "$host")
 		echo "  $answer"
 		[ "$answer" = "$1 from $host" ]

@@ -39,15 +39,7 @@ func (a *app) hostsCommand() *cobra.Command {
 				}
 				slices.SortFunc(list.Hosts,
 					func(a, b *api.HostStatus) int { return strings.Compare(a.Node.Name, b.Node.Name) })
-				t := newTable("HOST", "REGION", "RACK", "STATE", "SERVICES", "AGENT")
-				for _, h := range list.Hosts {
-					var services []string
-					for _, s := range h.Services {
-						services = append(services, s.Service+": "+describeHostService(h, s))
-					}
-					t.add(h.Node.Name, h.Node.Region, h.Node.Rack, hostState(h), strings.Join(services, "; "), describeVersions(h))
-				}
-				a.printf("%s", t)
+				a.printf("%s", hostsTable(list.Hosts))
 				if int(list.Total) > len(list.Hosts) {
 					a.notef("These are %d of %d. Narrow them with --label, or give --limit 0 for all.",
 						len(list.Hosts), list.Total)
@@ -79,6 +71,20 @@ func (a *app) hostsCommand() *cobra.Command {
 		sub.ValidArgsFunction = a.completeHosts
 	}
 	return c
+}
+
+// hostsTable shows the agents' versions only if there is room. What a host runs, and why it fails, must never be cut.
+func hostsTable(hosts []*api.HostStatus) string {
+	t := newTable("HOST", "REGION", "RACK", "STATE", "SERVICES", "AGENT")
+	for _, h := range hosts {
+		var services []string
+		for _, s := range h.Services {
+			services = append(services, s.Service+": "+describeHostService(h, s))
+		}
+		t.add(h.Node.Name, h.Node.Region, h.Node.Rack, hostState(h), strings.Join(services, "; "), describeVersions(h))
+	}
+	t.dropLastColumnUnlessAllFits()
+	return t.String()
 }
 
 // allHosts pages through up to limit hosts, or all of them if that is zero.

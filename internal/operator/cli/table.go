@@ -48,17 +48,7 @@ func (t *table) String() string { return strings.Join(t.lines(), "\n") }
 // oneLineEach writes a table with headings so that no row is folded. To make room for the last column it leaves out the optional
 // ones, in the order given, and then cuts what is still too long. It ends with where to find the rest, if it cut anything.
 func (t *table) oneLineEach(restIsIn string, optional ...string) string {
-	limit := screenColumns()
-	room := func() int {
-		room := limit
-		for _, width := range t.leadingWidths(math.MaxInt) {
-			room -= width + columnGap
-		}
-		return room
-	}
-	fits := func(room int) bool {
-		return !slices.ContainsFunc(*t, func(row []string) bool { return width(row[len(row)-1]) > room })
-	}
+	room, fits := t.roomForLastColumn, t.lastColumnFits
 	for ; len(optional) > 0 && room() < minProseWidth && !fits(room()); optional = optional[1:] {
 		column := slices.Index((*t)[0], optional[0])
 		for i, row := range *t {
@@ -73,6 +63,30 @@ func (t *table) oneLineEach(restIsIn string, optional ...string) string {
 		row[len(row)-1] = shorten(row[len(row)-1], last)
 	}
 	return t.String() + "\n\nFor the rest of a line, run " + restIsIn + "."
+}
+
+// dropLastColumnUnlessAllFits is for a table whose sentences are in its last column but one, where they would be cut.
+func (t *table) dropLastColumnUnlessAllFits() {
+	room := t.roomForLastColumn()
+	if t.lastColumnFits(room) {
+		return
+	}
+	for i, row := range *t {
+		(*t)[i] = row[:len(row)-1]
+	}
+}
+
+// roomForLastColumn returns how much of the screen's width is left if no other column is cut.
+func (t *table) roomForLastColumn() int {
+	room := screenColumns()
+	for _, width := range t.leadingWidths(math.MaxInt) {
+		room -= width + columnGap
+	}
+	return room
+}
+
+func (t *table) lastColumnFits(room int) bool {
+	return !slices.ContainsFunc(*t, func(row []string) bool { return width(row[len(row)-1]) > room })
 }
 
 func (t *table) lines() (lines []string) {
