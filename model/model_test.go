@@ -49,6 +49,11 @@ var flaws = map[string][]string{
 	"LAST_GRANT_SETS_THE_WAIT":         permits,
 	"HOST_EXTENDS_ITS_OWN_PERMIT":      permits,
 
+	"EXTENDS_WITHOUT_THE_FLAG":       permits,
+	"READS_A_LATER_LEADERS_FLAG":     permits,
+	"TRUSTS_A_FLAG_THAT_MAY_BE_LOST": permits,
+	"CLEARS_THE_FLAG_EARLY":          permits,
+
 	"NO_SEARCH":        cutOff,
 	"IGNORES_THE_HOLD": cutOff,
 	"DEFERS_FOR_EVER":  cutOff,

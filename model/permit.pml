@@ -7,7 +7,8 @@
  * host's clock may miss one in the life of a permit.
  *
  * The release is either a candidate or a good build that is then withdrawn. A permit for a good build may be extended,
- * for a host on a slow link. Anybody may ask for that at any time, so the leader here extends permits as it likes.
+ * for a host on a slow link. Anybody may ask for that at any time, so the leader here extends permits as it likes, once a
+ * flag in the log allows that. A new leader outwaits extended permits only if it finds the flag set, or may have lost it.
  * When a host may do without a permit is in cutoff.pml.
  *
  * Left out: relays, who can only delay or repeat what is signed; and the instant between the host's last look at its
@@ -35,7 +36,7 @@
 
 /* The log. Epoch 0 is what is left if epoch 1, not being durable, is lost. */
 byte committed = 1, elected;
-bool durable, candidate;
+bool durable, candidate, extending, mayHaveLostTheFlag;
 
 /* The network: the goals and the grants that have ever been sent, and the host's present ask, if it has one. */
 byte goals, grants, extendedGrants, nonce;
@@ -45,8 +46,8 @@ byte goal, permitLeft;
 bool clockSlipped;
 
 /* Each leader's memory. */
-byte view[LEADERS], drainLeft[LEADERS], asked[LEADERS];
-bool confirmed[LEADERS], withholding[LEADERS], proposed[LEADERS];
+byte view[LEADERS], drainLeft[LEADERS], extendedLeft[LEADERS], asked[LEADERS];
+bool confirmed[LEADERS], withholding[LEADERS], proposed[LEADERS], allowed[LEADERS];
 
 #ifdef GRANTS_NOT_DURABLE
 #define MAY_SHOW true
@@ -60,6 +61,21 @@ bool confirmed[LEADERS], withholding[LEADERS], proposed[LEADERS];
 #define MAY_EXTEND !candidate
 #endif
 
+/* A deposed leader's controller goes on applying the log, so the flag that it holds may be a later leader's. */
+#if defined(EXTENDS_WITHOUT_THE_FLAG)
+#define FLAG_ALLOWS true
+#elif defined(READS_A_LATER_LEADERS_FLAG)
+#define FLAG_ALLOWS (allowed[me] || elected != me && extending)
+#else
+#define FLAG_ALLOWS allowed[me]
+#endif
+
+#ifdef TRUSTS_A_FLAG_THAT_MAY_BE_LOST
+#define INHERITS extending
+#else
+#define INHERITS (extending || mayHaveLostTheFlag)
+#endif
+
 #ifdef NO_CONFIRM
 #define CONFIRMED true
 #else
@@ -70,10 +86,13 @@ bool confirmed[LEADERS], withholding[LEADERS], proposed[LEADERS];
 proctype leader(byte me) {
 	d_step {
 		elected == me -> view[me] = committed;
+		extending = INHERITS;
+		allowed[me] = extending;
+		extendedLeft[me] = (extending -> EXTENDED_DRAIN : 0);
 #if defined(NEW_LEADER_ASSUMES_NO_EXTENSION)
 		drainLeft[me] = DRAIN
 #elif !defined(NEW_LEADER_ASSUMES_NO_GRANTS)
-		drainLeft[me] = (candidate -> DRAIN : EXTENDED_DRAIN)
+		drainLeft[me] = (candidate || !extending -> DRAIN : EXTENDED_DRAIN)
 #endif
 	}
 	do
@@ -96,9 +115,20 @@ proctype leader(byte me) {
 #endif
 	}
 	:: d_step {
-		MAY_GRANT && MAY_EXTEND -> extendedGrants = extendedGrants | GRANT(asked[me], view[me]);
-		drainLeft[me] = EXTENDED_DRAIN
+		MAY_GRANT && MAY_EXTEND && FLAG_ALLOWS -> extendedGrants = extendedGrants | GRANT(asked[me], view[me]);
+		drainLeft[me] = EXTENDED_DRAIN;
+		extendedLeft[me] = EXTENDED_DRAIN
 	}
+
+	/* The flag is set at any time. To clear it, a leader waits for extended permits to expire, and then stops granting them. */
+	:: d_step { elected == me -> extending = true; allowed[me] = true }
+	:: d_step {
+#ifndef CLEARS_THE_FLAG_EARLY
+		extendedLeft[me] == 0 &&
+#endif
+		allowed[me] -> allowed[me] = false
+	}
+	:: d_step { elected == me && !allowed[me] -> extending = false }
 
 	/* A rollback: stop granting, in memory only; wait; propose; and learn later, or never, that it was committed. */
 	:: d_step { view[me] == 1 -> withholding[me] = true }
@@ -135,6 +165,7 @@ active proctype controllers() {
 	:: d_step { elected < LEADERS - 1 -> elected++ }
 	:: d_step { elected < LEADERS - 1 && proposed[elected] && committed == 1 -> elected++; committed = 2 }
 	:: d_step { elected < LEADERS - 1 && !durable -> elected++; committed = 0 }
+	:: d_step { elected < LEADERS - 1 -> elected++; extending = false; mayHaveLostTheFlag = true }
 	od
 }
 
@@ -169,7 +200,10 @@ active proctype host() {
 }
 
 inline tick() {
-	for (i : 0 .. LEADERS - 1) { drainLeft[i] = (drainLeft[i] > 0 -> drainLeft[i] - 1 : 0) }
+	for (i : 0 .. LEADERS - 1) {
+		drainLeft[i] = (drainLeft[i] > 0 -> drainLeft[i] - 1 : 0);
+		extendedLeft[i] = (extendedLeft[i] > 0 -> extendedLeft[i] - 1 : 0)
+	}
 	i = 0
 }
 

@@ -16,6 +16,9 @@ const keepExtending = 2 * fleet.ExtendedPermitDrain
 type extension struct {
 	// inherited means that an earlier leader's extended permits may have been alive when this term began.
 	inherited bool
+	// allowed is the record as this term has left it. The replicated state will not do: a deposed leader's may already have an
+	// entry of the next leader, which does not outwait what this one grants.
+	allowed bool
 	// The log is to allow them until neededUntil.
 	neededUntil time.Duration
 	// slot is taken while a change of the record is on its way to the log.
@@ -24,20 +27,20 @@ type extension struct {
 
 func newExtension(s *state.State, begin *api.BeginTerm, now time.Duration) *extension {
 	if s.ExtendsPermits() || begin.GetLostEntries() {
-		return &extension{inherited: true, neededUntil: now + keepExtending}
+		return &extension{inherited: true, allowed: true, neededUntil: now + keepExtending}
 	}
 	return &extension{}
 }
 
 // request notes that a host needs an extended permit, and reports whether it may have one yet.
-func (e *extension) request(now time.Duration, s *state.State) bool {
+func (e *extension) request(now time.Duration) bool {
 	e.neededUntil = now + keepExtending
-	return s.ExtendsPermits() && !e.slot.inFlight
+	return e.allowed && !e.slot.inFlight
 }
 
 // step brings the record up to date.
-func (e *extension) step(out *Effects, now *api.Stamp, s *state.State) {
-	if needed := fleet.Millis(now.FleetMs) < e.neededUntil; needed != s.ExtendsPermits() {
+func (e *extension) step(out *Effects, now *api.Stamp) {
+	if needed := fleet.Millis(now.FleetMs) < e.neededUntil; needed != e.allowed {
 		e.slot.propose(out, now, &Proposal{Command: &api.Command{Kind: &api.Command_ExtendPermits{ExtendPermits: needed}}})
 	}
 }

@@ -90,7 +90,7 @@ func (l *Leader) Step(now *api.Stamp) (out Effects) {
 	}
 
 	l.reports.advanceWindow(l.now())
-	l.extension.step(&out, now, l.state)
+	l.extension.step(&out, now)
 	for _, svc := range l.state.Services() {
 		l.service(svc.Name()).step(&out, svc)
 	}
@@ -129,6 +129,9 @@ func (l *Leader) Resolved(p *Proposal, applied bool) {
 	}
 	if applied && p.Command.GetBeginTerm() != nil {
 		l.begun = true
+	}
+	if applied && p.slot == &l.extension.slot {
+		l.extension.allowed = p.Command.GetExtendPermits()
 	}
 }
 

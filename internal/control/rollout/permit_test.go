@@ -81,6 +81,23 @@ func TestNoPermitIsExtendedUnlessTheLogSaysSoAndWillGoOnSayingSo(t *testing.T) {
 	wantOrdinary("while the log is about to forbid them")
 }
 
+// A leader may answer an ask long after its majority was confirmed, when its controller has begun to follow the next leader.
+func TestADeposedLeaderExtendsNoPermitOnItsSuccessorsWord(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{})
+	r.succeed("v1")
+	v2 := r.succeed("v2").Release
+	deposed, goal, askedAt := r.leader, r.goal, r.Time
+	r.elect()
+	r.runFor(3 * step)
+	if r.askExtended(v2); !r.ExtendsPermits() {
+		t.Fatal("the next leader has not allowed extended permits")
+	}
+	late := deposed.Grant(r.Stamp(), &api.AskBatch{Wanted: []*api.Activation{{Service: service, Release: v2.Id, Extended: true}}})
+	if life := fleet.Life(late, goal, fleet.Scope{Release: v2.Id}); life > fleet.PermitLife {
+		t.Errorf("an ask at %v got a permit for %v, which the next leader does not outwait", askedAt, life)
+	}
+}
+
 func TestATermThatHasLostEntriesTellsTheNextToOutwaitExtendedPermits(t *testing.T) {
 	r := newRig(t, 3, &api.Policy{})
 	r.succeed("v1")

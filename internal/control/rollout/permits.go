@@ -77,7 +77,7 @@ func (p *permits) answer(grant *api.Grant, goal *api.Goal, want *api.Activation)
 		askToWait(grant, want.Service)
 	case slices.Contains(p.grantable, scope) && fleet.Life(grant, goal, scope) == 0:
 		extended := want.Extended && fleet.MayExtend(goal, scope)
-		if extended && !p.extension.request(p.now(), p.state) {
+		if extended && !p.extension.request(p.now()) {
 			extended = false
 			askToWait(grant, want.Service)
 		}
