@@ -13,6 +13,7 @@ import (
 // A size is a model with its bounds.
 var (
 	permits   = []string{"permit.pml"}
+	flag      = []string{"permit.pml", "FLAG_CHANGES"}
 	cutOff    = []string{"cutoff.pml"}
 	three     = []string{"guard.pml", "CAMPAIGNS=3", "WIPES=2"}
 	twoStores = []string{"guard.pml", "CAMPAIGNS=2", "STORES=2", "STORE_WIPES=1"}
@@ -49,10 +50,10 @@ var flaws = map[string][]string{
 	"LAST_GRANT_SETS_THE_WAIT":         permits,
 	"HOST_EXTENDS_ITS_OWN_PERMIT":      permits,
 
-	"EXTENDS_WITHOUT_THE_FLAG":       permits,
-	"READS_A_LATER_LEADERS_FLAG":     permits,
-	"TRUSTS_A_FLAG_THAT_MAY_BE_LOST": permits,
-	"CLEARS_THE_FLAG_EARLY":          permits,
+	"EXTENDS_WITHOUT_THE_FLAG":       flag,
+	"READS_A_LATER_LEADERS_FLAG":     flag,
+	"TRUSTS_A_FLAG_THAT_MAY_BE_LOST": flag,
+	"CLEARS_THE_FLAG_EARLY":          flag,
 
 	"NO_SEARCH":        cutOff,
 	"IGNORES_THE_HOLD": cutOff,
@@ -61,7 +62,7 @@ var flaws = map[string][]string{
 
 func TestTheRulesHoldInEveryState(t *testing.T) {
 	t.Parallel()
-	for _, size := range [][]string{permits, cutOff, three, twoStores, five} {
+	for _, size := range [][]string{permits, flag, cutOff, three, twoStores, five} {
 		holds(t, size)
 	}
 }

@@ -9,6 +9,7 @@
  * The release is either a candidate or a good build that is then withdrawn. A permit for a good build may be extended,
  * for a host on a slow link. Anybody may ask for that at any time, so the leader here extends permits as it likes, once a
  * flag in the log allows that. A new leader outwaits extended permits only if it finds the flag set, or may have lost it.
+ * The flag makes nine times as many states, so it is always set unless FLAG_CHANGES is defined, and then the host asks once.
  * When a host may do without a permit is in cutoff.pml.
  *
  * Left out: relays, who can only delay or repeat what is signed; and the instant between the host's last look at its
@@ -17,7 +18,13 @@
  */
 
 #define LEADERS 2 /* as many as controllers() runs */
+#ifdef FLAG_CHANGES
+#define ASKS 1
+#define CLEARS_AFTER EXTENDED_DRAIN
+#else
 #define ASKS 2
+#define CLEARS_AFTER 0
+#endif
 #define LIFE 2
 #define EXTENDED_LIFE 4
 #ifdef NO_MARGIN_FOR_DRIFT
@@ -36,7 +43,7 @@
 
 /* The log. Epoch 0 is what is left if epoch 1, not being durable, is lost. */
 byte committed = 1, elected;
-bool durable, candidate, extending, mayHaveLostTheFlag;
+bool durable, candidate, extending = true, mayHaveLostTheFlag;
 
 /* The network: the goals and the grants that have ever been sent, and the host's present ask, if it has one. */
 byte goals, grants, extendedGrants, nonce;
@@ -88,7 +95,7 @@ proctype leader(byte me) {
 		elected == me -> view[me] = committed;
 		extending = INHERITS;
 		allowed[me] = extending;
-		extendedLeft[me] = (extending -> EXTENDED_DRAIN : 0);
+		extendedLeft[me] = (extending -> CLEARS_AFTER : 0);
 #if defined(NEW_LEADER_ASSUMES_NO_EXTENSION)
 		drainLeft[me] = DRAIN
 #elif !defined(NEW_LEADER_ASSUMES_NO_GRANTS)
@@ -117,9 +124,10 @@ proctype leader(byte me) {
 	:: d_step {
 		MAY_GRANT && MAY_EXTEND && FLAG_ALLOWS -> extendedGrants = extendedGrants | GRANT(asked[me], view[me]);
 		drainLeft[me] = EXTENDED_DRAIN;
-		extendedLeft[me] = EXTENDED_DRAIN
+		extendedLeft[me] = CLEARS_AFTER
 	}
 
+#ifdef FLAG_CHANGES
 	/* The flag is set at any time. To clear it, a leader waits for extended permits to expire, and then stops granting them. */
 	:: d_step { elected == me -> extending = true; allowed[me] = true }
 	:: d_step {
@@ -129,6 +137,7 @@ proctype leader(byte me) {
 		allowed[me] -> allowed[me] = false
 	}
 	:: d_step { elected == me && !allowed[me] -> extending = false }
+#endif
 
 	/* A rollback: stop granting, in memory only; wait; propose; and learn later, or never, that it was committed. */
 	:: d_step { view[me] == 1 -> withholding[me] = true }
@@ -165,7 +174,9 @@ active proctype controllers() {
 	:: d_step { elected < LEADERS - 1 -> elected++ }
 	:: d_step { elected < LEADERS - 1 && proposed[elected] && committed == 1 -> elected++; committed = 2 }
 	:: d_step { elected < LEADERS - 1 && !durable -> elected++; committed = 0 }
+#ifdef FLAG_CHANGES
 	:: d_step { elected < LEADERS - 1 -> elected++; extending = false; mayHaveLostTheFlag = true }
+#endif
 	od
 }
 
