@@ -48,6 +48,20 @@ func approve(build string) *api.Command {
 	return &api.Command{By: "ann", Kind: &api.Command_Approve{Approve: &api.ApproveRequest{Build: BuildID(build)}}}
 }
 
+// A success bears the time at which it was proposed, and hosts are not past their bake until it has been committed.
+func TestASoakCountsFromWhenTheSuccessWasCommitted(t *testing.T) {
+	const soak, commitTakes = 10 * time.Second, 8 * time.Second
+	r := newStagesRig(t, &api.RolloutStage{SoakMs: soak.Milliseconds()}, &api.RolloutStage{})
+	first := r.ship("v2")
+	r.ending(first)
+	r.Time += commitTakes // The leader takes its next step when it hears that the entry has been applied.
+	committed := r.Time
+	r.runUntil("the second stage", func() bool { return r.Svc().Latest() != first })
+	if soaked := r.Time - committed; soaked < soak {
+		t.Errorf("the release soaked for %v", soaked)
+	}
+}
+
 func TestAGateUsesNoDeadlineAndAnApprovalSurvivesAnElection(t *testing.T) {
 	r := newStagesRig(t, &api.RolloutStage{}, &api.RolloutStage{SoakMs: 60_000, Approval: true})
 	r.ship("v2")

@@ -102,6 +102,31 @@ func TestACommitIsBuiltAheadWithoutASuspectAndShipsOnceThatIsReverted(t *testing
 	}
 }
 
+// A build without a suspect may have the bytes of a commit that shipped long ago. A dry run that did not know of that commit would
+// refuse to ship it, and so wait for no permits, although the log accepts the order.
+func TestAShipOfABuildThatEqualsOneBuiltAheadWaitsForPermits(t *testing.T) {
+	l := reverting(t, 10)
+	for i := range 100 {
+		l.Merge(fmt.Sprint("c", i))
+	}
+	l.Built("c99")
+	id := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: l.Svc().CommitByID("c99").Seq}}}).Rollout
+	l.Must(open(id, 0))
+	l.Must(succeed(id, 3))
+	l.Merge("bad", "later")
+	l.FailedOn("builder-a", "bad")
+	l.FailedOn("builder-a", "later")
+	l.BuiltAs("later", "sound")
+
+	opened(l, "overtaken")
+	ship := Start("sound")
+	ship.Service, ship.At = ServiceName, l.Stamp()
+	if l.Revokes(ship) == nil {
+		t.Error("the order waits for no permits")
+	}
+	l.Must(ship)
+}
+
 func TestOnceAFaultHasRecurredOnlyTheNewestAndTheLateAreBuiltWithIt(t *testing.T) {
 	l := reverting(t, 10)
 	l.Merge("parent", "bad", "next", "skipped", "newest")
