@@ -94,39 +94,59 @@ func (s *source) pairsOf(c *commit) (pairs []pair) {
 }
 
 // conviction returns the last failure of a trial that some builds have lost, or nil if they have lost none. P9 asks for a failure,
-// and for two more while the parent, freshly built or started, did not fail. With byAccident, only failures from outside count.
+// and for two more while the parent, freshly built or started, did not fail. So there must be two rounds, one after the other, and on
+// hosts the second must be elsewhere. With byAccident, only failures from outside count.
 func conviction(pairs []pair, byAccident bool) *attempt {
-	for _, attemptsOf := range []func(*build) []*attempt{
-		func(b *build) []*attempt { return b.compiles }, func(b *build) []*attempt { return b.starts },
-	} {
-		var failures, controls []*attempt
-		for _, p := range pairs {
-			failures = union(failures, attemptsOf(p.suspect))
-			if p.parent != nil {
-				controls = union(controls, attemptsOf(p.parent))
-			}
+	compiles := rounds(pairs, byAccident, func(b *build) []*attempt { return b.compiles })
+	starts := rounds(pairs, byAccident, func(b *build) []*attempt { return b.starts })
+	for _, second := range slices.Backward(compiles) {
+		if slices.ContainsFunc(compiles, second.follows) {
+			return second.failure
 		}
-		failures = slices.DeleteFunc(failures, func(a *attempt) bool { return a.failedAt == 0 || byAccident && a.cause == "" })
-		slices.SortFunc(failures, func(a, b *attempt) int { return int(a.failedAt - b.failedAt) })
-		controls = slices.DeleteFunc(controls, func(control *attempt) bool { return !control.outlastsOneOf(failures) })
-		if len(failures) >= 3 && len(controls) >= 2 {
-			return failures[len(failures)-1]
+	}
+	for _, second := range slices.Backward(starts) {
+		if slices.ContainsFunc(starts, func(first round) bool {
+			return second.follows(first) && second.failure.where != first.failure.where && second.control.where != first.control.where
+		}) {
+			return second.failure
 		}
 	}
 	return nil
 }
 
+// A round is a failure of a suspect, and an attempt at its parent that either has not failed or was still well at that time.
+type round struct{ failure, control *attempt }
+
+func (r round) follows(first round) bool {
+	return r.control != first.control && r.failure != first.failure &&
+		min(r.failure.began, r.control.began) >= max(first.failure.failedAt, first.control.began)
+}
+
+// rounds lists all that began after the suspect's first failure, in the order of their failures.
+func rounds(pairs []pair, byAccident bool, attemptsOf func(*build) []*attempt) (found []round) {
+	var failures, controls []*attempt
+	for _, p := range pairs {
+		failures = union(failures, attemptsOf(p.suspect))
+		if p.parent != nil {
+			controls = union(controls, attemptsOf(p.parent))
+		}
+	}
+	failures = slices.DeleteFunc(failures, func(a *attempt) bool { return a.failedAt == 0 || byAccident && a.cause == "" })
+	slices.SortFunc(failures, func(a, b *attempt) int { return int(a.failedAt - b.failedAt) })
+	for _, f := range failures {
+		for _, c := range controls {
+			outlasts := c.failedAt == 0 || c.began <= f.failedAt && f.failedAt < c.failedAt
+			if outlasts && min(f.began, c.began) >= failures[0].failedAt {
+				found = append(found, round{f, c})
+			}
+		}
+	}
+	return found
+}
+
 // union counts an attempt once, although its build may be in several pairs.
 func union(some, more []*attempt) []*attempt {
 	return append(some, slices.DeleteFunc(slices.Clone(more), func(a *attempt) bool { return slices.Contains(some, a) })...)
-}
-
-// outlastsOneOf reports whether an attempt began after the first of some failures, and either has not failed or was still well
-// at a later one.
-func (a *attempt) outlastsOneOf(failures []*attempt) bool {
-	return len(failures) > 0 && a.began >= failures[0].failedAt && slices.ContainsFunc(failures[1:], func(f *attempt) bool {
-		return a.failedAt == 0 || a.began <= f.failedAt && f.failedAt < a.failedAt
-	})
 }
 
 // checkRevert requires that a commit is reverted once, and only when it has lost a trial.

@@ -61,6 +61,9 @@ func (c *checker) checkCanariesBaked(run *api.CanaryRun, hosts *roaring.Bitmap) 
 	bake := fleet.Millis(c.w.spec.Policy.BakeMs)
 	if run.Commit == "" {
 		bake = min(bake, leastProbe)
+		if !slices.ContainsFunc(c.successes, func(s success) bool { return s.build.id == run.Build }) {
+			c.w.violate("P6", "canary run %s passed as a probe of the stable release, but its build has never succeeded", run.Id)
+		}
 	}
 	for _, h := range c.w.hosts {
 		baked := slices.ContainsFunc(c.periods[h], func(s period) bool {

@@ -169,6 +169,11 @@ var Bugs = []Bug{
 		Check: []string{"explore", "--with", "canaries", "--seeds", "20"},
 	},
 	{
+		Name: "keep-the-sides", Promise: "P5", What: "the second round of a trial does not swap the hosts, so one sick host can convict",
+		Edits: []Edit{{"internal/control/state/canaries.go", "other := round.Sides[1-i]", "other := round.Sides[i]"}},
+		Check: []string{"explore", "--with", "canaries", "--seeds", "20"},
+	},
+	{
 		Name: "convict-on-one-build", Promise: "P9", What: "the first round of a trial on builders is enough for a conviction",
 		Edits: []Edit{{"internal/control/state/results.go", "failuresToConvict = 2", "failuresToConvict = 1"}},
 		Check: []string{"explore", "--with", "reverts", "--seeds", "20"},
