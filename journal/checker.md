@@ -56,3 +56,24 @@ kill had to fall inside a request, so the last row says little about that fix. W
 The other was the checker's. A build had been shipped twice and withdrawn once, and the checker took the first success to be
 still the goal. P1 says that undoing a success withdraws the build. The same mistake would have let a host start that build
 again, so the corrected rule is the stricter for P5. It still reports the failed request in that history, and nothing in the others.
+
+## A review of the tests that changed with the judge
+
+Trials, incidents and chains changed many tests at once, and their authors had a reason to want them green. So somebody who wrote none of
+the changes read every change to an existing test, script, transcript, planted bug and rule since 9f67a15, and held it against the promises.
+Most follow from what was changed on purpose: a run may fail on one host because a trial has one on each side, and one builder may convict
+because the control is built beside the suspect. These did not.
+
+| What was weaker | What was done | How it was seen to fail |
+|---|---|---|
+| Two regression tests went with their seeds, when the seeds of `explore` changed their meaning: the soak that ended early, and the dry run that missed a wait for permits. | Each is now a unit test with no seed. | Each fails with its fix taken out. |
+| `explore` no longer asked for two hosts, and took any three failures and two starts of the parent for a trial. | It asks for two rounds, one after the other, and the second on other hosts. | The old rule misses the planted bug `keep-the-sides`, which the new one finds in 4 of 20 seeds. The old one had also excused a sound commit that was named without any trial. |
+| Any run without a commit could pass after 5 s. | Its build must be one that has succeeded. | Not tried. |
+| `ship-a-trial-build` no longer applied to the code. | Brought up to date. | It is caught again. |
+| `explore` let a stop-first host stop a healthy program to restart it, if that had ever failed a check. | Left as it is. The earlier rule, with 5.1 s for an order that is under way, fails in 4 of 200 seeds. | A program that had recovered 36 s before was stopped. |
+
+**The flag for extended permits** was unsafe in one case. A leader answers an ask some time after its majority was confirmed, and read the
+flag from the replicated state then. If it had been deposed in between, that could be its successor's flag, and a successor that found the flag
+clear outwaits no extended permit. A term now goes only by the flag as it found it or has itself changed it. Lost entries, old disks, restores and overrulings are
+safe, because each begins an era whose first leader assumes the flag and sets it. `model/permit.pml` now has the flag, and refutes four ways to misuse it, this one
+included. With two asks the flag makes 10.5 million states of 1.2 million, which hold, but take a minute. So the tests search it with one ask.

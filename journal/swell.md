@@ -117,7 +117,7 @@ hosts, and 6.3 against 3.5 among 400. The controllers' logs showed 5.1 s between
 - *A flag in the log* (chosen). The first request gets an ordinary permit and is told to wait, while the flag is committed. The leader
   clears it after ten seconds without a request. A term that may have lost entries sets it. A new leader waits long only if it is set.
 
-Killing the leader of 120,000 hosts now costs 4.2 s. `model/permit.pml` does not have the flag: it models a fleet in which it is always set.
+Killing the leader of 120,000 hosts now costs 4.2 s. `model/permit.pml` got the flag later, in [a review](checker.md#a-review-of-the-tests-that-changed-with-the-judge) that found a flaw in its use.
 
 **What is left.** Hosts use about 7% more processor time in a rollout than at 11320ea, and relays and the leader about a quarter more. Starting
 all 50 services takes 2 s longer.
