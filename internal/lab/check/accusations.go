@@ -147,7 +147,7 @@ func (r *record) startsOf(service string, programs []string, by moment) (starts 
 }
 
 // accidentsOnCanaries returns the harms by which a sound commit can have lost a trial by some moment, or nil. There must be a first,
-// and then two more in turn, each to a start beside one of the parent that was well at the time.
+// and then two more in turn on different hosts, each to a start beside one of the parent that was well at the time.
 func (r *record) accidentsOnCanaries(m merge, by moment) (harms []excuse) {
 	controls, since := r.startsOf(m.Service, r.programsBefore(m), by), r.began
 	for _, s := range r.startsOf(m.Service, r.programsFor(m), by) {
@@ -166,7 +166,7 @@ func (r *record) accidentsOnCanaries(m merge, by moment) (harms []excuse) {
 			harms, since = append(harms, harm), max(harm.from, controls[i].started)+1
 		}
 	}
-	if len(harms) < 3 {
+	if len(harms) < 3 || distinctHosts(harms[1:]) < 2 {
 		return nil
 	}
 	return harms
@@ -307,5 +307,11 @@ func (r *record) checkRevert(m merge, by moment) {
 	})
 	if len(starts) < 3 || len(controls) < 2 {
 		r.violation("P9", "%v was reverted by %v, after %d starts on canaries and %d fresh ones of its parent", m, by, len(starts), len(controls))
+	} else if onOneHost(starts[1:]) || onOneHost(controls) {
+		r.violation("P9", "%v was reverted by %v, after a trial in which it or its parent stayed on one host", m, by)
 	}
+}
+
+func onOneHost(starts []start) bool {
+	return !slices.ContainsFunc(starts, func(s start) bool { return s.on != starts[0].on })
 }

@@ -90,10 +90,11 @@ func TestACommitIsConvictedOnlyByATrial(t *testing.T) {
 	sound := func() *story {
 		return trialStory().merged(8, history.Merge{Commit: "child", Program: "child", Sound: true})
 	}
+	sides := []string{canary, otherCanary}
 	unlucky := func(rounds ...float64) *story {
 		s := sound().cannotStart(10, "child", canary, otherCanary)
-		for _, t := range rounds {
-			s.runs(t, "good", otherCanary).cannotStart(t+0.5, "child", canary)
+		for i, t := range rounds {
+			s.runs(t, "good", sides[1-i]).cannotStart(t+0.5, "child", sides[i])
 		}
 		return s
 	}
@@ -103,8 +104,8 @@ func TestACommitIsConvictedOnlyByATrial(t *testing.T) {
 	}
 	bad := func(rounds ...float64) *story {
 		s := trialStory().merged(8, history.Merge{Commit: "bad", Program: "bad", Bad: true}).logs(10, history.Started, "bad", canary)
-		for _, t := range rounds {
-			s.runs(t, "good", otherCanary).logs(t, history.Started, "bad", canary)
+		for i, t := range rounds {
+			s.runs(t, "good", sides[1-i]).logs(t, history.Started, "bad", sides[i])
 		}
 		return s
 	}
@@ -117,8 +118,9 @@ func TestACommitIsConvictedOnlyByATrial(t *testing.T) {
 		"named after one failure":      {names(unlucky()), named},
 		"after one round":              {names(unlucky(20)), named},
 		"after two":                    {names(unlucky(20, 30)), ""},
-		"with no parent beside it":     {names(unlucky().cannotStart(20, "child", canary).cannotStart(30, "child", canary)), named},
-		"with a parent that fails too": {names(unlucky(20).cannotStart(30, "child", canary).cannotStart(30, "good", otherCanary)), named},
+		"after two on one host":        {names(unlucky(20).runs(30, "good", otherCanary).cannotStart(30.5, "child", canary)), named},
+		"with no parent beside it":     {names(unlucky().cannotStart(20, "child", canary).cannotStart(30, "child", otherCanary)), named},
+		"with a parent that fails too": {names(unlucky(20).cannotStart(30, "child", otherCanary).cannotStart(30, "good", canary)), named},
 		"reverted after one round":     {unlucky(20).reverts(40, "child"), reverted},
 		"reverted after two":           {unlucky(20, 30).reverts(40, "child"), ""},
 		"named after a wave":           {names(sound().cannotStart(20, "child", h1, h2)), ""},
@@ -127,6 +129,7 @@ func TestACommitIsConvictedOnlyByATrial(t *testing.T) {
 		"one that flaps":               {unbuilt(3), ""},
 		"a culprit with a trial":       {bad(15, 20).reverts(25, "bad"), ""},
 		"a culprit with half of one":   {bad(15).reverts(25, "bad"), "P9.*1 fresh ones of its parent"},
+		"with hosts never swapped":     {bad(15).runs(20, "good", otherCanary).logs(20, history.Started, "bad", canary).reverts(25, "bad"), "P9.*on one host"},
 		"its mended change reverted":   {landedAgain(history.Merge{Program: "child", Sound: true}), reverted},
 		"its revert force-pushed away": {landedAgain(history.Merge{Program: "bad", Drops: []string{"revert"}}), ""},
 	})
