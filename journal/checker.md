@@ -69,6 +69,7 @@ because the control is built beside the suspect. These did not.
 | Two regression tests went with their seeds, when the seeds of `explore` changed their meaning: the soak that ended early, and the dry run that missed a wait for permits. | Each is now a unit test with no seed. | Each fails with its fix taken out. |
 | `explore` no longer asked for two hosts, and took any three failures and two starts of the parent for a trial. | It asks for two rounds, one after the other, and the second on other hosts. | The old rule misses the planted bug `keep-the-sides`, which the new one finds in 4 of 20 seeds. The old one had also excused a sound commit that was named without any trial. |
 | `check` took two rounds on the same host for a trial. | The hosts must differ. | Two new stories passed unnoticed before. |
+| After a restore, a fault of a store excused a host that stayed down although it was running the very build of its goal. | It excuses only a host that had moved to another build. | A new story passed unnoticed before. |
 | Any run without a commit could pass after 5 s. | Its build must be one that has succeeded. | Not tried. |
 | `ship-a-trial-build` no longer applied to the code. | Brought up to date. | It is caught again. |
 | `explore` let a stop-first host stop a healthy program to restart it, if that had ever failed a check. | Left as it is. The earlier rule, with 5.1 s for an order that is under way, fails in 4 of 200 seeds. | A program that had recovered 36 s before was stopped. |

@@ -323,14 +323,15 @@ func (r *record) hostsRecover() {
 				back = h.probes[i+j].at
 			}
 			since := moment(p.Sent)
-			needsDownload := i > 0 && r.startedInAWindow(h.probes[i-1].by)
+			good := r.goodBuild(h, p.at)
+			needsDownload := i > 0 && r.startedInAWindow(h.probes[i-1].by) && h.probes[i-1].by.Build != good
 			due := r.heldFor(since, back, recoveryTime, func(t moment) bool {
 				return !r.mayBeUnableToServe(h, t) && !slices.ContainsFunc(r.tickAt(t).faults, func(f *fault) bool {
 					return f.on(h.Name) && f.is(harmsPrograms) && !(f.ofSupervisors() && f.placed < t) ||
 						needsDownload && f.Spec.Target.Role == scenario.Store
 				})
 			})
-			if due != never && r.hasGoodBuild(h, p.at) && !r.affected(h.Name, 0, due, damages...) {
+			if due != never && good != "" && !r.affected(h.Name, 0, due, damages...) {
 				r.violation("P8", "%s had nothing healthy of %s from %v, and was due to serve again by %v, but did so at %v",
 					h.Name, h.service, since, due, back)
 			}
@@ -338,9 +339,8 @@ func (r *record) hostsRecover() {
 	}
 }
 
-// hasGoodBuild reports whether the host has served the newest successful build, and that build is sound and has not been
-// withdrawn.
-func (r *record) hasGoodBuild(h *instance, t moment) bool {
+// goodBuild returns the newest successful build, if the host has served it, and it is sound and has not been withdrawn.
+func (r *record) goodBuild(h *instance, t moment) string {
 	var newest *api.Release
 	for _, o := range r.rolloutsTo(h) {
 		if o.succeeded() && o.ordered < t {
@@ -350,6 +350,9 @@ func (r *record) hasGoodBuild(h *instance, t moment) bool {
 			}
 		}
 	}
-	return newest != nil && !badOn(r.programOf(newest), h) &&
-		slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == newest.Build && p.serving < t })
+	if newest == nil || badOn(r.programOf(newest), h) ||
+		!slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == newest.Build && p.serving < t }) {
+		return ""
+	}
+	return newest.Build
 }

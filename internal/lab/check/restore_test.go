@@ -39,13 +39,15 @@ func TestAProgramOnASharedSocketMayBeginToAnswerDuringARestore(t *testing.T) {
 }
 
 func TestAHostThatARestoreLeftWithoutItsGoalMayWaitForAStore(t *testing.T) {
-	down := func(backup, storeBack float64) *story {
-		return newStory().runs(15, "old", h1).restores(backup, 20).fault(22, storeBack, scenario.Lie, scenario.Store, "store-0", "store-1").
+	down := func(s *story, backup, storeBack float64) *story {
+		return s.restores(backup, 20).fault(22, storeBack, scenario.Lie, scenario.Store, "store-0", "store-1").
 			fault(23, 24, scenario.Kill, scenario.Host, h1).fails(23).runs(90, "old", h1)
 	}
+	movedOn := func() *story { return newStory().ship(12, "new").runs(15, "new", h1) }
 	judgeAll(t, map[string]telling{
-		"while the stores lie":          {down(10, 89), ""},
-		"long after":                    {down(10, 30), "P8.*nothing healthy"},
-		"on a goal that was not undone": {down(18, 89), "P8.*nothing healthy"},
+		"while the stores lie":          {down(movedOn(), 10, 89), ""},
+		"long after":                    {down(movedOn(), 10, 30), "P8.*nothing healthy"},
+		"with the build of its goal":    {down(newStory().runs(15, "old", h1), 10, 89), "P8.*nothing healthy"},
+		"on a goal that was not undone": {down(newStory().runs(15, "old", h1), 18, 89), "P8.*nothing healthy"},
 	})
 }
