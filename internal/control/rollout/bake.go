@@ -7,6 +7,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // flakyOneIn says that a release may fail on one host in this many without that being held against it.
@@ -75,7 +76,7 @@ func (b *bake) exampleHost(hosts *roaring.Bitmap) string {
 
 // startTimeout is how long the release's program may take to become ready.
 func (b *bake) startTimeout() time.Duration {
-	return time.Duration(b.release.GetRun().GetHealth().GetStartTimeoutMs()) * time.Millisecond
+	return fleet.Millis(b.release.GetRun().GetHealth().GetStartTimeoutMs())
 }
 
 func count(set *roaring.Bitmap) int { return int(set.GetCardinality()) }

@@ -133,7 +133,7 @@ func TestAFailureThatTheStableBuildSharesIsNotTheBuildsFault(t *testing.T) {
 	}
 }
 
-func TestHostsThatCanRunNothingAreNoWitnesses(t *testing.T) {
+func TestHostsThatCanRunNothingAreNoAccusers(t *testing.T) {
 	r, v2 := secondRollout(t, 24, 5*time.Second)
 	r.crashes = is("v2")
 	r.lie = func(aggregate *api.Aggregate) {

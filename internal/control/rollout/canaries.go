@@ -220,7 +220,8 @@ func (k *canaries) hostToBorrow(svc *state.Service) uint32 {
 	return 0
 }
 
-// heldByIncident returns the wait for an incident to end, or none. If no host is left that could show that, a rollout has to.
+// heldByIncident makes the train wait while an incident lasts. If no host is left to probe for its end, the train goes on,
+// and a rollout serves as the probe.
 func (k *canaries) heldByIncident(svc *state.Service) wait {
 	incident := svc.Incident(api.Incident_KIND_PROGRAMS)
 	if incident == nil || k.hadTimeForReports() && len(k.groupsIn(svc, incident)) == 0 && k.hostToBorrow(svc) == 0 {
@@ -229,8 +230,8 @@ func (k *canaries) heldByIncident(svc *state.Service) wait {
 	return waitf("the end of an incident: %s", fleet.Line(incident.Reason, fleet.MaxTroubleBytes))
 }
 
-// onlyLaterStageFails reports whether an incident is being probed in a later stage. A commit that cures it can get there only
-// through the canaries and the first stage, so those go on with new commits.
+// onlyLaterStageFails reports whether an incident is being probed in a stage after the first. A commit that cures it can
+// get there only through the canaries and the first stage, so those keep taking new commits.
 func (k *canaries) onlyLaterStageFails() bool {
 	return len(k.groups) > 0 && k.groups[len(k.groups)-1].Stage > 0
 }

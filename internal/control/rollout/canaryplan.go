@@ -126,7 +126,8 @@ func (k *canaries) trustedIn(region string) func(*canaryGroup) bool {
 	}
 }
 
-// ifTrusted returns a region if a canary there could judge a build, or might once it has reported. Otherwise it is empty.
+// ifTrusted returns the region if it has a canary that could judge a build, or if it is too early to tell. Otherwise it
+// returns "", which means any region.
 func (k *canaries) ifTrusted(region string) string {
 	if region == "" || k.hadTimeForReports() && !slices.ContainsFunc(k.groups, k.trustedIn(region)) {
 		return ""

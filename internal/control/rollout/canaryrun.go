@@ -45,9 +45,12 @@ type canaryRun struct {
 	live, doubted *roaring.Bitmap
 
 	healthySince map[uint32]time.Duration // when each host was first seen healthy
-	// The hosts' proofs: of a whole bake, of a failure, of worse traffic, of serving the release that a comparison has found bad,
-	// and of having outlasted a suspect.
-	health, failure, worseTraffic, compared, outlasting *proofs
+	// What the hosts have proved.
+	health       *proofs // that they were healthy for a whole bake
+	failure      *proofs // that the release failed
+	worseTraffic *proofs // that their requests went worse
+	compared     *proofs // that they serve the release, once a comparison has found it bad
+	outlasting   *proofs // that they stayed healthy for longer than a suspect did
 	// failedAt is when the run was first known to have failed, and failedBecause says how. Both are zero until then.
 	failedAt      time.Duration
 	failedBecause string
@@ -299,8 +302,8 @@ func (r *canaryRun) healthyFor(d time.Duration) *roaring.Bitmap {
 	return hosts
 }
 
-// needNotWaitBeyond reports whether the run can end on the word of these hosts. It can do without a tenth of its hosts at once, if
-// that loses no region, and without half after a while.
+// needNotWaitBeyond reports whether the run can end without waiting for the live hosts that are neither done nor failed.
+// It may leave out a tenth of its hosts at once, if that loses no region, and up to half after a while.
 func (r *canaryRun) needNotWaitBeyond(done, failed *roaring.Bitmap) bool {
 	pending := roaring.AndNot(r.live, roaring.Or(done, failed))
 	if pending.IsEmpty() {

@@ -15,16 +15,19 @@ import (
 
 // evidence is what a rollout's hosts have shown besides that they failed. A host stays in each set even if it falls silent.
 type evidence struct {
-	// The hosts on which the release has failed more than once, and so often that they stopped trying it.
+	// failedAgain are the hosts on which the release has failed more than once, and gaveUp those that have stopped trying
+	// it.
 	failedAgain, gaveUp *roaring.Bitmap
-	// recovered are the failed hosts that have since started a program that worked. If there is no stable release, all are.
+	// recovered are the hosts on which the release failed, and some program has worked since. Without a stable release
+	// there is nothing else to try, so every failed host counts.
 	recovered *roaring.Bitmap
 	// fallbackFails are the failed hosts on which the stable release has failed too.
 	fallbackFails *roaring.Bitmap
 	// flaky are the hosts on which the stable release has kept failing lately.
 	flaky *roaring.Bitmap
 
-	// The control is the members that are not assigned the release. These say how they stood before anything had failed.
+	// healthyBefore and failuresBefore say how the hosts stood before the release started anywhere. Those that have not
+	// been assigned the release are its control.
 	healthyBefore  *roaring.Bitmap
 	failuresBefore failureCounts
 	// controlFailed means that most of the control has failed at the same time as the release.
@@ -86,28 +89,28 @@ func (p *progress) controlIsFailing(stableFailed *roaring.Bitmap) bool {
 	return 2*int(control.AndCardinality(failing)) > count(control)
 }
 
-// witnesses returns the hosts on which the release fails and the stable one does not.
-func (p *progress) witnesses() *roaring.Bitmap {
+// accusers returns the hosts on which the release fails and the stable one does not.
+func (p *progress) accusers() *roaring.Bitmap {
 	return roaring.AndNot(p.evidence.recovered, roaring.Or(p.evidence.fallbackFails, p.evidence.flaky))
 }
 
-// failedOnHosts returns the reason for a verdict from the witnesses, or is empty. One could be an accident, so it takes two or,
-// in a service of one host, two failures.
+// failedOnHosts returns why the accusers justify a verdict, or "" if they do not. One accuser could be an accident, so it
+// takes two or, in a service of one host, two failures.
 func (p *progress) failedOnHosts() string {
-	witnesses, spare := p.witnesses(), fleet.MayBeMissing(int(p.HostCount))
+	accusers, spare := p.accusers(), fleet.MayBeMissing(int(p.HostCount))
 	if p.noProgressTooLong() {
 		// Other hosts are missing too. The build is at fault if it alone has used up more than half of the spare hosts.
 		spare /= 2
 	}
-	switch gaveUp := roaring.And(witnesses, p.evidence.gaveUp); {
-	case p.HostCount == 1 && (witnesses.Intersects(p.evidence.failedAgain) || !gaveUp.IsEmpty()):
-		return fmt.Sprintf("the build keeps failing on the only host (%s)", p.exampleHost(witnesses))
-	case count(witnesses) < 2:
-	case p.tooMany(witnesses):
-		return fmt.Sprintf("the build failed on %d of the %d hosts told to run it (%s)", count(witnesses), count(p.assigned), p.exampleHost(witnesses))
+	switch gaveUp := roaring.And(accusers, p.evidence.gaveUp); {
+	case p.HostCount == 1 && (accusers.Intersects(p.evidence.failedAgain) || !gaveUp.IsEmpty()):
+		return fmt.Sprintf("the build keeps failing on the only host (%s)", p.exampleHost(accusers))
+	case count(accusers) < 2:
+	case p.tooMany(accusers):
+		return fmt.Sprintf("the build failed on %d of the %d hosts told to run it (%s)", count(accusers), count(p.assigned), p.exampleHost(accusers))
 	case count(gaveUp) > spare:
 		return fmt.Sprintf("the build failed on %d hosts and %d gave up on it, which is too many for a success (%s)",
-			count(witnesses), count(gaveUp), p.exampleHost(gaveUp))
+			count(accusers), count(gaveUp), p.exampleHost(gaveUp))
 	}
 	return ""
 }
@@ -118,7 +121,7 @@ func (p *progress) stableFailsToo() (string, *roaring.Bitmap) {
 	enough := func(hosts *roaring.Bitmap) bool { return count(hosts) > 1 && (p.tooMany(hosts) || p.cannotSucceed()) }
 	// One host must do if the rollout would otherwise never learn more.
 	noMoreToTry := p.HostCount == 1 || fleet.MaySwitch(p.Policy.MaxUnavailable, int(p.HostCount)) == 1 ||
-		count(p.failed) == 2 && count(p.witnesses()) == 1
+		count(p.failed) == 2 && count(p.accusers()) == 1
 	switch incident := p.svc.Incident(api.Incident_KIND_PROGRAMS); {
 	case enough(both) || !both.IsEmpty() && noMoreToTry:
 		return fmt.Sprintf("the build failed, but so did the stable one on %s (%s)", p.listHosts(both), p.exampleHost(both)), both
@@ -134,18 +137,18 @@ func (p *progress) stableFailsToo() (string, *roaring.Bitmap) {
 	return "", nil
 }
 
-// secondThoughtsFor is how long the witnesses of a verdict are watched after it.
+// secondThoughtsFor is how long the accusers of a verdict are watched after it.
 const secondThoughtsFor = time.Minute
 
-// A recentVerdict remembers the witnesses of a verdict. A program may meet an outage only some time after it has got ready, so
+// A recentVerdict remembers the accusers of a verdict. A program may meet an outage only some time after it has got ready, so
 // the stable release can fail there too late to prevent the bar. It is then still an incident, and no commit is to blame.
 type recentVerdict struct {
-	witnesses *roaring.Bitmap
-	stable    *api.Release
-	until     time.Duration
+	accusers *roaring.Bitmap
+	stable   *api.Release
+	until    time.Duration
 }
 
-// incident returns the command that begins an incident, if most of the witnesses now keep failing on the stable release.
+// incident returns the command that begins an incident, if most of the accusers now keep failing on the stable release.
 func (v *recentVerdict) incident(t *term, svc *state.Service) *api.Command {
 	if svc.Incident(api.Incident_KIND_PROGRAMS) != nil {
 		v.until = 0
@@ -153,8 +156,8 @@ func (v *recentVerdict) incident(t *term, svc *state.Service) *api.Command {
 	if t.now() >= v.until {
 		return nil
 	}
-	failing := roaring.And(v.witnesses, t.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, v.stable.GetRollout()))
-	if 2*count(failing) <= count(v.witnesses) {
+	failing := roaring.And(v.accusers, t.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, v.stable.GetRollout()))
+	if 2*count(failing) <= count(v.accusers) {
 		return nil
 	}
 	reason := fmt.Sprintf("a build was rolled back, but now the stable one fails too on %s (%s)",

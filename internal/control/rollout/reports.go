@@ -202,7 +202,8 @@ func (r *reports) hostsWithAny(service string, kind api.Fact_Kind) *roaring.Bitm
 	return hosts
 }
 
-// CountHosts returns how many present hosts have each subject of a kind of fact about themselves.
+// CountHosts counts the present hosts by what they report about themselves, such as how many have each version of the
+// agent.
 func (r *reports) CountHosts(kind api.Fact_Kind) map[string]uint32 {
 	counts := map[string]uint32{}
 	for _, report := range r.relays {

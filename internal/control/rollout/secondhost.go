@@ -37,8 +37,8 @@ func (p *progress) timeFirstHost() {
 	}
 }
 
-// secondHosts returns the hosts that could be the second. It is empty if none is called for. The hosts are in the failed
-// host's region if possible, since a build can be bad in one region only.
+// secondHosts returns the hosts that could try the build after it has failed on exactly one. It is empty if no such try is
+// needed. They are in the failed host's region if possible, since a build can be bad in one region only.
 func (p *progress) secondHosts() *roaring.Bitmap {
 	if count(p.failed) != 1 || count(p.assigned) >= flakyOneIn && !p.cannotSucceed() {
 		return roaring.New()

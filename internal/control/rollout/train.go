@@ -17,8 +17,8 @@ import (
 const (
 	// firstFetchGuess stands in for the time that hosts need to fetch a build, until that has been measured.
 	firstFetchGuess = 3 * time.Second
-	// settingsPause is how long new settings wait before they roll out by themselves. A script that sets several secrets, or
-	// that applies a file and then ships a build, so causes only one rollout.
+	// settingsPause is how long new settings wait before they roll out by themselves. That way a script that sets several
+	// secrets, or that applies a file and then ships a build, causes only one rollout.
 	settingsPause = 3 * time.Second
 	// retryPause is the gap between two attempts at the same build.
 	retryPause = 5 * time.Second
@@ -71,7 +71,7 @@ func (t *train) depart(svc *state.Service) decision {
 	return t.departWithCommit(svc, waiting)
 }
 
-// cannotStart returns what keeps any rollout from starting in a stage by itself, or no wait.
+// cannotStart returns what keeps the train from starting any rollout in a stage. It is the zero wait if nothing does.
 func (t *train) cannotStart(svc *state.Service, stage int) wait {
 	switch shortage := t.hostShortageIn(svc, stage, svc.PendingSettings() == nil); {
 	case svc.FrozenBecause != "":

@@ -37,7 +37,8 @@ func (svc *Service) BarredUnderOther(run *api.Run) []string {
 	return svc.barredUnder(func(settings string) bool { return settings != digest })
 }
 
-// BarredUnderReplaced returns the builds that were barred under the settings which these would replace, oldest first.
+// BarredUnderReplaced returns the builds that were barred under the service's present settings, oldest first. It returns
+// none if run would leave those settings as they are.
 func (svc *Service) BarredUnderReplaced(run *api.Run) []string {
 	digest, replaced := settingsDigest(run), settingsDigest(svc.Spec.Run)
 	return svc.barredUnder(func(settings string) bool { return settings == replaced && settings != digest })

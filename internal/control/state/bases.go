@@ -79,8 +79,8 @@ func (svc *Service) chooseBase(held []string, build string) string {
 	return ""
 }
 
-// canaryPrefetch has a group of canaries fetch a build. It comes against the base of its upload as long as they hold that, which
-// they do if it is among the given interim bases.
+// canaryPrefetch has a group of canaries fetch a build. They get the deltas that its publisher made if they hold the base
+// of those, and otherwise deltas against the hosts' base. interim lists the interim bases that they hold.
 func (svc *Service) canaryPrefetch(build string, interim []string) *api.Stage {
 	b := svc.Build(build)
 	base, _ := svc.hostsBase()

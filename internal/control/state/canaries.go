@@ -25,7 +25,7 @@ func (s *State) Canaries(svc *Service) *roaring.Bitmap {
 	return roaring.AndNot(svc.canaries, s.excluded)
 }
 
-// outOfCountAsCanaries also has the hosts that are no longer canaries, and have yet to leave their groups.
+// outOfCountAsCanaries returns the canaries, and the former canaries that have yet to leave their groups.
 func (s *State) outOfCountAsCanaries(svc *Service) *roaring.Bitmap {
 	hosts := s.Canaries(svc)
 	for _, g := range svc.CanaryGroups {
@@ -309,7 +309,7 @@ func (s *State) endedRun(svc *Service, side *api.CanaryRound_Side, end *api.EndC
 	return run, nil
 }
 
-// onSide returns the hosts of a run that are in a set from a command. A malformed set has none.
+// onSide decodes a set of hosts from a command, and keeps those that belong to a side. A malformed set is taken as empty.
 func onSide(side *api.CanaryRound_Side, encoded []byte) *roaring.Bitmap {
 	hosts, err := fleet.DecodeHosts(encoded)
 	if err != nil {

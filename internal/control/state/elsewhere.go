@@ -9,8 +9,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// A source without a build command gets its builds from the team's own CI. They come in any order or never, and Fleetwave can ask
-// for none. So a commit's parent is the nearest earlier one that has a build, and nothing is built without a suspect.
+// A source without a build command gets its builds from the team's own CI. They come in any order or never, and Fleetwave
+// cannot ask for one. So the nearest earlier commit that has a build serves as a commit's parent, and later commits cannot
+// be built ahead with a suspect left out.
 
 // lostAfter is how long a published build must have been in no store before other bytes may take its place.
 const lostAfter = time.Minute
@@ -76,7 +77,8 @@ func (e *Entry) skipUnbuilt() {
 	}
 }
 
-// lostToEarlierBuild reports whether an entry has failed a trial that could not convict it.
+// lostToEarlierBuild reports whether an entry has failed both rounds of a trial beside a commit that is earlier than its
+// real parent. That cannot convict it, since the fault may be in a commit between the two.
 func (e *Entry) lostToEarlierBuild() bool {
 	rounds := e.Canaries.Failures[max(0, len(e.Canaries.Failures)-failuresToConvict):]
 	other := func(run *api.CanaryRun) bool { return !run.Outlasted || run.Beside != e.Parent.Id }

@@ -20,19 +20,15 @@ const (
 	maxIncidentHosts = 20
 )
 
-type incidents []*api.Incident
-
-func (svc *Service) incidents() incidents { return svc.Incidents }
-
 // Incident returns the incident of a kind that is going on, or nil.
 func (svc *Service) Incident(kind api.Incident_Kind) *api.Incident {
 	return at(svc.Incidents, slices.IndexFunc(svc.Incidents, func(i *api.Incident) bool { return i.Kind == kind && i.Ended == nil }))
 }
 
-// explain reports whether an incident that is over may have caused a failure between two fleet times. While an incident lasts,
+// pastIncidentExplains reports whether an incident that is over may have caused a failure between two fleet times. While an incident lasts,
 // its failures stand, so that nothing is tried again in vain. They accuse nobody meanwhile.
-func (all incidents) explain(kind api.Incident_Kind, from, to int64) bool {
-	return slices.ContainsFunc(all, func(i *api.Incident) bool {
+func (svc *Service) pastIncidentExplains(kind api.Incident_Kind, from, to int64) bool {
+	return slices.ContainsFunc(svc.Incidents, func(i *api.Incident) bool {
 		return i.Kind == kind && i.Ended != nil && covers(i, from, to)
 	})
 }

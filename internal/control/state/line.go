@@ -53,7 +53,8 @@ type Entry struct {
 	Urgency Urgency
 	// Canaries is the standing of its build.
 	Canaries Standing
-	// Parent has all that this entry has, except its own change and those that it skips. It may be nil.
+	// Parent is the entry to compare this one with. It differs only by this commit's change and by those in Skips. It may
+	// be nil.
 	Parent *Entry
 	// Skips are the ids of the commits in between, for which CI has published no build.
 	Skips []string
@@ -250,8 +251,9 @@ func (w *walk) leftOut(more ...*api.Commit) (ids []string) {
 	return ids
 }
 
-// boundToFail reports whether an entry is not worth building as it is, since it will probably only show the same fault again. Any
-// commit may be the fix, though, so this holds neither for the newest nor for one that came later than a trial should take.
+// boundToFail reports whether an entry is not worth building as it is, since it will probably only show the same fault
+// again. Any commit may be the fix, though, so the newest is always built, and so is one that was merged after the trial
+// should have ended.
 func (w *walk) boundToFail(e *Entry) bool {
 	if !w.recurred || e.Status != Unbuilt || e.Id == w.svc.Head {
 		return false
@@ -298,7 +300,8 @@ func (e *Entry) test() api.Incident_Kind {
 	return api.Incident_KIND_PROGRAMS
 }
 
-// fixes reports whether the entry has passed the test that an earlier one failed. If that was a rollout, only a rollout is.
+// fixes reports whether the entry has passed the test that an earlier one failed. Canaries cannot make up for a failed
+// rollout.
 func (e *Entry) fixes(fault *Entry) bool {
 	switch {
 	case fault.Status == BuildFailed:

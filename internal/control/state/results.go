@@ -30,7 +30,8 @@ type Standing struct {
 	clearedAt int64
 }
 
-// standing goes through a build's runs in order. It leaves out the failures that ended by the fleet time since.
+// standing sums up the runs of a build under some settings. It ignores failures that ended at or before since, a fleet
+// time.
 func (svc *Service) standing(build, settings string, since int64) (s Standing) {
 	s.succeeded = slices.ContainsFunc(svc.Good(), func(good *api.Release) bool {
 		return good.Build == build && settingsDigest(good.Run) == settings
@@ -65,7 +66,7 @@ func (svc *Service) standing(build, settings string, since int64) (s Standing) {
 // excused reports whether a failed run says nothing about its release.
 func (svc *Service) excused(run *api.CanaryRun) bool {
 	return run.HadPassed || includes(svc.DoubtedHosts, run.FailedOn) ||
-		svc.incidents().explain(api.Incident_KIND_PROGRAMS, run.Opened.FleetMs, run.Ended.FleetMs)
+		svc.pastIncidentExplains(api.Incident_KIND_PROGRAMS, run.Opened.FleetMs, run.Ended.FleetMs)
 }
 
 // clearedBy reports whether the run that follows s.Last makes up for the failures. In a trial that takes two passes, or one if
@@ -135,7 +136,8 @@ type attempts struct {
 	clearedAt int64
 }
 
-// attemptsAt goes through a commit's results in order. It leaves out the failures that ended by the fleet time since.
+// attemptsAt sums up the attempts to build a commit without some others. It ignores failures that ended at or before
+// since, a fleet time.
 func (svc *Service) attemptsAt(c *api.Commit, without []string, since int64) (a attempts) {
 	for _, r := range c.Results {
 		switch ended := r.Ended.FleetMs; {
@@ -145,7 +147,7 @@ func (svc *Service) attemptsAt(c *api.Commit, without []string, since int64) (a 
 				a.failures, a.clearedAt = nil, ended
 			}
 			a.settled = r
-		case a.settled == nil && ended > since && !svc.incidents().explain(api.Incident_KIND_BUILDS, ended-r.TookMs, ended):
+		case a.settled == nil && ended > since && !svc.pastIncidentExplains(api.Incident_KIND_BUILDS, ended-r.TookMs, ended):
 			a.failures = append(a.failures, r)
 		}
 	}

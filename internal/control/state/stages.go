@@ -69,7 +69,8 @@ func (s *State) countableIn(svc *Service, stage int) *roaring.Bitmap {
 	return roaring.And(s.Countable(svc), s.HostsIn(svc, stage))
 }
 
-// placedIn returns the hosts that belong in a stage before the last. Those that a rollout counts stay where they are until it has ended.
+// placedIn returns the hosts that a stage should have now, for any stage but the last. They are those that its selector
+// matches, except that a host which the given rollout counts may neither join nor leave.
 func (s *State) placedIn(svc *Service, stage int, counting *api.Rollout) *roaring.Bitmap {
 	s.Members(svc)
 	moving := roaring.Xor(Hosts(svc.Stages[stage].Hosts), svc.selected[stage])

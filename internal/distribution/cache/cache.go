@@ -64,6 +64,9 @@ var (
 	ErrCollected = errors.New("the build was removed from this disk")
 )
 
+// Undecodable reports whether PutPiece failed because of the piece or its base, so that asking for the whole chunk may help.
+func Undecodable(err error) bool { return errors.Is(err, ErrBadPiece) || errors.Is(err, ErrNoBase) }
+
 const (
 	// spareBytes is left free for everything else on the disk, such as the goal that an agent must be able to save.
 	spareBytes = 16 << 20

@@ -77,8 +77,8 @@ func (w *writer) markAllDirty() {
 	w.layout.addAllPaths(&w.dirty)
 }
 
-// write has put store a verified chunk, in the given file. If the layout is in no state to take it, write repairs that
-// and tries once more.
+// write calls put to store a verified chunk in the given file. If the files are not laid out as they should be, it repairs
+// that and tries once more.
 func (w *writer) write(i, file int, sum artifact.Checksum, put func() error) error {
 	err := w.writeOnce(i, file, sum, put)
 	switch {

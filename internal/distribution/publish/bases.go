@@ -96,7 +96,8 @@ func (b *Bases) Fetch(ctx context.Context, id *identity.Identity, build string) 
 	return errors.Join(failures...)
 }
 
-// makeRoomFor deletes all builds but this one and the newest others, which it returns. At first those are what an earlier process left.
+// makeRoomFor deletes old bases before a build is fetched, and returns the ids of those that it keeps. Before the first
+// fetch, it keeps one of the builds that an earlier process left, to fetch a delta against.
 func (b *Bases) makeRoomFor(build string) (kept []string, err error) {
 	b.mu.Lock()
 	b.held = b.held[:min(len(b.held), keptBases-1)]
@@ -209,7 +210,7 @@ func receivePieces(conn *wire.Conn, c *cache.Copy, count int) error {
 			return errors.Join(err, decoders.Wait())
 		}
 		decoders.Go(func() error {
-			if err := c.PutPiece(int(delivery.Chunk), piece); !errors.Is(err, cache.ErrBadPiece) && !errors.Is(err, cache.ErrNoBase) {
+			if err := c.PutPiece(int(delivery.Chunk), piece); !cache.Undecodable(err) {
 				return err
 			}
 			return nil

@@ -234,7 +234,7 @@ func (u *upload) receiveChunks(c *cache.Copy, missing []uint32, takesDeltas bool
 		checkers.Go(func() error {
 			defer func() { buffers <- piece[:cap(piece)] }()
 			err := c.PutPiece(chunk, piece)
-			undecodable := errors.Is(err, cache.ErrBadPiece) || errors.Is(err, cache.ErrNoBase)
+			undecodable := cache.Undecodable(err)
 			switch {
 			case undecodable && takesDeltas:
 				return nil // Either side's copy of the base may be damaged.

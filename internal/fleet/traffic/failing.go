@@ -11,8 +11,9 @@ import (
 // it is enough to set that share beside the control's. This file has that plainer test.
 
 const (
-	// A host is failing if it surely fails failingShare of its requests, and timesControl as many as the control does. One host
-	// alone has to fail about half of them, which is to say surely aloneShare.
+	// A host is failing if it surely fails failingShare of its requests, and timesControl times as many as the control
+	// does. If it is the only such host, it must surely fail aloneShare, which in practice takes about half of its
+	// requests.
 	failingShare, aloneShare, timesControl = 0.1, 0.4, 1.5
 	// Shares are counted in steps of one twentieth.
 	shareSteps = 20

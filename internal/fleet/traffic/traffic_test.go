@@ -246,17 +246,11 @@ func TestWhatDecidesAVerdict(t *testing.T) {
 		"the past alone":          {[][]*api.TrafficSum{relayWith(armOf(8, 0), nil)}, Bad},
 		"an incident":             {[][]*api.TrafficSum{relayWith(armOf(8, 0), armOf(8, 0))}, Undecided},
 		"a relay that lies":       {[][]*api.TrafficSum{honest, relayWith(armOf(0, 1000), armOf(1000, 0))}, Bad},
+		"an invented control":     {[][]*api.TrafficSum{relayWith(armOf(2, 0), armOf(5, 0)), relayWith(nil, armOf(0, 1000))}, Bad},
 		"nothing":                 {nil, Undecided},
 	} {
 		if got := Judge(c.relays); got.Result != c.want {
 			t.Errorf("%s: got %v, want %s", name, got, c.want)
 		}
-	}
-}
-
-func TestAnInventedControlDoesNotMakeAnIncidentLookLikeABadBuild(t *testing.T) {
-	relays := [][]*api.TrafficSum{relayWith(armOf(2, 0), armOf(5, 0)), relayWith(nil, armOf(0, 1000))}
-	if Judge(relays).Result != Bad || BadByEveryControl(relays) {
-		t.Errorf("the verdict is %v, and by every control it is bad: %v", Judge(relays), BadByEveryControl(relays))
 	}
 }

@@ -269,21 +269,6 @@ func Judge(byRelay [][]*api.TrafficSum) Verdict {
 	return all
 }
 
-// BadByEveryControl reports whether the candidate is bad no matter which relay's control is left out. No relay can then
-// have brought that about by inventing a control.
-func BadByEveryControl(byRelay [][]*api.TrafficSum) bool {
-	for i, relay := range byRelay {
-		sums := slices.Concat(slices.Concat(byRelay[:i], byRelay[i+1:])...)
-		for _, sum := range relay {
-			sums = append(sums, &api.TrafficSum{Region: sum.Region, Candidate: sum.Candidate})
-		}
-		if judge(sums).Result != Bad {
-			return false
-		}
-	}
-	return true
-}
-
 // A Watch follows the verdicts on one rollout or canary run. Hosts report at different moments, so an incident can show on
 // the candidate's hosts before it does on the control's. A verdict is therefore bad only once it has been so for a while.
 type Watch struct {

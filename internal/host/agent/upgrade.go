@@ -313,7 +313,7 @@ func (u *upgrader) writeOrWarn(record launcher.Record) {
 	}
 }
 
-// write saves the record if the disk has another, and removes the binaries that are no longer needed.
+// write saves the record if it has changed, and removes the binaries that are no longer needed.
 func (u *upgrader) write(record launcher.Record) error {
 	if len(record.Confirmed) == 0 {
 		record.Confirmed = nil

@@ -31,7 +31,7 @@ func (e *exchange) mayBeClientsFault(r *http.Request) bool {
 	if e.answer != nil {
 		return e.answer.StatusCode == http.StatusNotImplemented && r.Method != http.MethodGet
 	}
-	// Sound programs hang up on requests such as these.
+	// There was no answer. Even a sound program may hang up on an unusual request, so that counts as the client's doing.
 	stoppedReading := e.body.touched.Load() && !e.body.ended.Load()
 	return stoppedReading || headBytes(r) > usualHeadBytes || r.Method == http.MethodConnect || r.Header["Upgrade"] != nil ||
 		e.versions.isForeign(r, e.backend)

@@ -50,11 +50,6 @@ type Problem struct {
 	Stage string `json:"stage,omitempty"`
 }
 
-// Affects reports whether somebody who looks at one service should see the problem.
-func (p Problem) Affects(service string) bool {
-	return len(p.Services) == 0 || slices.Contains(p.Services, service)
-}
-
 // Diagnose returns the problems of a fleet, most important first. The survey is nil if the nodes have not been asked yet.
 func Diagnose(nodes *Survey, services []*api.ServiceStatus) []Problem {
 	problems := nodes.problems()
