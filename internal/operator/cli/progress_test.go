@@ -40,9 +40,9 @@ func TestPipedProgressPrintsChangesAndNotEveryStatus(t *testing.T) {
 	after(time.Second, 0, func() { s.Rollout = &api.Rollout{Id: "another"} })
 
 	const want = `Rollout r1 of web: build b1, 100 MB, to 10 hosts.
-   0.0s  staging: 0/10 hosts have the build, 0 healthy
-  10.0s  staging: 0/10 hosts have the build, 0 healthy; 1 kB/s
-  20.0s  staging: 0/10 hosts have the build, 0 healthy; 200 MB/s, about 2s left
+   0.0s  prefetching: 0/10 hosts have the build, 0 healthy
+  10.0s  prefetching: 0/10 hosts have the build, 0 healthy; 1 kB/s
+  20.0s  prefetching: 0/10 hosts have the build, 0 healthy; 200 MB/s, about 2s left
   21.0s  wave 1/2: 10/10 hosts have the build, 0 healthy
   31.0s  wave 1/2: 10/10 hosts have the build, 0 healthy; waiting for host?[2J
   42.0s  wave 1/2: 10/10 hosts have the build, 0 healthy; STALE: no update from the leader for 5s

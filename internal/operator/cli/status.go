@@ -215,7 +215,7 @@ func waveSizes(r *api.Rollout) []int {
 
 // phase is where a rollout is, in two or three words.
 func phase(r *api.Rollout) string {
-	text := "staging"
+	text := "prefetching"
 	if open := len(r.Waves); open > 0 {
 		text = fmt.Sprintf("wave %d/%d", open, len(r.Policy.GetWavesPercent()))
 	}
