@@ -107,7 +107,12 @@ func (t *train) departWithCommit(svc *state.Service, waiting []*state.Entry) dec
 	if planned, ok := t.plan(svc, 0, t.now()); gated && ok && planned.at > t.now() {
 		return decision{command: t.prefetchPlanned(svc, planned, t.now()), wait: whyNotReady(svc, svc.Line().Entry(planned.commit), gated)}
 	}
-	mayTake := func(e *state.Entry) bool { return !gated || t.canaries.cleared(e) }
+	// A commit whose probe has just ended an incident may be its cure, so it goes before any that has not passed.
+	cure := func(e *state.Entry) bool {
+		return svc.Shippable(e.Commit) && e.Canaries.PassedAt > svc.Latest().GetAccepted().GetFleetMs()
+	}
+	anyCure := !gated && slices.ContainsFunc(waiting, cure)
+	mayTake := func(e *state.Entry) bool { return !gated && !anyCure || t.canaries.cleared(e) }
 	var eligible []*api.Commit // The search must also know of the commits that a rollout has rejected.
 	for _, e := range waiting {
 		if e.Status == state.Barred && !e.Convicted || mayTake(e) && !e.Convicted {
