@@ -96,3 +96,37 @@ not move.
 
 **The cold push could not meet 1.35 x** while the shipper had to read 10 GB at 2,000 MB/s first. That led to
 [drafts](drafts.md), which have since been removed.
+
+## True costs
+
+The simulator had three rates for all work on bytes, and they were wrong both ways. It charged a store 2.5 CPU s/GB for any delta and a builder
+nothing, where encoding took 3.6, 11.7 and 19.2 against a base 1, 7 and 15 commits old. It hashed at the disk's 2 GB/s, where a build that has just
+been linked is in the page cache. So it hid the encoder, and blamed the disks.
+
+Now every pass has a cost in CPU seconds for each GB (`swarmsim/costs.go`, and the table in `sim/payload.go`). A machine's `cores` serve
+them in turn, and no job gets more threads than the product gives it.
+
+| Pass | CPU s/GB | From |
+|---|--:|---|
+| Hashing | 1.5 | 5.3 GB/s on 8 cores. One thread measures 1.2. No more than 12 cores help ([passes](passes.md)). |
+| Writing a file | 0.58, on one core | [passes](passes.md#one-large-file) |
+| Verifying before a start | 0.4 | The same. A build that was written over a minute ago is read from the disk too. |
+| Indexing a base | 0.5 | `fleetwave-lab delta --relink-mb 2000` |
+| Encoding, at 1, 7, 15, 25, 40 and 80 commits | 2.0, 3.7, 3.7, 4.1, 5.8, 8.9 | The same at 200 MB, which is the slower ([deltas](deltas.md)), and 0.3 for reading the build. |
+| Patching and hashing, at the same distances | 1.5, 1.8, 1.9, 2.0, 2.5, 2.7 | The same, and 0.2 or 0.3 for the checksum. |
+| Percent sent | 1.0, 6.6, 13.5, 21.5, 32.4, 55 | The same. |
+
+The column for 80 commits is from one run without shifts, scaled up. Real programs send less than these relinks, and take up to twice as long to
+encode.
+
+**The old encoder was worse than anybody had measured.** Beyond 15 commits it lost its alignment: 43% was sent at 23 commits, 69% at 31 and 94% at 47. With
+that encoder, one base for the whole service gave a p50 of 335 s, far behind the design that it replaced. So that design needs the new encoder.
+
+**Two builds differ by the edits of both** since the last that they have in common. The simulator used to subtract one's count of edits from the
+other's, so a build without a culprit looked nearly the same as one with it.
+
+@@CHECK@@
+
+**A wrong turn.** To iterate faster I halved the groups of canaries, and cut builds into 64 or 96 pieces. That left one canary behind the slow links to
+Australia, where a piece of 20 MB holds a link for a sixth of a second. It fetched a build in 16 s, and in 37 s one time in ten, against 9 and 10 s with
+whole groups and 400 pieces. The first comparison of policies was made that way, and overrated every means of making deltas smaller. Small racks did no such harm.
