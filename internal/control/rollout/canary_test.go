@@ -366,8 +366,8 @@ func TestTheTrainWaitsForARevertThatIsDueSoonAndNoLonger(t *testing.T) {
 			r.FailedOn("builder-a", "later")
 			r.BuiltAs("later", "ahead")
 			r.runFor(40 * time.Second)
-			if r.Svc().Latest().Release.Commit != "base" || r.Svc().NextBuild().GetId() != statetest.BuildID("ahead") {
-				t.Fatalf("the train has left with %s, or hosts are fetching %v", r.Svc().Latest().Release.Commit, r.Svc().Next)
+			if got := r.Svc().Latest().Release.Commit; got != "base" {
+				t.Fatalf("the train has left with %s", got)
 			}
 			if reverted {
 				r.FailedOn("builder-b", "bad")

@@ -298,7 +298,7 @@ func (k *canaries) prospects(svc *state.Service, after uint64) (prospects []pros
 
 // expect returns when the train will be able to take a commit, or false if it is not likely to.
 func (k *canaries) expect(svc *state.Service, e *state.Entry) (time.Duration, bool) {
-	if beingBuilt := e.Status == state.Unbuilt && !svc.BuildsElsewhere(); e.Failing() || !beingBuilt && !svc.MayPrefetch(e.Commit) {
+	if beingBuilt := e.Status == state.Unbuilt && !svc.BuildsElsewhere(); e.Failing() || !beingBuilt && !e.Ahead && !svc.MayPrefetch(e.Commit) {
 		return 0, false
 	}
 	var reverted time.Duration

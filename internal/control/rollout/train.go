@@ -124,7 +124,7 @@ func (t *train) departWithCommit(svc *state.Service, waiting []*state.Entry) dec
 		return decision{wait: whyNotReady(svc, waiting[len(waiting)-1], gated)}
 	}
 	// Prefer the prefetched build, even to a newer one: it can start at once, and a newer one would have to be fetched first.
-	if next := svc.Commit(svc.Next.GetSeq()); next != nil && !svc.Line().Entry(next).Ahead && mayTake(svc.Line().Entry(next)) {
+	if next := svc.Commit(svc.Next.GetSeq()); next != nil && mayTake(svc.Line().Entry(next)) {
 		switch until := t.preferPrefetchedUntil(svc); {
 		case t.now() >= until:
 		case svc.Shippable(next):
@@ -265,7 +265,7 @@ func (t *train) prefetchAfter(svc *state.Service, after uint64, free time.Durati
 		return nil
 	}
 	for _, c := range slices.Backward(svc.Queue()) {
-		if c.Seq > max(after, svc.Next.GetSeq()) && svc.MayPrefetch(c) && !svc.Line().Entry(c).Ahead && t.builds.BuiltOrUploading(t.now(), svc, c) {
+		if c.Seq > max(after, svc.Next.GetSeq()) && svc.MayPrefetch(c) && t.builds.BuiltOrUploading(t.now(), svc, c) {
 			return &api.Command{Kind: &api.Command_PrefetchNext{
 				PrefetchNext: &api.Pick{Seq: c.Seq, Because: "the newest commit that was built in time to be prefetched"},
 			}}

@@ -58,18 +58,17 @@ func (svc *Service) Queue() []*api.Commit {
 
 // Shippable reports whether the train may take a commit, as far as the replicated state can tell.
 func (svc *Service) Shippable(c *api.Commit) bool {
-	return svc.MayPrefetch(c) && !svc.line.Entry(c).Ahead && svc.Build(c.Build).GetReady() != nil
+	return svc.MayPrefetch(c) && svc.Build(c.Build).GetReady() != nil
 }
 
-// MayPrefetch reports whether hosts may be sent a commit's build ahead of its train. It need not be ready yet, and the
-// commits that it leaves out need not have been reverted.
+// MayPrefetch reports whether hosts may be sent a commit's build ahead of its train. It need not be ready yet.
 func (svc *Service) MayPrefetch(c *api.Commit) bool {
 	e := svc.line.Entry(c)
-	if e == nil || e.Failing() || c.Seq <= svc.ShippedSeq || svc.Build(buildOf(c)) == nil || svc.Barred(buildOf(c)) != nil {
+	if e == nil || e.Failing() || e.Ahead || c.Seq <= svc.ShippedSeq || svc.Build(buildOf(c)) == nil || svc.Barred(buildOf(c)) != nil {
 		return false
 	}
 	// A commit on top of a culprit that is about to be reverted would only expose more hosts to the fault.
-	return (len(c.Without) == 0 || e.attempts.settled.GetBuiltFrom() != "") && (e.Fault == nil || e.Ahead || !svc.RevertPending(e.Fault.Commit))
+	return (len(c.Without) == 0 || e.attempts.settled.GetBuiltFrom() != "") && (e.Fault == nil || !svc.RevertPending(e.Fault.Commit))
 }
 
 // NextBuild returns the build that hosts are fetching for the next train, or nil.

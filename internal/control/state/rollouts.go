@@ -123,7 +123,7 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 	switch {
 	case err != nil:
 		return nil, nil, err
-	case c.RevertedWith != "" || len(c.Without) > 0 && (!svc.MayPrefetch(c) || svc.line.Entry(c).Ahead):
+	case c.RevertedWith != "" || len(c.Without) > 0 && !svc.MayPrefetch(c):
 		return nil, nil, reject(Conflict, "commit %s contains a suspect or a culprit: ship its revert, or a later commit",
 			fleet.Short(c.Id))
 	case len(c.FailedOn) > 0:
