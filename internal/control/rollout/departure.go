@@ -38,8 +38,7 @@ func (t *train) plan(svc *state.Service, after uint64, free time.Duration) (pros
 	for leaves := max(free, slices.MinFunc(prospects, soonest).at); ; {
 		chosen := 0
 		for i, p := range prospects {
-			// It is quicker to wait a little for the build that hosts hold than to fetch another.
-			if p.at <= leaves || p.commit.Seq == svc.Next.GetSeq() && p.at <= leaves+t.fetchTakes {
+			if p.at <= leaves {
 				chosen = i
 			}
 		}
