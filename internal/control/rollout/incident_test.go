@@ -219,3 +219,14 @@ func TestABorrowedHostRunsNoBuildThatHasFailedOnCanaries(t *testing.T) {
 		failedOnCanaries = failedOnCanaries || onCanaries && run.Result == api.CanaryRun_RESULT_FAILED
 	}
 }
+
+func TestWithoutCanariesACureShipsFromUnderABadCommit(t *testing.T) {
+	r := newRig(t, 12, threeWaves())
+	r.land("base")
+	r.untilShipped("base")
+	r.crashes = func(h *host, build string) bool { return !is("cure")(h, build) }
+	r.land("sound")
+	r.runUntil("an incident", r.inIncident)
+	r.land("cure", "bad")
+	r.untilShipped("cure")
+}

@@ -224,6 +224,8 @@ func whyNotReady(svc *state.Service, e *state.Entry, gated bool) wait {
 		what += ", which was not reverted: " + refusal
 	} else if pending != nil && pending.WithdrawnWith == "" && fault.CulpritBecause == "" && fault.Status != state.BuildFailed {
 		what += " or, if the new settings that it failed under are at fault, for `fleetwave apply --retry` with better ones"
+	} else if fault.Status == state.Barred && fault.CulpritBecause == "" {
+		what += " or, if its build was not at fault, for `fleetwave unbar`"
 	}
 	return wait{what: what, needsFix: true}
 }

@@ -155,10 +155,12 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 		c.Storing = ""
 	}
 
+	// If a later commit has been built, that was the cure for whatever this one and its control lack.
+	cured := slices.ContainsFunc(svc.line, func(e *Entry) bool { return e.Seq > c.Seq && e.Status >= Untried && !e.Ahead })
 	switch {
 	case done.Build != "" || result.Control != "" && !result.ControlFailed && !done.Conflicts:
 		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs-done.TookMs)
-	case result.ControlFailed && !svc.fixed(c) && len(done.Without) == 0: // Otherwise the control is a commit that has never been built.
+	case result.ControlFailed && !cured && len(done.Without) == 0: // Otherwise the control is a commit that has never been built.
 		reason := fmt.Sprintf("commit %s was built before, and now fails to build on %s: %s", fleet.Short(done.Control), builder, done.ControlFailure)
 		s.beginIncident(svc, api.Incident_KIND_BUILDS, reason, nil, []string{builder})
 	}

@@ -113,6 +113,9 @@ func TestCommitsFromBeforeTheCureBeginNoNewIncident(t *testing.T) {
 	}
 	failBesideParent()
 	l.Built("cure")
+	late := failedAttempt("before", l.Svc().CommitByID("before").Rebuilds+1) // This round began before the cure was built.
+	late.GetFinishCommit().Control, late.GetFinishCommit().ControlFailure = "sound", "no mirror"
+	l.Must(late)
 	l.Time += time.Second
 	failBesideParent()
 	if len(l.Svc().Incidents) != 1 || l.Svc().Incident(api.Incident_KIND_BUILDS) != nil || l.Svc().MayBuild(l.Svc().CommitByID("before")) {
