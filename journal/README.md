@@ -31,10 +31,13 @@ day and a 10 GB program.
 | [answers-and-permits](answers-and-permits.md) | When a host is cut off; extended permits for slow links; trying other regions. |
 | [proofs-of-health](proofs-of-health.md) | A success rests on a proof from each host, because a relay can say anything. |
 | [blame](blame.md) | A build is blamed only when it fails on two hosts, and a wave of one host takes a second to find out. |
+| [traffic-verdicts](traffic-verdicts.md) | Comparing builds by their requests, when hosts differ and requests are not independent. |
 | [fleet-clock](fleet-clock.md) | Keeping a deadline across failovers, with wall clocks that are hours wrong. |
 | [refused-or-unknown](refused-or-unknown.md) | When a client may say that an order will never run. |
 | [undoing](undoing.md) | What a rollback takes back, how settings go with it, and how a bar is lifted. |
 | [secrets](secrets.md) | How a secret is stored and reaches only its service's hosts, and how settings roll out without breaking scripts. |
+| [stages](stages.md) | Stages are parts of one service with one goal, so that bytes, permits and a withdrawal need nothing new. |
+| [turns-and-counts](turns-and-counts.md) | Bounding how many hosts switch at once without weakening a rollback, and taking hosts out of the count safely. |
 
 ## Keeping the log
 
@@ -52,6 +55,7 @@ day and a 10 GB program.
 | [trains](trains.md) | When the next build is chosen, and what follows a bad one. |
 | [several-faults](several-faults.md) | Finding the sound commits among bad ones, and when a failed build is blamed. |
 | [reverts](reverts.md) | Reverting a culprit exactly once, with git as the only record; what goes with it; and building the rest without it. |
+| [git-as-people-use-it](git-as-people-use-it.md) | Which side of a merge is the branch, what counts as a refusal, reverts in a shared repository, and the commits that Fleetwave makes to build. |
 | [slowest-commit](slowest-commit.md) | What a slow commit waits for: reading ahead, and staging a build while it is stored. |
 | [chunks](chunks.md) | How a build is named and cut. |
 | [upload](upload.md) | Which store gets a build first, and in what order the second fetches. |
@@ -84,7 +88,9 @@ day and a 10 GB program.
 | [reconcile](reconcile.md) | When a host blames a build, gives up, and comes back. |
 | [neighbours](neighbours.md) | Keeping one service from another's ports and clients, and an image from leading root to the host's files. |
 | [containment](containment.md) | Stopping all that a program started, and keeping it from writing to its build. |
+| [containers](containers.md) | Where an image's owners and links live, how a permit holds through runc, and users and limits for every program. |
 | [supervisor](supervisor.md) | Starting inside a permit, and switching without losing a request. |
+| [fronts](fronts.md) | Steering connections in the kernel, and what made the http front cheaper. |
 | [drain](drain.md) | What freezing an idle program saves, and two timeouts that ran at different speeds. |
 | [stop-first](stop-first.md) | Replacing a program that must not run twice at once, and what a host does when it then has nothing. |
 
@@ -93,9 +99,11 @@ day and a 10 GB program.
 | | |
 |---|---|
 | [credentials](credentials.md) | Everything is in the certificate, and revocation is in the member list. |
+| [sign-in](sign-in.md) | Roles for named services travel in a short-lived certificate, so only signing in needs the provider. |
 | [key-rotation](key-rotation.md) | Replacing the fleet's keys while some hosts are switched off. |
 | [sandbox](sandbox.md) | Keeping builds from each other, comparisons from the keys, and passwords out of arguments. |
 | [break-in](break-in.md) | What stolen credentials could do, and the choices made in closing that. |
+| [quotas](quotas.md) | Bounding the memory that a stranger or a stolen key can take, and why a small upload once timed out. |
 
 ## Running it
 
@@ -107,13 +115,13 @@ day and a 10 GB program.
 | [under-systemd](under-systemd.md) | Draining programs at a reboot, restarting a stuck agent, and testing the package without a virtual machine. |
 | [metrics](metrics.md) | Metrics are read at each scrape, and served by Prometheus's client library. |
 | [dashboard](dashboard.md) | Why it holds no key of its own, how 2,000 watchers share it, and what looking at it changed. |
+| [what-is-wrong-now](what-is-wrong-now.md) | One diagnosis for `status`, `doctor` and the dashboard, made by the client so that it needs no leader. |
 
 ## Measuring and checking
 
 | | |
 |---|---|
 | [lab](lab.md) | How the lab avoids results that are too good, and when it failed to. |
-| [git-as-people-use-it](git-as-people-use-it.md) | Which side of a merge is the branch, what counts as a refusal, reverts in a shared repository, and the commits that Fleetwave makes to build. |
 | [lab-branch](lab-branch.md) | Commits that git can revert, and how the lab times those that sit on a fault. |
 | [lab-outages](lab-outages.md) | Outages and untidy people on real processes, and the eight sound commits that the first judge blamed in a day of incidents. |
 | [lab-incidents](lab-incidents.md) | 1,000 incidents on the product's own code: 2 wrong reverts and 8.5% of culprits missed. What `explore` found in the new judge. |
@@ -123,8 +131,6 @@ day and a 10 GB program.
 | [impatient-checker](impatient-checker.md) | Programs that misbehave, a slow link without netem, and rules that do not wait for the healing. |
 | [simulator](simulator.md) | 120,000 hosts in virtual time: what is left out, and the check that this does not flatter. |
 | [one-simulator](one-simulator.md) | One driver for each role, shared by the product and by the one world that `sim` and `explore` run. |
-| [fronts](fronts.md) | Steering connections in the kernel, and what made the http front cheaper. |
-| [traffic-verdicts](traffic-verdicts.md) | Comparing builds by their requests, when hosts differ and requests are not independent. |
 | [baseline](baseline.md) | The first whole version, against which later ones are timed. |
 | [performance-history](performance-history.md) | Earlier measurements of speed, with every run and caveat. |
 | [scale-history](scale-history.md) | Earlier measurements of large fleets: real, simulated and on separate machines. |
@@ -132,9 +138,3 @@ day and a 10 GB program.
 | [last-check](last-check.md) | Independent checks of the promises: what they found, and what was not checked. |
 | [second-check](second-check.md) | A check from outside of faults that are never healed, and of the newer features in combination. |
 | [bugs-found](bugs-found.md) | Each bug that a fault test or a check found, and its fix. |
-| [quotas](quotas.md) | Bounding the memory that a stranger or a stolen key can take, and why a small upload once timed out. |
-| [sign-in](sign-in.md) | Roles for named services travel in a short-lived certificate, so only signing in needs the provider. |
-| [containers](containers.md) | Where an image's owners and links live, how a permit holds through runc, and users and limits for every program. |
-| [turns-and-counts](turns-and-counts.md) | Bounding how many hosts switch at once without weakening a rollback, and taking hosts out of the count safely. |
-| [stages](stages.md) | Stages are parts of one service with one goal, so that bytes, permits and a withdrawal need nothing new. |
-| [what-is-wrong-now](what-is-wrong-now.md) | One diagnosis for `status`, `doctor` and the dashboard, made by the client so that it needs no leader. |

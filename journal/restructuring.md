@@ -64,6 +64,18 @@ Older commits, and some journal entries, use the words on the left.
 | the store's tender | worker |
 | the sandbox's supervisor | reaper |
 
+Before the first release, these words had come to mean two things, and one of the two was renamed:
+
+| Before | Now |
+|---|---|
+| the supervisor's launcher | starter |
+| a restarted controller's floor | catch-up point |
+| a verdict's witnesses | accusers |
+| `launcher.Link`, `consensus.link` | `launcher.Client`, `guardcall.Client` |
+| `Relay.Link`, `Relay.Unlink` | `AddLeader`, `RemoveLeader` |
+
+*Grant* keeps its two meanings, since one is a released message and the other a key of the access file.
+
 ## A wrong guess
 
 Words that cross packages were replaced by a script (e76695f), on the assumption that each had one meaning. Several did
