@@ -57,6 +57,7 @@ day and a 10 GB program.
 | [reverts](reverts.md) | Reverting a culprit exactly once, with git as the only record; what goes with it; and building the rest without it. |
 | [git-as-people-use-it](git-as-people-use-it.md) | Which side of a merge is the branch, what counts as a refusal, reverts in a shared repository, and the commits that Fleetwave makes to build. |
 | [slowest-commit](slowest-commit.md) | What a slow commit waits for: reading ahead, and staging a build while it is stored. |
+| [after-a-culprit](after-a-culprit.md) | What a commit waits for on a bad day, once stores keep only deltas. Simulated. |
 | [chunks](chunks.md) | How a build is named and cut. |
 | [upload](upload.md) | Which store gets a build first, and in what order the second fetches. |
 | [drafts](drafts.md) | Chunks were sent before their build had a name. Since removed, at a cost of 3.5 s on a slow manual ship. |
