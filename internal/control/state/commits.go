@@ -325,13 +325,19 @@ func (svc *Service) markShipped(r *api.Rollout) {
 			change.State = api.SettingsChange_STATE_SHIPPED
 		}
 	}
+	toSeq := r.ToSeq
 	for _, c := range svc.Queue() {
+		if slices.Contains(r.Release.Without, c.Id) && c.RevertedBy == "" && !c.Dropped {
+			// A force push has taken its revert off the branch meanwhile, so it waits for a rollout again, with all after it.
+			toSeq = c.Seq - 1
+			break
+		}
 		undone := c.RevertedWith != "" && svc.CommitByID(c.RevertedBy).GetSeq() <= r.ToSeq || slices.Contains(r.Release.Without, c.Id)
 		if c.Seq <= r.ToSeq && (!c.Dropped || c.Seq == r.ToSeq) && !c.Ignored && !undone {
 			c.ShippedIn, c.Shipped = r.Id, r.Ending.Ended
 		}
 	}
-	svc.ShippedSeq = max(svc.ShippedSeq, r.ToSeq)
+	svc.ShippedSeq = max(svc.ShippedSeq, toSeq)
 }
 
 // passIgnored takes ignored commits off the front of the queue, since no rollout has to carry them.

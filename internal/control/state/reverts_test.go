@@ -127,6 +127,28 @@ func TestAShipOfABuildThatEqualsOneBuiltAheadWaitsForPermits(t *testing.T) {
 	l.Must(ship)
 }
 
+func TestACommitWhoseRevertIsDroppedDuringARolloutWithoutItStillShips(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("reverted", "later")
+	l.Broke("reverted")
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"reverted"}})
+	l.BuiltAs("later", "ahead")
+	id := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: l.Svc().CommitByID("later").Seq}}}).Rollout
+	l.Must(open(id, 0))
+	l.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: &api.ObserveCommitsRequest{
+		After: "revert", Rewritten: true, Fork: "later", Commits: []*api.Commit{{Id: "fix"}},
+	}}})
+	l.Must(succeed(id, 3))
+
+	l.Built("fix")
+	id = l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: l.Svc().CommitByID("fix").Seq}}}).Rollout
+	l.Must(open(id, 0))
+	l.Must(succeed(id, 3))
+	if c := l.Svc().CommitByID("reverted"); c.ShippedIn != id {
+		t.Errorf("a build that contains the commit has shipped, but the commit is %v", c)
+	}
+}
+
 func TestOnceAFaultHasRecurredOnlyTheNewestAndTheLateAreBuiltWithIt(t *testing.T) {
 	l := reverting(t, 10)
 	l.Merge("parent", "bad", "next", "skipped", "newest")
