@@ -33,6 +33,8 @@ type stage struct {
 	apiconnect.UnimplementedStatusHandler
 	t       *testing.T
 	servers []*api.Node
+	// leaderless makes every status stream an endless one of old news.
+	leaderless bool
 
 	mu     sync.Mutex
 	script []error // the last is repeated
@@ -135,6 +137,12 @@ func (s *stage) Renew(ctx context.Context, _ *api.RenewRequest) (*api.Credential
 
 func (s *stage) WatchStatus(ctx context.Context, _ *api.StatusRequest,
 	stream *connect.ServerStream[api.StatusResponse]) error {
+	for s.leaderless {
+		if err := stream.Send(&api.StatusResponse{AgeMs: time.Hour.Milliseconds()}); err != nil {
+			return err
+		}
+		time.Sleep(time.Millisecond)
+	}
 	stream.Send(&api.StatusResponse{})
 	<-ctx.Done()
 	return nil
@@ -288,6 +296,26 @@ func TestWatchListensToARelayUntilItDies(t *testing.T) {
 	next := []func(){func() { relay.Close() }, cancel}
 	New(s.operator()).Watch(ctx, &api.StatusRequest{}, func(*api.StatusResponse) { next[0](); next = next[1:] })
 	if _, asked := s.record(); !slices.Equal(asked, []string{"far1", "near0"}) {
+		t.Errorf("asked %q", asked)
+	}
+}
+
+func TestWatchWaitsWithARelayIfNobodyHasALeader(t *testing.T) {
+	s := newStage(t)
+	s.leaderless = true
+	s.controller("near")
+	s.serve(api.Role_ROLE_RELAY, "far")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	seen := 0
+	New(s.operator()).Watch(ctx, &api.StatusRequest{}, func(*api.StatusResponse) {
+		if _, asked := s.record(); len(asked) > 2 {
+			if seen++; seen == 10 {
+				cancel()
+			}
+		}
+	})
+	if _, asked := s.record(); !slices.Equal(asked, []string{"far1", "near0", "far1"}) {
 		t.Errorf("asked %q", asked)
 	}
 }

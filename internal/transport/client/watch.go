@@ -17,6 +17,9 @@ const (
 	// Otherwise every relay that restarted would leave its watchers on the controllers for good.
 	relaysTried         = 2
 	controllerWatchTime = 10 * time.Second
+	// If no source has a leader, a watcher waits this long with the next before it tries them all again. Otherwise every
+	// watcher would call every controller once a second, throughout an outage.
+	leaderlessWatchTime = 5 * time.Second
 )
 
 // Watch passes each status to see until the context ends. It listens to a relay if it can, so that watchers cost the
@@ -25,19 +28,25 @@ const (
 func (c *Client) Watch(ctx context.Context, request *api.StatusRequest, see func(*api.StatusResponse)) {
 	httpClient := wire.HTTPClient(c.id, api.Role_ROLE_RELAY, api.Role_ROLE_CONTROLLER)
 	defer httpClient.CloseIdleConnections()
-	for {
+	for patience := time.Duration(0); ; {
 		relays := nearestFirst(c.id.Servers(api.Role_ROLE_RELAY), c.region)
 		if c.pinned {
 			relays = nil
 		}
+		var stayed bool
 		for _, source := range append(relays[:min(len(relays), relaysTried)], c.candidates()...) {
 			var stay time.Duration
 			if len(relays) > 0 && source.Role != api.Role_ROLE_RELAY {
 				stay = controllerWatchTime
 			}
-			if listen(ctx, apiconnect.NewStatusClient(httpClient, "https://"+source.Address, readLimit), request, stay, see) {
+			stayed = listen(ctx, apiconnect.NewStatusClient(httpClient, "https://"+source.Address, readLimit), request, stay, patience, see)
+			httpClient.CloseIdleConnections()
+			if patience = 0; stayed {
 				break
 			}
+		}
+		if !stayed {
+			patience = leaderlessWatchTime
 		}
 		if !pause(ctx, maxPause) {
 			return
@@ -46,8 +55,8 @@ func (c *Client) Watch(ctx context.Context, request *api.StatusRequest, see func
 }
 
 // listen reads one status stream until it fails or, if stay is not zero, for that long. It reports whether stay ran
-// out.
-func listen(ctx context.Context, source apiconnect.StatusClient, request *api.StatusRequest, stay time.Duration,
+// out. Having no leader counts as a failure once patience has run out.
+func listen(ctx context.Context, source apiconnect.StatusClient, request *api.StatusRequest, stay, patience time.Duration,
 	see func(*api.StatusResponse)) (stayed bool) {
 	began := time.Now()
 	ctx, cancel := context.WithCancel(ctx)
@@ -61,7 +70,8 @@ func listen(ctx context.Context, source apiconnect.StatusClient, request *api.St
 	defer stream.Close()
 	for stream.Receive() {
 		see(stream.Msg())
-		if stayed = stay > 0 && time.Since(began) > stay; stayed || fleet.Millis(stream.Msg().AgeMs) > fleet.LinkTimeout {
+		leaderless := fleet.Millis(stream.Msg().AgeMs) > fleet.LinkTimeout
+		if stayed = stay > 0 && time.Since(began) > stay; stayed || leaderless && time.Since(began) >= patience {
 			cancel()
 		}
 		silence.Reset(watchSilence)
