@@ -124,4 +124,4 @@ all 50 services takes 2 s longer.
 
 **The partition failed**, in its one run at full size. The machine was 99% busy, of which the hosts had 5.8 cores and the leader none, and
 connections to the lab's proxy timed out. For each new connection the proxy read all the open files of three relays, some 13,000, to find
-out which side it came from. Callers now share a listing. That this was the cause has not been confirmed by another run of that size.
+out which side it came from. Callers now share a listing. The next run of that size, at 79ee2e6, passed, on a machine that was 65% busy.
