@@ -125,3 +125,20 @@ all 50 services takes 2 s longer.
 **The partition failed**, in its one run at full size. The machine was 99% busy, of which the hosts had 5.8 cores and the leader none, and
 connections to the lab's proxy timed out. For each new connection the proxy read all the open files of three relays, some 13,000, to find
 out which side it came from. Callers now share a listing. The next run of that size, at 79ee2e6, passed, on a machine that was 65% busy.
+
+## Watchers without a leader
+
+In that run `leaderless` failed. Ten seconds into the outage the lab's process went from 4,500 open files to its limit of 20,000, and so could not
+restart the controllers. I first suspected the hosts, which may ask the controllers for the member list. But 2,000 hosts did the same, with the usual 2,000 watchers:
+
+    bin/fleetwave-lab swell --hosts 2000 --relays 27 --phases leaderless --outage 20s
+
+A watcher whose source had no leader tried two relays and then every controller, once a second, and kept a connection to each. That is the product's
+own client, so a real outage would have put every watcher on every controller.
+
+- *Moving the watchers to other processes* would hide that, and the proxy alone needs 20,000 files for 2,000 watchers on five controllers.
+- *Only hanging up* would cost each controller 2,000 handshakes a second during an election.
+- *Hanging up, and waiting* (chosen). After a round in which no source had a leader, a watcher stays with the next source for five seconds. It
+  sees a new leader there at once.
+
+That command now passes, with a peak of 8,200 files. It has not been run again with 120,000 hosts.
