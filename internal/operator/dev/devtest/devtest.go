@@ -14,7 +14,13 @@ import (
 )
 
 // The commands that tests run inherit this, so that a pattern need not allow for where a table wraps.
-func init() { os.Setenv("COLUMNS", "10000") }
+//
+// A script runs the test binary as the command, and empties the variable to ask for the usual width.
+func init() {
+	if columns, set := os.LookupEnv("COLUMNS"); !set || columns != "" {
+		os.Setenv("COLUMNS", "10000")
+	}
+}
 
 // A Fleet is stopped when its test ends.
 type Fleet struct{ *dev.Fleet }
