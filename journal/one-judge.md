@@ -43,8 +43,8 @@ Two things are still remembered, because they cannot be derived: a bar, which P5
   so a change of leader cannot leave a trial half done.
 - **Each run has a release id of its own.** Otherwise a canary that already serves the parent would not start it afresh, and a program that
   needs its database only as it starts would pass.
-- **A control need only outlast the suspect,** by two health checks and at least 2 s. A whole bake would be surer about nothing, since the
-  question is whether the world was well when the suspect failed. It must also have been running before that failure.
+- **A control must outlast the suspect,** by two health checks and at least 2 s, and must have been running before that failure. That turned out not to be
+  enough: see [below](#what-two-outsiders-found).
 - **One builder is enough for a trial,** since it builds both commits at once. The second round prefers another builder. Requiring two had left
   the train waiting for ever when one was down.
 - **A sound release that fails on one host makes that host doubted, and on two it is an incident.** Treating every such failure as an incident
@@ -68,7 +68,29 @@ Two things are still remembered, because they cannot be derived: a bar, which P5
 - **A host that had failed lately was not believed for five minutes.** After an outage that was every host, and a bad build went straight through.
   Doubt now ends with the host's next pass.
 
+## What two outsiders found
+
+One ran 100 cases with programs of their own against real fleets, and one read the code. Neither used our lab, whose outages are all alike: every
+build fails at once, and everything is well afterwards. Theirs were permanent, or met late, or cured by a commit. All of these are mended, each with a test,
+unless it says otherwise.
+
+| What happened | Our wrong guess |
+|---|---|
+| A sound commit was reverted in a steady outage, because it noticed the outage at once and its parent only after 3 s. | That a control need only outlast the suspect by 2 s. It now serves a whole bake, unless it was doing so while the suspect failed, which on a busy branch it was. |
+| A sound commit was reverted after `source.build` had changed, and another for a fault in a commit outside `source.paths`. | That a suspect and its parent differ by one commit. |
+| Each rollout of settings during an incident stopped another wave of a stop-first service, until all of it was down. | That hosts on which the stable build fails are the worst place for a wave. In an incident they are the best. |
+| Six kinds of incident never ended: the cure lay under a bad commit (with canaries and without), in a later stage or beside a wrong setting, the region had been retired, or an old commit's trial began it again. | That an outage ends by itself, and that the newest commit is the one worth trying. |
+| A build was barred because the stable one met the outage only a second after it was ready. | That getting ready shows a host to be well. An incident now follows, and the name is taken back. **The bar stays.** |
+| After a health outage, stop-first hosts stayed on the previous build for good. `chaos` found this one. | That a host gives up on the stable build only if that is at fault. |
+
+We had also let a commit that crashes on start be tried before its parent had passed, to save a bake. That made two wrong reverts in 1,000 incidents, and
+walked a backlog from its end. It is gone: only building ahead begins early now.
+
+To end incidents sooner we first let the other groups resume as soon as a probe was healthy. That gained little, since the incident's failures still stood and
+hid the search. A probe of the stable release now lasts 5 s if programs had been failing at their start.
+
 ## Size
 
 The aim was to come out smaller, trials included. `control/state` and `control/rollout` had 9,451 lines without their tests, and had 10,264 after
 the rewrite, so it was missed. The copies went, but trials, incidents, probes and the queue of changes are new, and take more than the copies did.
+Builds from CI, the shared base and the fixes above then took it to about 11,200.
