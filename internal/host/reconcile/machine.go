@@ -253,9 +253,13 @@ func (m *Machine) serving() *api.Program {
 	return m.program(func(p *api.Program) bool { return p.Phase == api.Program_PHASE_SERVING })
 }
 
-// liveProgram returns the release's program if that is starting, ready or serving, and has not failed.
+// liveProgram returns the release's program if that is starting, ready or serving, and has not failed. A stop-first program that is
+// healthy again counts too, since replacing it would be an outage.
 func (m *Machine) liveProgram(r *api.Release) *api.Program {
-	return m.program(func(p *api.Program) bool { return runs(p, r) && !faulty(p) && p.Phase != api.Program_PHASE_DRAINING })
+	return m.program(func(p *api.Program) bool {
+		recovered := p.Healthy && p.Phase == api.Program_PHASE_SERVING && exclusive(r, r)
+		return runs(p, r) && (!faulty(p) || recovered) && p.Phase != api.Program_PHASE_DRAINING
+	})
 }
 
 // served reports whether clients are being served by anything healthy.
