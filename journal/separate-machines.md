@@ -88,8 +88,9 @@ The driver could already play commits, but no scenario with canaries had been tr
   shares still look at the canaries' programs.
 - `hosts_on_bad_builds` came from the driver's own record, which has no program in it, so it was always 0. `merge` now counts it, and the switches.
 
-A rehearsal on 16 machines, with eight hosts to each core and 80 MB, kept every promise and reverted its three bad commits. But the machines were 95% busy
+A rehearsal on 16 machines, with eight hosts to each core and 80 MB, kept every promise and reverted its three bad commits. But the two machines that I looked at were 95% busy
 in a transfer, which took 1.6 times the floor, and the median commit took 107 s. So `machines-day` has four hosts to a machine, and 50 MB.
+It has not yet been run on its 252 machines.
 
 ## What was not measured
 
