@@ -1,6 +1,7 @@
 # What a commit waits for, once stores keep only deltas
 
-**Every figure here is simulated,** with [true costs](simulator.md#true-costs). With them the old design gave `corvane-bad-day` a p50 of @@OLD@@.
+**Every figure here is simulated,** with [true costs](simulator.md#true-costs). With them the old design gave `corvane-bad-day` a p50 of 257, 260 and 255 s and a p99 of
+428, 601 and 481 s, with 167 to 183 whole uploads (racks of 4 hosts, 128 pieces). [SCALE.md](../docs/SCALE.md#a-day-with-bad-commits) has the present figures.
 The bound is 234 s: a commit that just misses a train needs that with no fault and no cost.
 
 Unless a table says otherwise, its runs are of the first 330 commits, which have six culprits, on one rack of four hosts in each region, with all the
@@ -31,36 +32,69 @@ it 30 to 60 s, and kept the canaries busy with builds that were bound to fail. F
 - **That does not wait for the parent's pass.** The trial still does.
 - **A commit that conflicts with the suspect is left out with it,** as the revert will take it too. Before, no later commit could be built ahead.
 - **The train counts on the revert.** A trial's rounds take about as long as the failure did, so its end is known in advance. The train used to leave
-  with the last two commits before a culprit, 15 s before it could have taken twenty. Hosts may also fetch such a build before the revert.
+  with the last two commits before a culprit, 15 s before it could have taken twenty.
 
-@@ABLATION@@
+## What each rule is worth
+
+Each row turns one rule of `3bd6b97` off, for seeds 1 to 6. Six seeds leave about 5 s of noise in the p99. *Scarce* has 6 groups of canaries in place of 16,
+and 4 builders in place of 24, and about 15 s of noise. Every run named its six culprits and no other commit.
+
+| Without | p50 | p99 | Worst p99 | Scarce p99 | |
+|---|--:|--:|--:|--:|---|
+| Nothing | 208.5 | 270 | 282 | 362 | |
+| Any building ahead | 215 | 388 | 410 | | Kept |
+| Building ahead at once, so that each commit first fails as it is | 216 | 306 | 319 | | New |
+| Building ahead before the parent has passed | 211 | 307 | 321 | | New |
+| Leaving out a commit that conflicts | 209 | 271 | 282 | | New. One culprit has a conflict, and the worst time behind it was 281 s against 266. |
+| The train's counting on a revert | 209 | 277 | 299 | | New |
+| Any waiting of the train (`worthWaiting`) | 208 | 280 | 290 | | Kept |
+| 16 connections between the stores | 208 | 283 | 305 | | New |
+| Turns at the stores | 211 | 282 | 320 | | Kept |
+| Canaries that fetch a build during its upload | 213 | 280 | 308 | | Kept |
+| Holding back the canaries' permits before a success | 210 | 269 | 283 | | Kept, for 2 s of the median |
+| A group's next run beginning as its last ends | 208.5 | 266 | 278 | 378 | Kept |
+| A quarter of the groups kept free of spare work | 209 | 270 | 282 | 385 | Kept |
+| Hosts that fetch a build before its revert | 209 | 269 | 288 | 367 | **Removed** |
+| A train that waits a little for the prefetched build | 208 | 269 | 281 | 362 | **Removed** |
+| The last four together | | | | 398 | |
+| The agenda's order below the suspects, leaving newest first | 209 | 265 | 280 | 357 | No gain here |
+| Taking a builder off an old commit for the newest | 208 | 270 | 280 | 355 | No gain here |
+| Warm builders first | 208 | 267 | 282 | | The simulator's builds take as long on a cold one |
+| A revert's wait for the only untried commit (`MayBeFixed`) | 208.5 | 270 | 282 | | A rule of blame, which costs nothing here |
+
+The two rules with no gain stay for now. They are meant for a service that waits for fixes and has long builds, which was not measured. The two rounds of
+a trial were not varied: a commit that is built ahead takes 80 s to pass, and the trial is mostly over by then.
+
+What is left is the bound, and about 12 s for hashing, uploading and the canaries' disks. Without bad commits the p99 is 248 s. The slowest commits are those just behind
+a program that fails late in its bake, whose trial ends 130 to 160 s after its merge.
 
 **What failed.** My first version built everything ahead but the newest commit, and left `MayBeFixed` alone. That then saw exactly one untried commit
-at all times, and no culprit was ever reverted. Building the newest ahead too was as fast as the present rule, but on a quiet branch it would revert a
+at all times, and no culprit was ever reverted. Building the newest ahead too avoids that, but on a quiet branch it would revert a
 culprit whose fix is the only other commit.
 
 **A defect that this found.** Between a conviction and its revert, the stores were told to forget every failed build on top of the culprit. That included one
-which had failed *without* it. Its commit then became a suspect that could have no trial, and one run in about thirty missed that culprit.
+which had failed *without* it. Its commit then became a suspect that could have no trial, and one run missed that culprit.
 
 ## When the base moves
 
 A delta grows by 0.85% of the build for each commit of its base's age. The hosts' build is 9 to 23 commits old while trains run, and 40 when one is held up.
 With `every: 10m` it is over 100.
 
-| The base is | p50 | p99 | Share sent |
-|---|--:|---|--:|
-| The hosts' build | 208 | 260, 277, 268, 258 | 0.15 |
-| The same, or every twelfth commit's once that is 12 commits newer | 211 | 267, 280, 269, and 409 with the defect above | 0.11 |
-| The prefetched build, or else one every 16 commits (an earlier version of the rules; without it, 274, 277, 267) | 209 | 256, 279, 275 | 0.09 |
+| The base is, for seeds 1 to 6 | p50 | p99 | Share sent |
+|---|--:|--:|--:|
+| The hosts' build, so it moves with each train | 208 | 269 | 0.14 |
+| The same, but every twelfth commit's once it is 12 commits old | 209 | 269 | 0.10 |
+| **The same, once it is 24 commits old** | 208.5 | 270 | 0.14 |
+| The last, but moving with the prefetched build | 208 | 268 | 0.11 |
 
 So on an ordinary day a nearer base gains nothing. A canary's fetch is bound by the 5 s that its disk takes, and each further base costs every canary
 another 5 s. But it matters when trains are rare:
 
-| `every: 10m`, 230 commits, seed 1 | Built to ready | Whole uploads | Stores write | p50 | p99 |
+| `every: 10m`, 230 commits, seeds 1 and 2 | Built to ready | Whole uploads | Stores write | p50 | p99 |
 |---|--:|--:|--:|--:|--:|
-| The hosts' build, no turns | 175 | 100 | 0.64 | 620 | 893 |
-| The hosts' build, with turns | 16.6 | 61 | 0.47 | 515 | 768 |
-| A new base every 16 commits, no turns | 4.4 | 0 | 0.16 | 507 | 755 |
+| The hosts' build, with no turns at the stores (seed 1) | 175 | 100 | 0.64 | 620 | 893 |
+| The hosts' build | 14.6 | 54 | 0.48 | 519 | 774 |
+| **Every twelfth commit's, once that is 24 old** | 5.6 | 0 | 0.18 | 484 | 762 |
 
 We keep the hosts' build until it is 24 commits old, and then use every twelfth commit's. That is derived from the commits' numbers, so the log records nothing
 new. A count of commits is crude: a service whose builds share nothing gains nothing by it, and its canaries fetch one more build in twelve. Counting the bytes that were sent would
@@ -68,5 +102,6 @@ fit every service, and was not built.
 
 ## Turns at the stores stay
 
-On stores of 32 cores they make no difference now. On stores of 4 cores, with 230 commits, they gave a p50 of 218 s and a p99 of 360 s. Without them no train left for
-15 minutes, and I ended the run. A nearer base did not prevent that.
+I had expected to delete them. On stores of 32 cores they are worth about 12 s, when a revert sets off many builds at once. Stores of 4 cores can barely hash
+what arrives. With 230 commits and turns, two seeds then gave a p99 of 367 and 751 s, and the second missed a culprit. Without turns no train left for 15 minutes,
+and I ended the run. A nearer base did not prevent that.

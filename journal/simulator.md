@@ -125,7 +125,19 @@ that encoder, one base for the whole service gave a p50 of 335 s, far behind the
 **Two builds differ by the edits of both** since the last that they have in common. The simulator used to subtract one's count of edits from the
 other's, so a build without a culprit looked nearly the same as one with it.
 
-@@CHECK@@
+### How near it is
+
+| | Real | Simulated | |
+|---|--:|--:|---|
+| `heavy-day` with the old design and its costs: p50 | 60 s | 55.4 s | The real run was at `9f67a15`, which had no trials. |
+| The same: p99 | 130 s | 91 s | |
+| The same cut to 12 sound commits of 40 MB, 4 groups, and builds and bakes of 3 s: p50 | 17.3 s | 17.5 s | One run, on a busy machine. |
+| That run's `built_to_ready_s` | 0.34 | 0.69 | **Twice too slow,** for a reason that I did not find. |
+| `heavy-day` with links and `host_memory_mb: 800`: p50 | 54.8 s | 50.3 s | The real run had 200 commits, and is older than the rules of [after-a-culprit](after-a-culprit.md). |
+| Its `store_written_copies` and `host_written_copies` | 0.27, 0.19 | 0.21, 0.15 | The simulator has no file system's journal, and no cache of pieces. |
+
+The encoding times agree with those measured because they are the table's entries, so that is no check. **`built_to_ready_s` has not been compared on the whole of `heavy-day`,** for
+lack of a quiet machine.
 
 **A wrong turn.** To iterate faster I halved the groups of canaries, and cut builds into 64 or 96 pieces. That left one canary behind the slow links to
 Australia, where a piece of 20 MB holds a link for a sixth of a second. It fetched a build in 16 s, and in 37 s one time in ten, against 9 and 10 s with
