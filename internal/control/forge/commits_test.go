@@ -114,6 +114,8 @@ func TestBusyBranchesStayWithinTheBudgetAndGetTheirFinalStatusesFirst(t *testing
 				}
 				authors.Wait()
 				most, slowest := mostInAnHour(w.callTimes()), slices.Max(delays)
+				all[0].Lock()
+				defer all[0].Unlock()
 				t.Logf("%d calls in the busiest hour; green at most %v after going live; %d entries in the log", most, slowest, all[0].reports)
 				if most > 3000+3000/60+load.services || slowest > time.Minute {
 					t.Error("that is too many calls, or too late")

@@ -140,7 +140,7 @@ func (b *builderNode) claim() {
 }
 
 func (b *builderNode) newJob(claim *api.ClaimCommitResponse) *Job {
-	job := &Job{Service: claim.Service.Name, Commit: claim.Commit.Id, Attempt: claim.Commit.Rebuilds + 1, Control: claim.Control, builder: b, began: b.Now()}
+	job := &Job{Service: claim.Service.Name, Commit: claim.Commit.Id, Attempt: claim.Commit.Rebuilds + 1, Control: claim.Control, builder: b}
 	for _, change := range claim.LeaveOut {
 		job.Without = append(job.Without, change.Commit)
 	}
@@ -149,6 +149,7 @@ func (b *builderNode) newJob(claim *api.ClaimCommitResponse) *Job {
 
 func (j *Job) begin() {
 	b := j.builder
+	j.began = b.Now()
 	b.idle--
 	if b.idle > 0 {
 		b.claim()

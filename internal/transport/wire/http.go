@@ -155,8 +155,9 @@ func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, err := g.authenticate(r)
 	if err != nil {
 		code := connect.CodeUnauthenticated
-		if errors.Is(err, identity.ErrRetired) {
-			code = connect.CodeUnavailable // which the client tries again, having renewed
+		// The client tries again: with a renewed certificate, or through a controller that has not just been removed.
+		if errors.Is(err, identity.ErrRetired) || errors.Is(err, identity.ErrRevoked) && member.GetRole() == api.Role_ROLE_CONTROLLER {
+			code = connect.CodeUnavailable
 		}
 		w.Header().Set("Connection", "close")
 		refuse(w, r, code, err)
