@@ -91,3 +91,17 @@ func TestARollbackOfSettingsOnlyOvertakesTheBuildThatFollowsThem(t *testing.T) {
 		t.Errorf("the ending is %v, and the bars are %v", ending, l.Svc().Bars)
 	}
 }
+
+func TestAFileThatWasReplacedDuringItsRolloutStaysOutWhenItsSuccessorIsRejected(t *testing.T) {
+	l := withPasswords(t)
+	applyEnv(l, "MODE", "replaced")
+	carrier := opened(l, "bad")
+	applyEnv(l, "MODE", "successor")
+	l.Must(fail(carrier, api.Cause_CAUSE_VERDICT))
+	opened(l, "v2")
+	l.Must(rollback())
+	opened(l, "v3")
+	if run := l.Svc().Running().Release.Run; run.Env["MODE"] != "" {
+		t.Errorf("the next rollout has %v", run)
+	}
+}

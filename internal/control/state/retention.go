@@ -47,11 +47,14 @@ func (svc *Service) forgetOldRecords() {
 	}
 	oldestGood := at(svc.Good(), len(svc.Good())-1)
 	for _, change := range slices.Clone(svc.Changes) {
-		if change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence < oldestGood.GetSequence() {
-			// The earlier ones that it has replaced go with it, or they would be waiting again.
-			i := slices.Index(svc.Changes, change) + 1
-			svc.Changes = slices.Concat(slices.DeleteFunc(svc.Changes[:i], func(c *api.SettingsChange) bool { return sameSubject(c, change) }), svc.Changes[i:])
-		}
+		// A change that was replaced while it rolled out goes if that rollout fails, and all that an old one has replaced go with it.
+		// Otherwise they could be waiting again one day.
+		old := change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence < oldestGood.GetSequence()
+		i := slices.Index(svc.Changes, change) + 1
+		svc.Changes = slices.Concat(slices.DeleteFunc(svc.Changes[:i], func(c *api.SettingsChange) bool {
+			return sameSubject(c, change) && (old || c != change && c.State == api.SettingsChange_STATE_WAITING &&
+				svc.rollout(c.Rollout).GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK)
+		}), svc.Changes[i:])
 	}
 }
 

@@ -2,6 +2,7 @@ package explore
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -18,8 +19,8 @@ const (
 )
 
 // marksOf returns the marks of the service file and of the secret that some settings come from.
-func marksOf(run *api.Run) [2]string {
-	return [2]string{run.GetEnv()[markVariable], run.GetSecrets()[secretVariable].GetId()}
+func marksOf(run *api.Run) []string {
+	return []string{run.GetEnv()[markVariable], run.GetSecrets()[secretVariable].GetId()}
 }
 
 func isBadMark(mark string) bool { return strings.HasPrefix(mark, badMark) }
@@ -131,13 +132,20 @@ func (c *checker) noteUndone(r *api.Rollout, newest *api.Run) {
 	}
 }
 
-// checkChanges looks at a rollout as it is accepted. A rejected change stays out, and a held one waits for a build.
+// checkChanges looks at a rollout as it is accepted. A rejected change stays out, as does one that was replaced before it had
+// succeeded. A held one waits for a build.
 func (c *checker) checkChanges(r *api.Rollout) {
 	if r.StageIndex > 0 {
 		return
 	}
+	svc := c.w.service()
 	for _, mark := range newMarks(r) {
+		succeeded := slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
+			return r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && slices.Contains(marksOf(r.Release.Run), mark)
+		})
 		switch known := c.changes[mark]; {
+		case !succeeded && !slices.Contains(marksOf(svc.Spec.Run), mark):
+			c.w.violate("P5", "rollout %s brings the settings %s, which were replaced before they had succeeded", r.Id, mark)
 		case known.rejected:
 			c.w.violate("P5", "rollout %s brings back the settings %s, which were rejected and have not been made again", r.Id, mark)
 		case known.held && r.SettingsOnly:
