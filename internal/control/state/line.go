@@ -161,16 +161,27 @@ func (svc *Service) deriveLine() {
 	first := at(svc.window(), 0).GetSeq()
 	svc.line = nil
 	for _, c := range svc.Commits {
-		w.reverted = slices.DeleteFunc(w.reverted, func(reverted *api.Commit) bool { return reverted.RevertedBy == c.Id })
+		before := slices.Clone(w.reverted)
+		w.reach(c)
 		switch {
 		case c.Dropped || c.Ignored:
 		case c.RevertedBy != "" && c.ShippedIn == "" && (c.RevertedWith != "" || c.Seq < first || w.examine(c, w.leftOut()).Failing()):
-			w.reverted = append(w.reverted, c)
+			w.reverted = append(before, c) // If it is a revert itself, what it took out must not come back by accident.
 		case c.Seq >= first:
 			svc.line = append(svc.line, w.next(c))
 		}
 	}
 	svc.agenda = svc.line.order(svc.ShippedSeq)
+}
+
+// reach stops leaving out the commits that c reverts, and those that they had reverted in turn.
+func (w *walk) reach(c *api.Commit) {
+	by := func(reverted *api.Commit) bool { return reverted.RevertedBy == c.Id }
+	for i := slices.IndexFunc(w.reverted, by); i >= 0; i = slices.IndexFunc(w.reverted, by) {
+		reverted := w.reverted[i]
+		w.reverted = slices.Delete(w.reverted, i, i+1)
+		w.reach(reverted)
+	}
 }
 
 // next returns the entry for the next commit.

@@ -467,3 +467,18 @@ func TestACommitThatLeavesTheLineAsItsRunEndsShowsThatEnding(t *testing.T) {
 		t.Errorf("it shows the run {%v}", run)
 	}
 }
+
+func TestWhatARevertedRevertHadTakenOutStaysOutUntilItIsBack(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("first", "before")
+	l.Broke("first")
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"first"}})
+	l.Merge("between")
+	l.Built("before")
+	l.Broke("revert")
+	observe(l, &api.Commit{Id: "back", Reverts: []string{"revert"}})
+	between, back := l.Svc().CommitByID("between"), l.Svc().CommitByID("back")
+	if !slices.Equal(between.Without, []string{"first", "revert"}) || back.Without != nil {
+		t.Errorf("one commit is built without %v, and the next without %v", between.Without, back.Without)
+	}
+}

@@ -131,10 +131,12 @@ func (s *source) drop(count int) {
 	}
 }
 
-// undo returns a tree's changes with some commits reverted. To revert a revert brings back what that took out.
+// undo returns a tree's changes with some commits reverted, the newest first as a builder does it. To revert a revert brings back
+// what that took out.
 func undo(changes, reverted []*commit) []*commit {
-	changes = without(changes, reverted)
-	for _, c := range reverted {
+	changes = slices.Clone(changes)
+	for _, c := range slices.SortedFunc(slices.Values(reverted), func(a, b *commit) int { return b.number - a.number }) {
+		changes = without(changes, []*commit{c})
 		for _, back := range c.reverts {
 			if back.reverts != nil {
 				changes = undo(changes, back.reverts)
