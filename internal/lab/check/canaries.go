@@ -114,6 +114,7 @@ func (r *record) canaryForbids(h *instance, a activation, promise, why string) (
 }
 
 // P4: a run has no host but canaries, unless it has just one, and a rollout or a run had met with an incident before it started.
+// A rollout has also met with one if the stable release failed on some host within a minute of its verdict.
 func (r *record) hostsAreBorrowedOnlyForIncidents() {
 	for _, run := range r.canaryRuns {
 		if !slices.ContainsFunc(r.hostsInRun(run), func(h *instance) bool { return h.CanaryOf == "" }) {
@@ -121,7 +122,8 @@ func (r *record) hostsAreBorrowedOnlyForIncidents() {
 		}
 		before := func(ended *api.Stamp) bool { return ended.GetFleetMs() <= run.Started.GetFleetMs() }
 		inRollout := slices.ContainsFunc(r.rolloutsOf(run.service), func(o *rollout) bool {
-			return o.Ending.GetCause() == api.Cause_CAUSE_INCIDENT && before(o.Ending.Ended)
+			cause := o.Ending.GetCause()
+			return (cause == api.Cause_CAUSE_INCIDENT || cause == api.Cause_CAUSE_VERDICT && r.stableFailedAround(o)) && before(o.Ending.Ended)
 		})
 		inRun := slices.ContainsFunc(r.canaryRuns, func(other *canaryRun) bool {
 			return other.service == run.service && other.HadPassed && before(other.Ended)
@@ -130,6 +132,14 @@ func (r *record) hostsAreBorrowedOnlyForIncidents() {
 			r.violation("P4", "canary run %s was given %v, which are not all canaries, nor one host for an incident", run.Id, run.Hosts)
 		}
 	}
+}
+
+func (r *record) stableFailedAround(o *rollout) bool {
+	return slices.ContainsFunc(r.hostsOf(o.Service), func(h *instance) bool {
+		return slices.ContainsFunc(h.processes, func(p *process) bool {
+			return p.Build == o.Previous.GetBuild() && p.failed >= o.ordered && p.failed <= o.ended+60*second
+		})
+	})
 }
 
 // P1: a canary run ends once, with a result and a reason, and every client is shown the same ending.
@@ -224,8 +234,8 @@ func (r *record) failedCanaryRunsAreFinal() {
 			r.violation("P10", "canary run %s failed a sound build at %v: %s", run.Id, run.ended, run.Reason)
 		}
 		for _, o := range r.rolloutsOf(run.service) {
-			if o.build() != run.Build || o.Accepted.GetFleetMs() <= run.Ended.FleetMs {
-				continue
+			if o.build() != run.Build || o.build() == o.Previous.GetBuild() || o.Accepted.GetFleetMs() <= run.Ended.FleetMs {
+				continue // New settings for the stable build bring it to no further host.
 			}
 			// The failure of a sound build is forgotten with its cause, so an earlier pass still counts.
 			since := r.openedAfter(run)
@@ -246,7 +256,7 @@ func (r *record) openedAfter(run *canaryRun) moment {
 	if at, trusted := r.momentOf(run.Opened); trusted {
 		return at - stampError
 	}
-	return run.ended - moment(r.Scenario.Service(run.service).Deadline.Duration())
+	return run.sightings[0].at - moment(r.Scenario.Service(run.service).Deadline.Duration())
 }
 
 // nextAssigned returns when canaries may next have been told to run the build of a run that has ended, or never.

@@ -66,7 +66,8 @@ func (r *agentRecord) answered(now time.Duration, permit *api.Permit, grant *api
 	}
 	for _, a := range r.asks {
 		life := max(fleet.Life(grant, goal, fleet.ScopeOf(a.Activation)), fleet.Life(grant, goal, fleet.ScopeOf(a.StandIn)))
-		if slices.Equal(a.Nonce, permit.Nonce) && now+worthUsing < a.at+life {
+		// A permit for the group that the host was in when it asked is of no use in another.
+		if slices.Equal(a.Nonce, permit.Nonce) && a.Activation.Group == r.asks[len(r.asks)-1].Activation.Group && now+worthUsing < a.at+life {
 			r.waiting = false
 		}
 	}
