@@ -204,6 +204,16 @@ func (k *canaries) hostToBorrow(svc *state.Service) uint32 {
 		return 0
 	}
 	hosts.And(k.state.Countable(svc))
+	// The borrowed host may be broken itself, or too far away to get a permit in time, so another takes over after a while.
+	fresh := hosts.Clone()
+	for _, run := range svc.CanaryRuns {
+		if run.Started.FleetMs >= incident.Began.FleetMs && k.now() > fleet.Millis(run.Ended.FleetMs)+restAfterTimeout {
+			fresh.AndNot(k.state.HostsNamed(run.Hosts))
+		}
+	}
+	if svc.Spec.Run.Replace != api.Run_REPLACE_STOP_FIRST && !fresh.IsEmpty() {
+		hosts = fresh
+	}
 	if last := len(k.groups) - 1; last >= 0 && k.groups[last].Borrowed && k.groups[last].hosts.Intersects(hosts) {
 		return k.groups[last].hosts.Minimum()
 	}

@@ -54,10 +54,10 @@ func (p *progress) gatherEvidence() {
 	p.gather(e.recovered, api.Fact_KIND_FALLBACK_STARTS)
 	p.gather(e.fallbackFails, api.Fact_KIND_FALLBACK_FAILS)
 
-	// If most hosts have failed lately and are well again, that was an outage and says nothing about any one of them. They may
-	// still be on the release before the stable one, to which the outage drove them.
+	// Failures in an outage say nothing about a host that is well again. It was one if most hosts failed, or if there was an incident.
+	// They may still be on the release before the stable one, to which the outage drove them.
 	flaky := roaring.And(p.counted, p.reported(api.Fact_KIND_KEEPS_FAILING, p.Previous.Rollout))
-	if 2*count(flaky) > count(p.counted) {
+	if 2*count(flaky) > count(p.counted) || p.svc.IncidentEndedSince(p.Accepted.FleetMs-fleet.FailuresForgivenAfter.Milliseconds()) {
 		flaky.AndNot(roaring.Or(p.assigned, p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY)))
 	}
 	e.flaky.Or(flaky)
@@ -68,10 +68,7 @@ func (p *progress) gatherEvidence() {
 	if p.failed.IsEmpty() {
 		return
 	}
-	stableFailed := roaring.New() // the hosts on which it has since then
-	for i, hosts := range p.reports.failures(p.Service, p.Previous.Rollout) {
-		stableFailed.Or(roaring.And(e.healthyBefore, roaring.AndNot(hosts, e.failuresBefore[i])))
-	}
+	stableFailed := roaring.And(e.healthyBefore, p.reports.failures(p.Service, p.Previous.Rollout).since(e.failuresBefore))
 	// The counts include the host's own errors, such as a start that was refused because the new build had stopped the supervisor.
 	stableFailed.And(p.reported(api.Fact_KIND_FAILED, p.Previous.Rollout))
 	e.fallbackFails.Or(roaring.And(p.failed, stableFailed))
@@ -125,6 +122,8 @@ func (p *progress) stableFailsToo() (string, *roaring.Bitmap) {
 	switch incident := p.svc.Incident(api.Incident_KIND_PROGRAMS); {
 	case enough(both) || !both.IsEmpty() && noMoreToTry:
 		return fmt.Sprintf("the build failed, but so did the stable one on %s (%s)", p.listHosts(both), p.exampleHost(both)), both
+	case p.Release.Id == p.Previous.GetId() && p.whyBuildIsBad() != "":
+		return p.whyBuildIsBad() + ", but it is the stable release", p.failed
 	case p.evidence.controlFailed && (enough(p.failed) || p.HostCount == 1):
 		return fmt.Sprintf("the build failed, but so did the hosts that were not running it (%s)", p.exampleHost(p.failed)), p.failed
 	case p.cannotSucceed() && p.noVerdictCanCome():
@@ -145,7 +144,9 @@ const secondThoughtsFor = time.Minute
 type recentVerdict struct {
 	accusers *roaring.Bitmap
 	stable   *api.Release
-	until    time.Duration
+	// failuresBefore are the stable release's, from before the rollout.
+	failuresBefore failureCounts
+	until          time.Duration
 }
 
 // incident returns the command that begins an incident, if most of the accusers now keep failing on the stable release.
@@ -157,6 +158,7 @@ func (v *recentVerdict) incident(t *term, svc *state.Service) *api.Command {
 		return nil
 	}
 	failing := roaring.And(v.accusers, t.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, v.stable.GetRollout()))
+	failing.And(t.reports.failures(svc.Name(), v.stable.GetRollout()).since(v.failuresBefore))
 	if 2*count(failing) <= count(v.accusers) {
 		return nil
 	}

@@ -230,3 +230,72 @@ func TestWithoutCanariesACureShipsFromUnderABadCommit(t *testing.T) {
 	r.land("cure", "bad")
 	r.untilShipped("cure")
 }
+
+func TestFailuresFromBeforeARolloutMakeNoIncidentOfItsVerdict(t *testing.T) {
+	r := newRig(t, 12, threeWaves())
+	r.land("base")
+	r.untilShipped("base")
+	for _, h := range r.hosts {
+		h.broken = true
+	}
+	r.crashes = is("bad")
+	r.land("bad")
+	r.runUntil("a bar", func() bool { return r.Svc().Bars != nil })
+	if r.runFor(time.Minute); r.Svc().Incidents != nil {
+		t.Errorf("the incidents are %v", r.Svc().Incidents)
+	}
+}
+
+func TestAnotherHostIsBorrowedIfTheFirstIsBroken(t *testing.T) {
+	r := newRig(t, 12, threeWaves())
+	r.land("base")
+	r.untilShipped("base")
+	r.crashes = nothingStarts
+	r.land("sound")
+	r.runUntil("a probe", func() bool { return r.Svc().CanaryRuns != nil })
+	r.crashes = func(h *host, _ string) bool { return h.Name == r.Svc().CanaryRuns[0].Hosts[0] }
+	r.runUntil("the incident's end", func() bool { return !r.inIncident() })
+}
+
+func TestAHostThatFailedInAnIncidentCanJudgeTheNextBuild(t *testing.T) {
+	r := newRig(t, 2, &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000})
+	r.land("base")
+	r.untilShipped("base")
+	r.hosts[0].broken, r.crashes = true, is("bad")
+	r.land("bad")
+	if r.runFor(4 * time.Minute); r.Svc().Bars == nil {
+		t.Errorf("nothing is barred after %d rollouts and %d incidents", len(r.Svc().Rollouts), len(r.Svc().Incidents))
+	}
+}
+
+func TestAProbeOfABuildThatTheTrainMayNotTakeHoldsUpNoOther(t *testing.T) {
+	r := newRig(t, 12, threeWaves())
+	r.land("base")
+	r.untilShipped("base")
+	r.land("early", "unwanted")
+	r.runUntil("a rollout", func() bool { return r.Svc().Running() != nil })
+	r.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
+	r.ending(r.Svc().Running())
+	r.Must(statetest.Start("early"))
+	wantSuccess(t, r.ending(r.Svc().Running()))
+	r.Must(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
+	r.crashes = nothingStarts
+	r.land("sound")
+	r.runUntil("a probe of the commit", func() bool { return r.runsOf("sound") != nil })
+	r.crashes = is()
+	r.untilShipped("sound")
+}
+
+func TestAFailureOfTheStableReleaseInItsOwnRolloutIsAnIncident(t *testing.T) {
+	r := newRig(t, 12, threeWaves())
+	wantSuccess(t, r.ending(r.ship("v1")))
+	r.Must(statetest.Start("v1"))
+	again := r.Svc().Running()
+	r.runUntil("a wave", func() bool { return again.Waves != nil })
+	for _, h := range r.hosts {
+		h.failed, h.failures = again.Id, 1
+	}
+	if cause := r.ending(again).Cause; cause != api.Cause_CAUSE_INCIDENT {
+		t.Errorf("the ending is %v", again.Ending)
+	}
+}

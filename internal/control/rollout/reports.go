@@ -257,6 +257,15 @@ type failureCounts [fleet.MaxFailuresReported]*roaring.Bitmap
 
 func (f failureCounts) atLeast(n int) *roaring.Bitmap { return f[n-1] }
 
+// since returns the hosts that have failed since some earlier counts were taken. Those may be the zero value.
+func (f failureCounts) since(earlier failureCounts) *roaring.Bitmap {
+	hosts := roaring.New()
+	for i, set := range f {
+		hosts.Or(roaring.AndNot(set, cmp.Or(earlier[i], roaring.New())))
+	}
+	return hosts
+}
+
 // sum adds up the failures of some hosts.
 func (f failureCounts) sum(hosts *roaring.Bitmap) (total uint32) {
 	for _, set := range f {

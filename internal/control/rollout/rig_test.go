@@ -215,7 +215,7 @@ func (r *rig) report() {
 		says(api.Fact_KIND_FALLBACK_FAILS, release.Rollout, func(h *host) bool { return h.gaveUp(release) && r.fallbackFails(h) })
 		for n := uint32(1); n <= 5; n++ {
 			says(api.Fact_KIND_FAILURES, release.Rollout, func(h *host) bool {
-				return h.failed == release.Rollout && h.failures == n
+				return h.failed == release.Rollout && h.failures == n || h.broken && release == r.goal.Stable && n == 2
 			}).Count = n
 		}
 	}

@@ -177,7 +177,7 @@ func pauseBeforeReentry(svc *state.Service, stage int, next *api.Release) wait {
 		}
 		switch ended, cause := fleet.Millis(r.Ending.GetEnded().GetFleetMs()), r.Ending.GetCause(); {
 		case cause == api.Cause_CAUSE_STALLED && r.Release.Build == next.Build:
-			return waitf("a new build, or a second try (%s)", r.Ending.Reason).until(ended + stalledPause)
+			return waitf("a new build, or a second try (%s)", r.Ending.Reason).until(ended + pauseAfterStall(svc, r))
 		case cause == api.Cause_CAUSE_STALLED || cause == api.Cause_CAUSE_DEADLINE:
 			return waitf("a short pause before the stage is tried again").until(ended + retryPause)
 		}

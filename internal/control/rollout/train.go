@@ -22,9 +22,6 @@ const (
 	settingsPause = 3 * time.Second
 	// retryPause is the gap between two attempts at the same build.
 	retryPause = 5 * time.Second
-	// stalledPause is the gap between a stalled rollout and a retry of any build that has stalled or run out of time. Some
-	// hosts could not run the build, and that is unlikely to change soon.
-	stalledPause = 5 * time.Minute
 	// maxHostsNamed is the most hosts that one line of a status names.
 	maxHostsNamed = 10
 )
@@ -107,19 +104,13 @@ func (t *train) departWithCommit(svc *state.Service, waiting []*state.Entry) dec
 	if planned, ok := t.plan(svc, 0, t.now()); gated && ok && planned.at > t.now() {
 		return decision{command: t.prefetchPlanned(svc, planned, t.now()), wait: whyNotReady(svc, svc.Line().Entry(planned.commit), gated)}
 	}
-	// A commit whose probe has just ended an incident may be its cure, so it goes before any that has not passed.
-	cure := func(e *state.Entry) bool {
-		return svc.Shippable(e.Commit) && e.Canaries.PassedAt > svc.Latest().GetAccepted().GetFleetMs()
+	mayTake := t.canaries.cleared
+	pick := chooseAmong(svc, waiting, mayTake)
+	// Without canaries a commit has passed only if its probe has ended an incident. It may be the cure, so it goes first.
+	if !gated && (pick == nil || svc.Line().Entry(svc.Commit(pick.Seq)).Canaries.PassedAt <= svc.Latest().GetAccepted().GetFleetMs()) {
+		mayTake = func(*state.Entry) bool { return true }
+		pick = chooseAmong(svc, waiting, mayTake)
 	}
-	anyCure := !gated && slices.ContainsFunc(waiting, cure)
-	mayTake := func(e *state.Entry) bool { return !gated && !anyCure || t.canaries.cleared(e) }
-	var eligible []*api.Commit // The search must also know of the commits that a rollout has rejected.
-	for _, e := range waiting {
-		if e.Status == state.Barred && !e.Convicted || mayTake(e) && !e.Convicted {
-			eligible = append(eligible, e.Commit)
-		}
-	}
-	pick := chooseCommit(svc, eligible)
 	if pick == nil {
 		return decision{wait: whyNotReady(svc, waiting[len(waiting)-1], gated)}
 	}
@@ -144,6 +135,31 @@ func (t *train) departWithCommit(svc *state.Service, waiting []*state.Entry) dec
 	return decision{command: &api.Command{Kind: &api.Command_Depart{Depart: pick}}}
 }
 
+// chooseAmong chooses one of the commits that may be taken. The search must also know of those that a rollout has rejected.
+func chooseAmong(svc *state.Service, waiting []*state.Entry, mayTake func(*state.Entry) bool) *api.Pick {
+	var eligible []*api.Commit
+	for _, e := range waiting {
+		if !e.Convicted && (e.Status == state.Barred || mayTake(e)) {
+			eligible = append(eligible, e.Commit)
+		}
+	}
+	return chooseCommit(svc, eligible)
+}
+
+// pauseAfterStall is the gap between a stalled rollout and a retry of a build that has stalled or run out of time. The first is
+// short, since a host may only have met an outage. If its stage stalls twice in a row, that is unlikely to change soon.
+func pauseAfterStall(svc *state.Service, stalled *api.Rollout) time.Duration {
+	for _, r := range slices.Backward(svc.Rollouts[:slices.Index(svc.Rollouts, stalled)]) {
+		if r.StageIndex == stalled.StageIndex && r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
+			break
+		}
+		if r.StageIndex == stalled.StageIndex && r.Ending.Cause == api.Cause_CAUSE_STALLED {
+			return 5 * time.Minute
+		}
+	}
+	return time.Minute
+}
+
 // pauseBeforeRetry returns the wait that must be over before a build that has been tried is rolled out again.
 func pauseBeforeRetry(svc *state.Service, build string) wait {
 	last := svc.Latest()
@@ -151,7 +167,7 @@ func pauseBeforeRetry(svc *state.Service, build string) wait {
 	ended := fleet.Millis(ending.GetEnded().GetFleetMs())
 	switch {
 	case ending.GetCause() == api.Cause_CAUSE_STALLED && timeouts(svc)[build] != 0:
-		return waitf("a new commit, or a second try (%s)", ending.Reason).until(ended + stalledPause)
+		return waitf("a new commit, or a second try (%s)", ending.Reason).until(ended + pauseAfterStall(svc, last))
 	case ending.GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK && last.Release.Build == build:
 		return waitf("a short pause before the same build is tried again").until(ended + retryPause)
 	}

@@ -15,12 +15,12 @@ const (
 	// maxExcuses is how many failures of a running program may be put down to the host. After that they count against the
 	// release like any other, because a build can itself damage its files, take its port or fill the disk.
 	maxExcuses = 2
-	// Earlier failures are forgotten once a program has run for forgivenAfter.
-	forgivenAfter = 5 * time.Minute
-	quickRetry    = 100 * time.Millisecond
+	quickRetry = 100 * time.Millisecond
 
 	// After giving up with nothing else to run, a host tries again at these intervals, doubling.
 	firstBackOff, maxBackOff = time.Second, 15 * time.Second
+	// The intervals stay shorter while a build that has been rolled back is still serving.
+	maxRollbackBackOff = 4 * time.Second
 	// While the fallback serves, the host tries the stable release again at these intervals, doubling. It switches back
 	// only after a probation, which is twice as long as the release last ran and at least minProbation.
 	firstCooldown, maxCooldown = time.Minute, time.Hour
@@ -204,11 +204,11 @@ func (m *Machine) noteServing(r *api.Release, p *api.Program) {
 	}
 	wellSince := time.Duration(p.ReadyNs)
 	if record.Strikes > 0 && record.Strikes < MaxTries {
-		// A stop-first release is restarted after every rollback, and may never run for forgivenAfter at a stretch. While
+		// A stop-first release is restarted after every rollback, and may never run for fleet.FailuresForgivenAfter at a stretch. While
 		// its strikes stand, no candidate is blamed for failing here.
 		wellSince = min(wellSince, cmp.Or(m.failedAt[r.Rollout], m.startedAt))
 	}
-	if m.reached(wellSince + forgivenAfter) {
+	if m.reached(wellSince + fleet.FailuresForgivenAfter) {
 		record = m.edit(r)
 		record.Strikes, record.Excuses, record.Relapses = 0, 0, 0
 	}
@@ -228,6 +228,8 @@ func (m *Machine) retryAt(r *api.Release) (at time.Duration) {
 		return max(at, m.cooldownEnds(r))
 	case !recently:
 		return at
+	case record.GetGaveUp() && m.serving() != nil && !includes(m.good(), m.serving().Release):
+		return max(at, failed+doubled(firstBackOff, int(record.Strikes)-MaxTries, maxRollbackBackOff))
 	case record.GetGaveUp():
 		return max(at, failed+doubled(firstBackOff, int(record.Strikes)-MaxTries, maxBackOff))
 	case record.GetStrikes() > 1:
@@ -251,7 +253,7 @@ func (m *Machine) cooldownEnds(r *api.Release) time.Duration {
 // probation is how long a ready program must stay healthy before it gets the traffic.
 func (m *Machine) probation(r *api.Release) time.Duration {
 	if m.coolingDown(r) {
-		return max(minProbation, 2*min(fleet.Millis(m.record(r).RanMs), forgivenAfter))
+		return max(minProbation, 2*min(fleet.Millis(m.record(r).RanMs), fleet.FailuresForgivenAfter))
 	}
 	return 0
 }
