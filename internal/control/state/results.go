@@ -63,10 +63,15 @@ func (svc *Service) standing(build, settings string, since int64) (s Standing) {
 	return s
 }
 
-// excused reports whether a failed run says nothing about its release.
+// excused reports whether a failed run says nothing about its release. An incident explains a start that was tried during it, but
+// not the failure of a program that was still well when it ended.
 func (svc *Service) excused(run *api.CanaryRun) bool {
+	from := run.Ended
+	if run.FailedAtStart {
+		from = run.Opened
+	}
 	return run.HadPassed || includes(svc.DoubtedHosts, run.FailedOn) ||
-		svc.pastIncidentExplains(api.Incident_KIND_PROGRAMS, run.Opened.FleetMs, run.Ended.FleetMs)
+		svc.pastIncidentExplains(api.Incident_KIND_PROGRAMS, from.FleetMs, run.Ended.FleetMs)
 }
 
 // clearedBy reports whether the run that follows s.Last makes up for the failures. In a trial that takes two passes, or one if
