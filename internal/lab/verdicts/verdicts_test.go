@@ -114,7 +114,8 @@ func TestClientsOfAHostThatDoesNotAnswerKeepToTheirConnections(t *testing.T) {
 			return
 		}
 		defer conn.Close()
-		if open > 10 {
+		// The clients that were waiting for a connection may each open one as they are cancelled.
+		if open > 10 && ctx.Err() == nil {
 			t.Fatal("a host that gets half of the requests has more than half of the connections")
 		}
 	}
