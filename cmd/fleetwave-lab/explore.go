@@ -21,6 +21,7 @@ func exploreCommand() *cobra.Command {
 		Short: "Run the deciding code under random faults, in virtual time",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			debug.SetGCPercent(seedsGCPercent)
 			mix, err := explore.ParseMix(with, without)
 			if err != nil {
 				return err
@@ -44,7 +45,6 @@ const seedsGCPercent = 800
 
 // inParallel plays some runs, one on each core at a time.
 func inParallel[R any](count int, play func(i int) R) []R {
-	debug.SetGCPercent(seedsGCPercent)
 	reports := make([]R, count)
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
