@@ -90,11 +90,12 @@ The driver could already play commits, but no scenario with canaries had been tr
 
 A rehearsal on 16 machines, with eight hosts to each core and 80 MB, kept every promise and reverted its three bad commits. But the two machines that I looked at were 95% busy
 in a transfer, which took 1.6 times the floor, and the median commit took 107 s. So `machines-day` has four hosts to a machine, and 50 MB.
-It has not yet been run on its 252 machines.
+On its 252 machines it kept every promise at the first try ([SCALE.md](../docs/SCALE.md#ships-commits-and-a-dead-leader-in-one-run)), and the median machine was 42% busy.
+Stores sent 3.8 copies of each ship, against 2.4 to 2.7 on up to 64 machines. I have not looked into why.
 
 ## What was not measured
 
-A whole run on more than 64 machines. I asked for more about every ten minutes for two hours, and got 8, 8 and 16. Later
+For a long time, a whole run on more than 64 machines. I asked for more about every ten minutes for two hours, and got 8, 8 and 16. Later
 64 were to be had, for one run without faults, which took 1.13 x the floor. Two requests for 252 were refused. A third
 was granted, but the machines took ten minutes to start, which left time for one ship of the two: 1.20 x the floor, at
 67b400f. I stopped the driver after it, so the result is `ok=false` and P10 is unchecked. The WAN carried 1.18 copies,
