@@ -1,10 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,20 +25,13 @@ func incidentsCommand() *cobra.Command {
 	count := c.Flags().Int("count", 1000, "play seeds until they have `N` incidents")
 	first := c.Flags().Uint64("first", 0, "the first seed")
 	replay := c.Flags().Uint64("seed", 0, "replay this one seed, and print all that happens")
-	whole := c.Flags().Bool("whole", false, "play all of the calm between incidents, and not a sample of it; this takes four times as long")
 	c.RunE = func(*cobra.Command, []string) error {
-		draw := func(seed uint64) explore.Shift {
-			if *whole {
-				return explore.DrawShift(seed)
-			}
-			return explore.DrawShift(seed).Shortened()
-		}
 		if c.Flags().Changed("seed") {
-			return summariseIncidents([]explore.IncidentReport{explore.RunIncidents(draw(*replay), os.Stdout)})
+			return summariseIncidents([]explore.IncidentReport{explore.RunIncidents(explore.DrawShift(*replay), os.Stdout)})
 		}
 		var shifts []explore.Shift
 		for total := 0; total < *count; total += shifts[len(shifts)-1].Incidents() {
-			shifts = append(shifts, draw(*first+uint64(len(shifts))))
+			shifts = append(shifts, explore.DrawShift(*first+uint64(len(shifts))))
 		}
 		return summariseIncidents(inParallel(len(shifts), func(i int) explore.IncidentReport { return explore.RunIncidents(shifts[i], nil) }))
 	}
@@ -53,7 +46,6 @@ func summariseIncidents(reports []explore.IncidentReport) error {
 		seeds = append(seeds, r.Report)
 		counts.Add(r.Counts)
 		all.Incidents, all.Commits, all.Bad, all.Missed = all.Incidents+r.Incidents, all.Commits+r.Commits, all.Bad+r.Bad, all.Missed+r.Missed
-		all.BadPlayed, all.MissedPlayed = all.BadPlayed+r.BadPlayed, all.MissedPlayed+r.MissedPlayed
 		all.ToRevert, all.ToHealthy = append(all.ToRevert, r.ToRevert...), append(all.ToHealthy, r.ToHealthy...)
 		all.ToSuccess = append(all.ToSuccess, r.ToSuccess...)
 		if r.Counts[explore.WrongReverts] > 0 && len(reports) > 1 && counts[explore.WrongReverts] <= 20 {
@@ -63,12 +55,12 @@ func summariseIncidents(reports []explore.IncidentReport) error {
 	violations := summariseSeeds(seeds)
 
 	perThousand := func(what string) float64 { return 1000 * float64(counts[what]) / float64(max(all.Incidents, 1)) }
-	missed, stuck := 100*all.Missed/max(all.Bad, 1), all.Incidents-len(all.ToSuccess)
-	fmt.Printf("\n%d incidents in %d seeds, with %d commits played\n", all.Incidents, len(reports), all.Commits)
+	missed, stuck := 100*float64(all.Missed)/float64(max(all.Bad, 1)), all.Incidents-len(all.ToSuccess)
+	fmt.Printf("\n%d incidents in %d seeds, with %d commits\n", all.Incidents, len(reports), all.Commits)
 	for _, what := range []string{explore.WrongReverts, explore.WrongCulprits, explore.WrongBarsByTrials, explore.WrongBarsByRollouts} {
 		fmt.Printf("%s: %d, or %.1f in 1,000 incidents\n", what, counts[what], perThousand(what))
 	}
-	fmt.Printf("culprits missed: %.1f%%, at two incidents an hour (%d of the %d that were played)\n", missed, all.MissedPlayed, all.BadPlayed)
+	fmt.Printf("culprits missed: %.1f%%, at two incidents an hour (%d of %d)\n", missed, all.Missed, all.Bad)
 	fmt.Printf("from an incident's end to the next success: %s; none followed %d\n", percentiles(all.ToSuccess), stuck)
 	fmt.Printf("from a bad commit's merge to its revert: %s\n", percentiles(all.ToRevert))
 	fmt.Printf("from a sound commit's merge to its success: %s\n", percentiles(all.ToHealthy))
@@ -81,19 +73,11 @@ func summariseIncidents(reports []explore.IncidentReport) error {
 	return nil
 }
 
-func percentiles(samples []explore.Sample) string {
-	if len(samples) == 0 {
+func percentiles(times []time.Duration) string {
+	if len(times) == 0 {
 		return "never"
 	}
-	slices.SortFunc(samples, func(a, b explore.Sample) int { return cmp.Compare(a.Took, b.Took) })
-	upTo, total := make([]float64, len(samples)), 0.0
-	for i, s := range samples {
-		total += s.Weight
-		upTo[i] = total
-	}
-	at := func(share float64) float64 {
-		i, _ := slices.BinarySearch(upTo, share*total)
-		return samples[i].Took.Seconds()
-	}
-	return fmt.Sprintf("p50 %.0f s, p99 %.0f s, at most %.0f s", at(0.5), at(0.99), at(1))
+	slices.Sort(times)
+	at := func(percent int) float64 { return times[(len(times)*percent-1)/100].Seconds() }
+	return fmt.Sprintf("p50 %.0f s, p99 %.0f s, at most %.0f s", at(50), at(99), at(100))
 }

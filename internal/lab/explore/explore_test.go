@@ -2,7 +2,6 @@ package explore
 
 import (
 	"fmt"
-	"math"
 	"sync"
 	"testing"
 	"time"
@@ -62,24 +61,5 @@ func TestIncidentsOfEachKind(t *testing.T) {
 	}
 	if wrong := r.Counts[WrongReverts] + r.Counts[WrongBarsByTrials]; wrong > 0 {
 		t.Errorf("what is sound was convicted %d times", wrong)
-	}
-}
-
-func TestAShortenedShiftStandsForAllOfTheWholeOne(t *testing.T) {
-	for seed := range uint64(50) {
-		whole := DrawShift(seed)
-		short, seconds := whole.Shortened(), 0.0
-		for at := time.Duration(0); at < short.length; at += 10 * ms {
-			seconds += short.weight(at) * 0.01
-		}
-		if short.length >= whole.length || math.Abs(seconds-whole.length.Seconds()) > 2 {
-			t.Errorf("seed %d plays %v, which stands for %.0f s of %v", seed, short.length, seconds, whole.length)
-		}
-		for i, moved := range short.incidents {
-			if drawn := whole.incidents[i]; moved.end()-moved.spells[0].from != drawn.end()-drawn.spells[0].from ||
-				short.weight(moved.spells[0].from-calmMargin+ms) != 1 || short.weight(moved.end()+calmMargin-ms) != 1 {
-				t.Errorf("seed %d: incident %d has changed its length, or has no margin", seed, i)
-			}
-		}
 	}
 }

@@ -41,8 +41,6 @@ const (
 	shiftLength = 2 * time.Hour
 	// recoverWithin is how long after that the commits go on coming, if Fleetwave has yet to recover.
 	recoverWithin = 30 * time.Minute
-	// Of a long calm, only calmMargin at each end is played, and calmSample in between, which stands for all the rest.
-	calmMargin, calmSample = 150 * time.Second, time.Minute
 )
 
 var busyPace = pace{
@@ -63,8 +61,6 @@ type Shift struct {
 	seed      uint64
 	length    time.Duration
 	incidents []incident // in order of their start
-	// samples has, for the start of each calmSample, how many times its own length it stands for.
-	samples map[time.Duration]float64
 }
 
 // Incidents says how many the shift has.
@@ -99,63 +95,22 @@ func DrawShift(seed uint64) Shift {
 	return s
 }
 
-// Shortened returns the shift with the middle of each long calm cut out. That is most of its time, and so most of its cost.
-func (s Shift) Shortened() Shift {
-	short := Shift{seed: s.seed, samples: map[time.Duration]float64{}}
-	var calmSince, cut time.Duration
-	cutBefore := func(next time.Duration) {
-		if middle := next - calmSince - 2*calmMargin; middle > calmSample {
-			short.samples[calmSince-cut+calmMargin] = float64(middle) / float64(calmSample)
-			cut += middle - calmSample
-		}
-	}
-	for _, drawn := range s.incidents {
-		cutBefore(drawn.spells[0].from)
-		moved := incident{of: drawn.of}
-		for _, down := range drawn.spells {
-			moved.spells = append(moved.spells, spell{from: down.from - cut, to: down.to - cut})
-		}
-		short.incidents, calmSince = append(short.incidents, moved), max(calmSince, drawn.end())
-	}
-	cutBefore(s.length)
-	short.length = s.length - cut
-	return short
-}
-
-// weight is how many commits one stands for that is merged at some time of the shift.
-func (s Shift) weight(at time.Duration) float64 {
-	for from, weight := range s.samples {
-		if from <= at && at < from+calmSample {
-			return weight
-		}
-	}
-	return 1
-}
-
-// A Sample is a time that was measured, and the number of cases that it stands for.
-type Sample struct {
-	Took   time.Duration
-	Weight float64
-}
-
 // An IncidentReport is the result of one seed of incidents.
 type IncidentReport struct {
 	Report
 	Incidents int
-	// These count the commits that were played. Bad and Missed are in proportion to all the commits that those stand for.
-	Commits, BadPlayed, MissedPlayed int
-	Bad, Missed                      float64
+	// Of the commits that were merged, some were bad, and some of those were not reverted in time.
+	Commits, Bad, Missed int
 	// ToRevert has the time from the merge of each bad commit that was reverted, and ToHealthy that of each sound commit that
 	// shipped. ToSuccess has the time from each incident's end to the next success, and leaves out one that none followed.
-	ToRevert, ToHealthy, ToSuccess []Sample
+	ToRevert, ToHealthy, ToSuccess []time.Duration
 }
 
 // RunIncidents plays a shift. Unlike Run, it goes on after a violation.
 func RunIncidents(s Shift, trace io.Writer) IncidentReport {
 	w := newRun(s.seed, busyPace, trace)
 	w.has, w.endures = Mix{Canaries: true, Reverts: true}, true
-	// The limit on reverts is the default, in hours that are as much shorter as the shift is.
-	w.spec.Source.OnCulprit, w.spec.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, uint32(revertsPerHour*shiftLength/s.length)
+	w.spec.Source.OnCulprit, w.spec.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, revertsPerHour
 	w.spec.Policy = &api.Policy{WavesPercent: []float64{50, 100}, BakeMs: bake.Milliseconds(), Canary: canaryRule(2)}
 	w.populate(fleetSize{controllers: 1, relays: 1, hosts: countedHosts, canaries: 2 * canaryGroups, builders: builders})
 	w.people.mergeFix()
@@ -209,7 +164,7 @@ func (w *run) measureIncidents(s Shift, began time.Duration) IncidentReport {
 	for _, incident := range s.incidents {
 		end := began + incident.end()
 		if i := slices.IndexFunc(w.checker.successes, func(s success) bool { return s.at > end }); i >= 0 {
-			out.ToSuccess = append(out.ToSuccess, Sample{w.checker.successes[i].at - end, 1})
+			out.ToSuccess = append(out.ToSuccess, w.checker.successes[i].at-end)
 		}
 	}
 	revertedAt, shippedAt := map[*commit]time.Duration{}, map[*commit]time.Duration{}
@@ -227,20 +182,19 @@ func (w *run) measureIncidents(s Shift, began time.Duration) IncidentReport {
 			continue
 		}
 		out.Commits++
-		weight := s.weight(c.mergedAt - began)
 		if at, shipped := shippedAt[c]; shipped && c.defect == nil {
-			out.ToHealthy = append(out.ToHealthy, Sample{at - c.mergedAt, weight})
+			out.ToHealthy = append(out.ToHealthy, at-c.mergedAt)
 		}
 		if c.defect == nil {
 			continue
 		}
-		out.BadPlayed, out.Bad = out.BadPlayed+1, out.Bad+weight
+		out.Bad++
 		at, reverted := revertedAt[c]
 		if reverted {
-			out.ToRevert = append(out.ToRevert, Sample{at - c.mergedAt, weight})
+			out.ToRevert = append(out.ToRevert, at-c.mergedAt)
 		}
 		if !reverted || at-c.mergedAt >= fixedAfter {
-			out.MissedPlayed, out.Missed = out.MissedPlayed+1, out.Missed+weight
+			out.Missed++
 		}
 	}
 	return out
