@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +18,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
@@ -414,5 +417,47 @@ func TestAHostHearsOfARevocationThatItsRelayKeepsFromIt(t *testing.T) {
 	case <-revoked:
 	case <-time.After(time.Minute):
 		t.Fatal("the host never asked the controllers")
+	}
+}
+
+// Only the leader knows of the removal. The other controller goes on forwarding calls to it, with a key that it now refuses.
+func TestACallGoesPastAControllerThatHasJustBeenRemoved(t *testing.T) {
+	s := newStage(t, nil)
+	listen := func(region string, handler http.Handler) (*identity.Identity, *api.Node) {
+		id := s.Identity(&api.Node{Name: region, Role: api.Role_ROLE_CONTROLLER, Region: region})
+		server, err := wire.Listen("127.0.0.1:0", id)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { server.Close() })
+		server.HTTP(handler)
+		return id, s.add(identitytest.At(id, server.Addr().String()))
+	}
+	_, control := apiconnect.NewControlHandler(s)
+	leader, leaderNode := listen("far", control)
+	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: leaderNode.Address})
+	removed, removedNode := listen("near", forwarder)
+	forwarder.Transport = wire.HTTPClient(removed, api.Role_ROLE_CONTROLLER).Transport
+
+	operator, former := s.operator(), s.operator()
+	if err := leader.AdoptMemberList(s.Sign(&api.MemberList{
+		Version: leader.MemberList().Version + 1, RevokedKeys: [][]byte{removedNode.PublicKey, former.Node().PublicKey},
+	})); err != nil {
+		t.Fatal(err)
+	}
+	var asked []string
+	c := New(operator)
+	c.Observe = func(to *api.Node, _ string, _ proto.Message) func(proto.Message, error) {
+		asked = append(asked, to.Name)
+		return func(proto.Message, error) {}
+	}
+	if _, err := c.Freeze(t.Context(), &api.ServiceOrder{}); err != nil || !slices.Equal(asked, []string{"near", "far"}) {
+		t.Errorf("the client asked %v, and the error is %v", asked, err)
+	}
+	if _, err := Pinned(former, leaderNode).Freeze(t.Context(), &api.ServiceOrder{}); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		t.Errorf("an operator whose own key is revoked got %v", err)
+	}
+	if heard, _ := s.record(); len(heard) != 1 {
+		t.Errorf("the leader heard %d orders", len(heard))
 	}
 }

@@ -156,7 +156,7 @@ func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		code := connect.CodeUnauthenticated
 		// The client tries again: with a renewed certificate, or through a controller that has not just been removed.
-		if errors.Is(err, identity.ErrRetired) || errors.Is(err, identity.ErrRevoked) && member.GetRole() == api.Role_ROLE_CONTROLLER {
+		if errors.Is(err, identity.ErrRetired) || errors.Is(err, identity.ErrRevoked) && claimsToBeController(r) {
 			code = connect.CodeUnavailable
 		}
 		w.Header().Set("Connection", "close")
@@ -241,6 +241,12 @@ func (g *authHandler) authenticate(r *http.Request) (context.Context, error) {
 		return nil, err
 	}
 	return context.WithValue(ctx, retiredCallerKey{}, &api.Node{Name: claimed.Name, PublicKey: claimed.PublicKey}), nil
+}
+
+// claimsToBeController reads the certificate of a request that has one. Caller is nil if that was revoked before the connection was made.
+func claimsToBeController(r *http.Request) bool {
+	claimed, _ := identity.PeerOf(r.Context().Value(connKey{}).(*tls.Conn).ConnectionState().PeerCertificates[0])
+	return claimed.GetRole() == api.Role_ROLE_CONTROLLER
 }
 
 func refuse(w http.ResponseWriter, r *http.Request, code connect.Code, err error) {
