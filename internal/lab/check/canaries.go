@@ -114,32 +114,62 @@ func (r *record) canaryForbids(h *instance, a activation, promise, why string) (
 }
 
 // P4: a run has no host but canaries, unless it has just one, and a rollout or a run had met with an incident before it started.
-// A rollout has also met with one if the stable release failed on some host within a minute of its verdict.
 func (r *record) hostsAreBorrowedOnlyForIncidents() {
 	for _, run := range r.canaryRuns {
 		if !slices.ContainsFunc(r.hostsInRun(run), func(h *instance) bool { return h.CanaryOf == "" }) {
 			continue
 		}
-		before := func(ended *api.Stamp) bool { return ended.GetFleetMs() <= run.Started.GetFleetMs() }
-		inRollout := slices.ContainsFunc(r.rolloutsOf(run.service), func(o *rollout) bool {
-			cause := o.Ending.GetCause()
-			return (cause == api.Cause_CAUSE_INCIDENT || cause == api.Cause_CAUSE_VERDICT && r.stableFailedAround(o)) && before(o.Ending.Ended)
-		})
 		inRun := slices.ContainsFunc(r.canaryRuns, func(other *canaryRun) bool {
-			return other.service == run.service && other.HadPassed && before(other.Ended)
+			return other.service == run.service && other.HadPassed && other.Ended.GetFleetMs() <= run.Started.GetFleetMs()
 		})
-		if len(run.Hosts) > 1 || !inRollout && !inRun {
+		if len(run.Hosts) > 1 || !inRun && !r.followsARolloutsIncident(run) {
 			r.violation("P4", "canary run %s was given %v, which are not all canaries, nor one host for an incident", run.Id, run.Hosts)
 		}
 	}
 }
 
-func (r *record) stableFailedAround(o *rollout) bool {
-	return slices.ContainsFunc(r.hostsOf(o.Service), func(h *instance) bool {
-		return slices.ContainsFunc(h.processes, func(p *process) bool {
-			return p.Build == o.Previous.GetBuild() && p.failed >= o.ordered && p.failed <= o.ended+60*second
+// followsARolloutsIncident reports whether an incident that a rollout met with may have been going on when a run started. One may also
+// begin just after a verdict. A success ends an incident, and there is no verdict while one lasts.
+func (r *record) followsARolloutsIncident(run *canaryRun) bool {
+	succeeded := false
+	for _, o := range slices.Backward(r.rolloutsOf(run.service)) {
+		switch {
+		case o.Ending.GetEnded().GetFleetMs() > run.Started.GetFleetMs():
+		case o.succeeded():
+			succeeded = true
+		case o.Ending.GetCause() == api.Cause_CAUSE_INCIDENT:
+			return !succeeded
+		case o.Ending.GetCause() == api.Cause_CAUSE_VERDICT:
+			return r.stableFailedToo(o, run.sightings[0].at)
+		}
+	}
+	return false
+}
+
+// stableFailedToo reports whether the stable release failed, or came to harm, on two of the hosts that had started a rollout's release,
+// or on its only one. That must be after the first of those starts, within a minute of the ending, and by some moment.
+func (r *record) stableFailedToo(o *rollout, by moment) bool {
+	accepted, firstStart := o.ordered, never
+	for _, other := range r.rolloutsOf(o.Service) {
+		if other.Accepted.GetFleetMs() < o.Accepted.GetFleetMs() {
+			accepted = max(accepted, other.running)
+		}
+	}
+	tried := slices.DeleteFunc(r.hostsIn(o), func(h *instance) bool {
+		i := slices.IndexFunc(h.processes, func(p *process) bool { return p.Build == o.build() && accepted <= p.started && p.forked <= o.ended })
+		if i >= 0 {
+			firstStart = min(firstStart, h.processes[i].started)
+		}
+		return i < 0
+	})
+	from, until := firstStart-detectionTime, min(by, o.ended+60*second)
+	failed := slices.DeleteFunc(tried, func(h *instance) bool {
+		return !slices.ContainsFunc(h.processes, func(p *process) bool {
+			isStable := p.Build == o.Previous.GetBuild() && !r.badMarks[p.Settings] && !r.badMarks[p.Secret]
+			return isStable && (from <= p.failed && p.failed <= until || len(r.harmsTo(h, p, from, until)) > 0)
 		})
 	})
+	return len(failed) >= min(2, int(o.HostCount))
 }
 
 // P1: a canary run ends once, with a result and a reason, and every client is shown the same ending.
@@ -256,7 +286,14 @@ func (r *record) openedAfter(run *canaryRun) moment {
 	if at, trusted := r.momentOf(run.Opened); trusted {
 		return at - stampError
 	}
-	return run.sightings[0].at - moment(r.Scenario.Service(run.service).Deadline.Duration())
+	after := run.sightings[0].at - moment(r.Scenario.Service(run.service).Deadline.Duration())
+	// The fleet's clock may stand still between two leaders, but it never runs ahead.
+	for _, o := range r.rollouts {
+		if since := run.Opened.GetFleetMs() - o.Accepted.GetFleetMs(); since >= 0 {
+			after = max(after, o.ordered+millis(since)-stampError)
+		}
+	}
+	return after
 }
 
 // nextAssigned returns when canaries may next have been told to run the build of a run that has ended, or never.

@@ -264,3 +264,74 @@ func TestAForcePushThatDropsALandingLeavesTheFirstCommitToBeJudged(t *testing.T)
 		"something else, instead": {forced("next"), "P9.*is not bad"},
 	})
 }
+
+// wantViolations checks for one kind of violation, and lets the stories have others.
+func wantViolations(t *testing.T, of string, allowed, refused map[string]*story) {
+	t.Helper()
+	for want, stories := range map[bool]map[string]*story{false: allowed, true: refused} {
+		for name, s := range stories {
+			if got := strings.Join(s.judge().Violations, "\n"); strings.Contains(got, of) != want {
+				t.Errorf("%s: the violations are %q", name, got)
+			}
+		}
+	}
+}
+
+func TestAHostIsBorrowedOnlyWhileAnIncidentMayLast(t *testing.T) {
+	crashes := func(s *story, t float64, hosts ...string) *story {
+		for _, host := range hosts {
+			s.logs(t, history.Crashed, "old", host)
+		}
+		return s
+	}
+	verdict := func(s *story) *story {
+		return s.ship(6, "bad").runs(12, "bad", h1, h2).rollsBack(14, "bad", api.Cause_CAUSE_VERDICT).runs(15, "old", h1, h2)
+	}
+	borrows := func(s *story, t float64) *story {
+		return s.showsCommit(t, &api.Commit{Canary: &api.CanaryRun{Id: "run", Build: "old", Started: stamp(t), Opened: stamp(t), Hosts: []string{h1}}})
+	}
+	both := func(t float64) *story { return crashes(verdict(newCanaryStory()), t, h1, h2) }
+	incident := func() *story { return newCanaryStory().ship(7, "new").rollsBack(9, "new", api.Cause_CAUSE_INCIDENT) }
+	settings := newCanaryStory().add(5, history.Event{Settings: &history.Settings{Service: "web", Mark: "bad", Bad: true}})
+	settings.accepts(10, "settings", "old")
+	crashes(settings.runsWith(11, "bad"), 12, h1, h2).rollsBack(14, "settings", api.Cause_CAUSE_VERDICT)
+
+	wantViolations(t, "nor one host for an incident", map[string]*story{
+		"an incident":                borrows(incident(), 20),
+		"failures after the verdict": borrows(both(16), 20),
+	}, map[string]*story{
+		"a success since":           borrows(incident().ship(10, "next").succeeds(15, "next"), 20),
+		"a verdict alone":           borrows(verdict(newCanaryStory()), 20),
+		"one host that fails":       borrows(crashes(verdict(newCanaryStory()), 16, h1), 20),
+		"failures before the start": borrows(verdict(crashes(newCanaryStory(), 7, h1, h2)), 20),
+		"failures after the run":    borrows(both(21), 20),
+		"failures much later":       borrows(both(80), 90),
+		"another verdict since":     borrows(both(16).ship(17, "next").rollsBack(19, "next", api.Cause_CAUSE_VERDICT), 20),
+		"failures of bad settings":  borrows(settings, 20),
+	})
+}
+
+func TestOnlyHarmDuringARunExcusesItWhenClocksAreWrong(t *testing.T) {
+	// The run is open from 10 s until 80 s, which is longer than the service's deadline.
+	killedAt := func(t float64) *story {
+		return newCanaryStory().fault(1, 2, scenario.ClockSkew, scenario.Controller, "controller-0").goesOn(10.5, "good").
+			runs(t-0.5, "good", canary).fault(t, t, scenario.Kill, scenario.Program, canary).tries("good", 80, api.CanaryRun_RESULT_FAILED)
+	}
+	wantViolations(t, "failed a sound build", map[string]*story{"during it": killedAt(12)}, map[string]*story{"before it": killedAt(8)})
+}
+
+func TestOnlyTheStableBuildRollsOutAfterItHasFailedOnCanaries(t *testing.T) {
+	rollsOut := func(build string) *story {
+		s := newCanaryStory().tries(build, 12, api.CanaryRun_RESULT_FAILED)
+		s.accepts(20, "later", build)
+		return s.timesOut(21, "later")
+	}
+	// Here the fault of the stable build shows on the canary.
+	stable := rollsOut("old")
+	for _, e := range stable.events {
+		if e.Program != nil && e.Program.ID == "old" {
+			e.Program.Behaviour.Kind = scenario.CrashAfter
+		}
+	}
+	wantViolations(t, "and was then accepted", map[string]*story{"the stable build": stable}, map[string]*story{"another": rollsOut("bad")})
+}

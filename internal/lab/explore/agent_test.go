@@ -27,3 +27,16 @@ func TestOnlyTimeSpentAskingMakesAHostCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPermitForItsPresentGroupEndsAHostsWait(t *testing.T) {
+	for group, wantCutOff := range map[string]bool{"": false, "former": true} {
+		log := agentRecord{goal: &api.Goal{Service: "web"}}
+		first := &api.Activation{Service: "web", Group: group, Release: "r"}
+		log.asked(0, &api.Ask{Nonce: []byte("first"), Activation: first})
+		log.asked(ms, &api.Ask{Nonce: []byte("second"), Activation: &api.Activation{Service: "web", Release: "r"}})
+		log.answered(2*ms, &api.Permit{Nonce: []byte("first")}, &api.Grant{Allowed: []*api.Activation{first}})
+		if got := log.cutOff(unpermittedFor); got != wantCutOff {
+			t.Errorf("after a permit for the group %q, cut off is %t", group, got)
+		}
+	}
+}
