@@ -1,0 +1,36 @@
+# What 30,000 more seeds found in the judge
+
+## The problem, and how we knew
+
+The new judge had passed 2,000 seeds of `explore` and two outsiders. At `f6f1073` we gave it 29,250 seeds and 20 runs of `chaos --mixed`, on
+other machines. 15 seeds failed, and nine of the runs. Nearly all were in code that had been added late, to mend what the outsiders had found, and that
+had then had only its own small test. **Our wrong guess was that a fix which passes its test and a few hundred seeds is done.**
+
+## In the product
+
+Each has a test that fails without its fix, except the host's pause between tries, for which there is only the seed.
+
+| What happened | Found by | The cause, and the fix |
+|---|---|---|
+| **Bad settings that had been replaced rolled out,** once an operator had rolled their successor back. | one `chaos` run | A change that is replaced during its own rollout stays in the queue, in case that succeeds. Nothing took it out if it failed. `explore` had no rule against this, and with one it failed 12 seeds of 250. |
+| **A sound commit was convicted.** | one seed | Somebody's revert was itself reverted, and so was left out of the builds. What it had taken out then came back between two neighbours. That now stays out until the commit that really brings it back. |
+| A bad build was tried 160 times in one stage. | two seeds | The only host that could judge it had failed in an outage, and each try restarted the five minutes after which a host forgets that. A host that is well after an incident is now believed. |
+| The train stood still for good. | two seeds | A commit whose probe ends an incident goes first. The stable build's probe counted for an old commit with the same build, which the train may not take. |
+| A verdict was followed by a false incident. | two runs | The stable release's failures from before the rollout were taken for new ones. |
+| A verdict in a later stage withdrew nothing. | one seed, one run | The rollout repeated the stable release. To fail on the release that hosts fall back on is now an incident. |
+| A host served a rolled-back build for 21 s. | one seed | Its last start of the stable build had met an outage, and it waited 15 s for the next. It now waits 4 s at most while such a build serves. |
+| A stage waited five minutes because one host had met an outage. | one run | Only a second stall in a row costs that much now. The first costs one minute. |
+
+Eight seeds pointed at a ninth defect without showing it. In each, a host on a link too slow for an ordinary permit was borrowed to probe an incident. Had the link
+stayed slow, the incident would never have ended. Another host now takes over after ten minutes, except in a stop-first service, where each probe stops a program.
+
+## In the checkers
+
+Four rules objected to histories that were sound. Somebody who did not change them has reviewed the changes.
+
+- Those eight seeds failed because the checker counted a late permit, for a group that the host had left, as one that it could have used.
+- An incident may begin just after a verdict, so a host may be borrowed without a rollout that ended for that cause.
+- With a leader's clock wrong, a canary run was taken to be no older than its service's deadline. One had waited 50 s for a leader.
+- New settings for the stable build were taken to spread a build that had failed on canaries.
+
+`explore` also left commits out all at once, where a builder undoes them one by one, the newest first.
