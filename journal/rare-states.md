@@ -14,22 +14,32 @@ Each has a test that fails without its fix, except the host's pause between trie
 |---|---|---|
 | **Bad settings that had been replaced rolled out,** once an operator had rolled their successor back. | one `chaos` run | A change that is replaced during its own rollout stays in the queue, in case that succeeds. Nothing took it out if it failed. `explore` had no rule against this, and with one it failed 12 seeds of 250. |
 | **A sound commit was convicted.** | one seed | Somebody's revert was itself reverted, and so was left out of the builds. What it had taken out then came back between two neighbours. That now stays out until the commit that really brings it back. |
-| A bad build was tried 160 times in one stage. | two seeds | The only host that could judge it had failed in an outage, and each try restarted the five minutes after which a host forgets that. A host that is well after an incident is now believed. |
+| A bad build was tried 160 times in one stage. | two seeds | The only host that could judge it had failed in an outage, and each try restarted the five minutes after which a host forgets that. One host of two is now believed once it is well. |
 | The train stood still for good. | two seeds | A commit whose probe ends an incident goes first. The stable build's probe counted for an old commit with the same build, which the train may not take. |
-| A verdict was followed by a false incident. | two runs | The stable release's failures from before the rollout were taken for new ones. |
+| A verdict was followed by a false incident. | five runs | The stable release's failures from before the rollout were taken for new ones. |
 | A verdict in a later stage withdrew nothing. | one seed, one run | The rollout repeated the stable release. To fail on the release that hosts fall back on is now an incident. |
 | A host served a rolled-back build for 21 s. | one seed | Its last start of the stable build had met an outage, and it waited 15 s for the next. It now waits 4 s at most while such a build serves. |
 | A stage waited five minutes because one host had met an outage. | one run | Only a second stall in a row costs that much now. The first costs one minute. |
 
 Eight seeds pointed at a ninth defect without showing it. In each, a host on a link too slow for an ordinary permit was borrowed to probe an incident. Had the link
-stayed slow, the incident would never have ended. Another host now takes over after ten minutes, except in a stop-first service, where each probe stops a program.
+stayed slow, the incident would never have ended. The hosts now take turns of ten minutes. In a stop-first service only those do that have failed already.
+
+## What the fixes broke
+
+A reviewer tried the nearest variant of each, and found three regressions and one fix that was half done, within five minutes.
+
+- We had first believed *every* host for five minutes after an incident. Hosts that began to crash just then could get a sound build barred.
+- A failure after a verdict was taken to be new only if the host's count had grown. Counts stop at 20, so one long outage hid every later one.
+- A change that came back from a failed rollout was forgotten even if its successor had been rejected, and so replaced nothing. A good password was lost.
+- The turns of borrowed hosts went round only once.
 
 ## In the checkers
 
-Four rules objected to histories that were sound. Somebody who did not change them has reviewed the changes.
+Four rules could object to histories that were sound. The reviewer found that we had made two of them too loose, and tightened them again.
 
 - Those eight seeds failed because the checker counted a late permit, for a group that the host had left, as one that it could have used.
-- An incident may begin just after a verdict, so a host may be borrowed without a rollout that ended for that cause.
+- An incident may begin just after a verdict, so a host may be borrowed without a rollout that ended for that cause. But all five runs that this rule had
+  failed were the false incident above, and our first change would have hidden three of them.
 - With a leader's clock wrong, a canary run was taken to be no older than its service's deadline. One had waited 50 s for a leader.
 - New settings for the stable build were taken to spread a build that had failed on canaries.
 

@@ -42,8 +42,6 @@ const (
 	AttestationLife = 3 * time.Second
 	// ChallengeLife is how long a relay passes a challenge to hosts, and their proofs back to the leader.
 	ChallengeLife = ReportLife
-	// FailuresForgivenAfter is how long a program must run for its host to forget the earlier failures of its release.
-	FailuresForgivenAfter = 5 * time.Minute
 )
 
 // Permits.

@@ -204,23 +204,21 @@ func (k *canaries) hostToBorrow(svc *state.Service) uint32 {
 		return 0
 	}
 	hosts.And(k.state.Countable(svc))
-	// The borrowed host may be broken itself, or too far away to get a permit in time, so another takes over after a while.
-	fresh := hosts.Clone()
-	for _, run := range svc.CanaryRuns {
-		if run.Started.FleetMs >= incident.Began.FleetMs && k.now() > fleet.Millis(run.Ended.FleetMs)+restAfterTimeout {
-			fresh.AndNot(k.state.HostsNamed(run.Hosts))
-		}
-	}
-	if svc.Spec.Run.Replace != api.Run_REPLACE_STOP_FIRST && !fresh.IsEmpty() {
-		hosts = fresh
-	}
-	if last := len(k.groups) - 1; last >= 0 && k.groups[last].Borrowed && k.groups[last].hosts.Intersects(hosts) {
-		return k.groups[last].hosts.Minimum()
-	}
 	// The hosts that failed may be broken themselves, so another is better, unless its healthy program would have to be stopped.
 	best := roaring.AndNot(hosts, k.state.HostsNamed(incident.FailedOn))
 	if svc.Spec.Run.Replace == api.Run_REPLACE_STOP_FIRST {
 		best = roaring.AndNot(hosts, best)
+	}
+	if last := len(k.groups) - 1; last >= 0 && k.groups[last].Borrowed && k.groups[last].hosts.Intersects(hosts) {
+		host := k.groups[last].hosts.Minimum()
+		if !k.hasHadItsTurn(svc, incident, host) {
+			return host
+		}
+		if svc.Spec.Run.Replace != api.Run_REPLACE_STOP_FIRST {
+			best = hosts
+		}
+		all := append(best.ToArray(), host)
+		return all[max(0, slices.IndexFunc(all, func(other uint32) bool { return other > host }))]
 	}
 	for _, choice := range []*roaring.Bitmap{best, hosts} {
 		if !choice.IsEmpty() {
@@ -228,6 +226,20 @@ func (k *canaries) hostToBorrow(svc *state.Service) uint32 {
 		}
 	}
 	return 0
+}
+
+// hasHadItsTurn reports whether a borrowed host has been probing in vain for long. It may be broken itself, or too far away to get
+// a permit in time.
+func (k *canaries) hasHadItsTurn(svc *state.Service, incident *api.Incident, host uint32) bool {
+	for _, run := range slices.Backward(svc.CanaryRuns) {
+		if run.Started.FleetMs < incident.Began.FleetMs || !k.state.HostsNamed(run.Hosts).Contains(host) {
+			break
+		}
+		if k.now() > fleet.Millis(run.Ended.FleetMs)+restAfterTimeout {
+			return true
+		}
+	}
+	return false
 }
 
 // heldByIncident makes the train wait while an incident lasts. If no host is left to probe for its end, the train goes on,

@@ -26,10 +26,9 @@ type evidence struct {
 	// flaky are the hosts on which the stable release has kept failing lately.
 	flaky *roaring.Bitmap
 
-	// healthyBefore and failuresBefore say how the hosts stood before the release started anywhere. Those that have not
-	// been assigned the release are its control.
-	healthyBefore  *roaring.Bitmap
-	failuresBefore failureCounts
+	// These say how the hosts stood before the release started anywhere. Those that have not been assigned the release are its control.
+	healthyBefore, keptFailingBefore *roaring.Bitmap
+	failuresBefore                   failureCounts
 	// controlFailed means that most of the control has failed at the same time as the release.
 	controlFailed bool
 }
@@ -37,6 +36,7 @@ type evidence struct {
 func newEvidence() evidence {
 	return evidence{
 		failedAgain: roaring.New(), gaveUp: roaring.New(), recovered: roaring.New(), fallbackFails: roaring.New(), flaky: roaring.New(),
+		keptFailingBefore: roaring.New(),
 	}
 }
 
@@ -54,17 +54,18 @@ func (p *progress) gatherEvidence() {
 	p.gather(e.recovered, api.Fact_KIND_FALLBACK_STARTS)
 	p.gather(e.fallbackFails, api.Fact_KIND_FALLBACK_FAILS)
 
-	// Failures in an outage say nothing about a host that is well again. It was one if most hosts failed, or if there was an incident.
-	// They may still be on the release before the stable one, to which the outage drove them.
+	// If most hosts have failed lately and are well again, that was an outage and says nothing about any one of them. They may
+	// still be on the release before the stable one, to which the outage drove them. One of two must be believed too, since no
+	// verdict could come without it.
 	flaky := roaring.And(p.counted, p.reported(api.Fact_KIND_KEEPS_FAILING, p.Previous.Rollout))
-	if 2*count(flaky) > count(p.counted) || p.svc.IncidentEndedSince(p.Accepted.FleetMs-fleet.FailuresForgivenAfter.Milliseconds()) {
+	if e.healthyBefore == nil || len(p.Waves) > 0 && p.started.IsEmpty() {
+		e.healthyBefore, e.keptFailingBefore = p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY), flaky.Clone()
+		e.failuresBefore = p.reports.failures(p.Service, p.Previous.Rollout)
+	}
+	if 2*count(flaky) > count(p.counted) || count(p.counted) == 2 {
 		flaky.AndNot(roaring.Or(p.assigned, p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY)))
 	}
 	e.flaky.Or(flaky)
-
-	if e.healthyBefore == nil || len(p.Waves) > 0 && p.started.IsEmpty() {
-		e.healthyBefore, e.failuresBefore = p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY), p.reports.failures(p.Service, p.Previous.Rollout)
-	}
 	if p.failed.IsEmpty() {
 		return
 	}
@@ -144,9 +145,8 @@ const secondThoughtsFor = time.Minute
 type recentVerdict struct {
 	accusers *roaring.Bitmap
 	stable   *api.Release
-	// failuresBefore are the stable release's, from before the rollout.
-	failuresBefore failureCounts
-	until          time.Duration
+	evidence evidence
+	until    time.Duration
 }
 
 // incident returns the command that begins an incident, if most of the accusers now keep failing on the stable release.
@@ -158,7 +158,8 @@ func (v *recentVerdict) incident(t *term, svc *state.Service) *api.Command {
 		return nil
 	}
 	failing := roaring.And(v.accusers, t.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, v.stable.GetRollout()))
-	failing.And(t.reports.failures(svc.Name(), v.stable.GetRollout()).since(v.failuresBefore))
+	failedAfresh := t.reports.failures(svc.Name(), v.stable.GetRollout()).since(v.evidence.failuresBefore)
+	failing.AndNot(roaring.AndNot(v.evidence.keptFailingBefore, failedAfresh))
 	if 2*count(failing) <= count(v.accusers) {
 		return nil
 	}

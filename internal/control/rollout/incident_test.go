@@ -10,6 +10,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func nothingStarts(*host, string) bool { return true }
@@ -246,18 +247,28 @@ func TestFailuresFromBeforeARolloutMakeNoIncidentOfItsVerdict(t *testing.T) {
 	}
 }
 
-func TestAnotherHostIsBorrowedIfTheFirstIsBroken(t *testing.T) {
-	r := newRig(t, 12, threeWaves())
-	r.land("base")
-	r.untilShipped("base")
-	r.crashes = nothingStarts
-	r.land("sound")
-	r.runUntil("a probe", func() bool { return r.Svc().CanaryRuns != nil })
-	r.crashes = func(h *host, _ string) bool { return h.Name == r.Svc().CanaryRuns[0].Hosts[0] }
-	r.runUntil("the incident's end", func() bool { return !r.inIncident() })
+func TestAnotherHostIsBorrowedIfOneIsBroken(t *testing.T) {
+	for name, stopFirst := range map[string]bool{"start-first": false, "stop-first": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 6, threeWaves())
+			if stopFirst {
+				spec := proto.CloneOf(r.Svc().Spec)
+				spec.Run.Replace = api.Run_REPLACE_STOP_FIRST
+				r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+			}
+			r.land("base")
+			r.untilShipped("base")
+			r.crashes = nothingStarts
+			r.land("sound")
+			r.runFor(25 * time.Minute)
+			last := r.Svc().CanaryRuns[len(r.Svc().CanaryRuns)-1].Hosts[0]
+			r.crashes = func(h *host, _ string) bool { return h.Name == last }
+			r.runUntil("the incident's end", func() bool { return !r.inIncident() })
+		})
+	}
 }
 
-func TestAHostThatFailedInAnIncidentCanJudgeTheNextBuild(t *testing.T) {
+func TestOneOfTwoHostsCanJudgeABuildThoughItHasFailedLately(t *testing.T) {
 	r := newRig(t, 2, &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000})
 	r.land("base")
 	r.untilShipped("base")
@@ -297,5 +308,54 @@ func TestAFailureOfTheStableReleaseInItsOwnRolloutIsAnIncident(t *testing.T) {
 	}
 	if cause := r.ending(again).Cause; cause != api.Cause_CAUSE_INCIDENT {
 		t.Errorf("the ending is %v", again.Ending)
+	}
+}
+
+func TestSecondThoughtsOnHostsThatHaveOftenFailed(t *testing.T) {
+	r := newRig(t, 12, threeWaves())
+	r.land("base")
+	r.untilShipped("base")
+	// An outage long ago made the stable release fail 20 times on every host. The strikes are forgiven, but the count stays.
+	stable := r.Svc().Stable().Rollout
+	r.lie = func(a *api.Aggregate) {
+		a.Facts = append(a.Facts, &api.FactSet{
+			Fact:  &api.Fact{Kind: api.Fact_KIND_FAILURES, Subject: stable, Count: fleet.MaxFailuresReported},
+			Hosts: fleet.EncodeHosts(r.Members(r.Svc())),
+		})
+	}
+	r.crashes = is("sound")
+	r.land("sound")
+	r.runUntil("a culprit", func() bool { return r.Culprits() != nil })
+	for _, h := range r.exposed(r.Svc().Latest()) {
+		h.broken = true
+	}
+	if r.runFor(time.Second); !r.inIncident() || r.Culprits() != nil {
+		t.Errorf("the incidents are %v, and %v are named", r.Svc().Incidents, r.Culprits())
+	}
+}
+
+func TestFlakyHostsAreNoAccusersAfterAnIncident(t *testing.T) {
+	for name, incident := range map[string]bool{"no incident": false, "after an incident": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 24, threeWaves())
+			r.land("base")
+			r.untilShipped("base")
+			if incident {
+				r.crashes = nothingStarts
+				r.ending(r.ship("v1"))
+				r.crashes = is()
+				r.runUntil("the incident's end", func() bool { return !r.inIncident() })
+			}
+			// These hosts turn bad only now. Whatever they run starts, and keeps crashing.
+			for _, h := range r.hosts[13:] {
+				h.broken = true
+			}
+			r.crashes = func(h *host, build string) bool { return h.broken && is("sound")(h, build) }
+			r.runFor(10 * time.Second)
+			r.land("sound")
+			if r.runFor(3 * time.Minute); r.Svc().Bars != nil || r.Culprits() != nil {
+				t.Errorf("%v are named, and the bars are %v", r.Culprits(), r.Svc().Bars)
+			}
+		})
 	}
 }

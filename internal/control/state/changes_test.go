@@ -105,3 +105,31 @@ func TestAFileThatWasReplacedDuringItsRolloutStaysOutWhenItsSuccessorIsRejected(
 		t.Errorf("the next rollout has %v", run)
 	}
 }
+
+func TestAChangeThatHadSucceededOutlivesARejectedSuccessor(t *testing.T) {
+	l := withPasswords(t)
+	spec := proto.CloneOf(l.Svc().Spec)
+	first := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"h1"}}}}
+	spec.Stages = []*api.RolloutStage{{Name: "first", Hosts: first}, {Name: "rest"}}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	l.Must(setSecret("main", "good"))
+	shipped(l, "v2")
+	sequence := l.Svc().Stable().Sequence
+	typo := setSecret("main", "typo")
+	typo.RollOut = true
+	l.Must(typo)
+	l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
+
+	// The build v2 is bad in the second stage, so the good password waits again.
+	later := l.Must(&api.Command{Kind: &api.Command_EnterStage{EnterStage: &api.EnterStage{Stage: 1, Sequence: sequence}}}).Rollout
+	l.Must(open(later, 0))
+	l.Must(fail(later, api.Cause_CAUSE_VERDICT))
+	l.Must(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
+	for _, build := range []string{"v3", "v4"} {
+		id := opened(l, build)
+		if got := l.Svc().Running().Release.Run.Secrets["PASSWORD"].Id; got != "good" {
+			t.Errorf("%s has the password %s", build, got)
+		}
+		l.Must(fail(id, api.Cause_CAUSE_VERDICT))
+	}
+}

@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -32,11 +31,6 @@ func (svc *Service) pastIncidentExplains(kind api.Incident_Kind, from, to int64)
 	return slices.ContainsFunc(svc.Incidents, func(i *api.Incident) bool {
 		return i.Kind == kind && i.Ended != nil && covers(i, from, to)
 	})
-}
-
-// IncidentEndedSince reports whether sound programs have been failing since a fleet time, in an incident that is over.
-func (svc *Service) IncidentEndedSince(fleetMs int64) bool {
-	return svc.pastIncidentExplains(api.Incident_KIND_PROGRAMS, fleetMs, math.MaxInt64)
 }
 
 // covers reports whether an incident may have been causing failures at some moment between two fleet times.

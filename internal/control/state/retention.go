@@ -47,13 +47,16 @@ func (svc *Service) forgetOldRecords() {
 	}
 	oldestGood := at(svc.Good(), len(svc.Good())-1)
 	for _, change := range slices.Clone(svc.Changes) {
-		// A change that was replaced while it rolled out goes if that rollout fails, and all that an old one has replaced go with it.
-		// Otherwise they could be waiting again one day.
+		// What a change has replaced must go, or it could be waiting again one day. That is safe once the change is old, or once the
+		// earlier one has come back from a rollout that failed.
 		old := change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence < oldestGood.GetSequence()
+		cameBack := func(c *api.SettingsChange) bool {
+			return c != change && c.State == api.SettingsChange_STATE_WAITING && change.State != api.SettingsChange_STATE_REJECTED &&
+				svc.rollout(c.Rollout).GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK
+		}
 		i := slices.Index(svc.Changes, change) + 1
 		svc.Changes = slices.Concat(slices.DeleteFunc(svc.Changes[:i], func(c *api.SettingsChange) bool {
-			return sameSubject(c, change) && (old || c != change && c.State == api.SettingsChange_STATE_WAITING &&
-				svc.rollout(c.Rollout).GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK)
+			return sameSubject(c, change) && (old || cameBack(c))
 		}), svc.Changes[i:])
 	}
 }

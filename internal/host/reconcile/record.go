@@ -15,7 +15,9 @@ const (
 	// maxExcuses is how many failures of a running program may be put down to the host. After that they count against the
 	// release like any other, because a build can itself damage its files, take its port or fill the disk.
 	maxExcuses = 2
-	quickRetry = 100 * time.Millisecond
+	// Earlier failures are forgotten once a program has run for forgivenAfter.
+	forgivenAfter = 5 * time.Minute
+	quickRetry    = 100 * time.Millisecond
 
 	// After giving up with nothing else to run, a host tries again at these intervals, doubling.
 	firstBackOff, maxBackOff = time.Second, 15 * time.Second
@@ -204,11 +206,11 @@ func (m *Machine) noteServing(r *api.Release, p *api.Program) {
 	}
 	wellSince := time.Duration(p.ReadyNs)
 	if record.Strikes > 0 && record.Strikes < MaxTries {
-		// A stop-first release is restarted after every rollback, and may never run for fleet.FailuresForgivenAfter at a stretch. While
+		// A stop-first release is restarted after every rollback, and may never run for forgivenAfter at a stretch. While
 		// its strikes stand, no candidate is blamed for failing here.
 		wellSince = min(wellSince, cmp.Or(m.failedAt[r.Rollout], m.startedAt))
 	}
-	if m.reached(wellSince + fleet.FailuresForgivenAfter) {
+	if m.reached(wellSince + forgivenAfter) {
 		record = m.edit(r)
 		record.Strikes, record.Excuses, record.Relapses = 0, 0, 0
 	}
@@ -253,7 +255,7 @@ func (m *Machine) cooldownEnds(r *api.Release) time.Duration {
 // probation is how long a ready program must stay healthy before it gets the traffic.
 func (m *Machine) probation(r *api.Release) time.Duration {
 	if m.coolingDown(r) {
-		return max(minProbation, 2*min(fleet.Millis(m.record(r).RanMs), fleet.FailuresForgivenAfter))
+		return max(minProbation, 2*min(fleet.Millis(m.record(r).RanMs), forgivenAfter))
 	}
 	return 0
 }
