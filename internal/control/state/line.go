@@ -141,6 +141,8 @@ func (svc *Service) window() []*api.Commit {
 // A walk goes along a branch, and carries what the commits so far say about the next.
 type walk struct {
 	svc *Service
+	// earlier is what a first walk found, if this is the second.
+	earlier Line
 	// reverted are the commits whose revert is still to come.
 	reverted []*api.Commit
 	// faults are the entries in which a failure began that no later one has fixed.
@@ -157,10 +159,17 @@ type walk struct {
 func (svc *Service) deriveLine() {
 	svc.next = svc.settingsWith(svc.waitingChanges())
 	svc.nextDigest = settingsDigest(svc.next)
-	w := &walk{svc: svc}
-	first := at(svc.window(), 0).GetSeq()
-	svc.line = nil
-	for _, c := range svc.Commits {
+	svc.line = (&walk{svc: svc}).along()
+	// A fault that has been fixed will not be reverted, so nothing is to be built without it. Only a later commit shows that.
+	if slices.ContainsFunc(svc.line, func(e *Entry) bool { return e.Ahead && e.Fault.Fixed }) {
+		svc.line = (&walk{svc: svc, earlier: svc.line}).along()
+	}
+	svc.agenda = svc.line.order(svc.ShippedSeq)
+}
+
+func (w *walk) along() (line Line) {
+	first := at(w.svc.window(), 0).GetSeq()
+	for _, c := range w.svc.Commits {
 		before := slices.Clone(w.reverted)
 		w.reach(c)
 		switch {
@@ -168,10 +177,10 @@ func (svc *Service) deriveLine() {
 		case c.RevertedBy != "" && c.ShippedIn == "" && (c.RevertedWith != "" || c.Seq < first || w.examine(c, w.leftOut()).Failing()):
 			w.reverted = append(before, c) // If it is a revert itself, what it took out must not come back by accident.
 		case c.Seq >= first:
-			svc.line = append(svc.line, w.next(c))
+			line = append(line, w.next(c))
 		}
 	}
-	svc.agenda = svc.line.order(svc.ShippedSeq)
+	return line
 }
 
 // reach stops leaving out the commits that c reverts, and those that they had reverted in turn.
@@ -294,8 +303,8 @@ func (w *walk) ahead(e *Entry) *Entry {
 
 // likelyToBeReverted is true of a fault even before it is a suspect, while its parent has yet to finish the same test.
 func (w *walk) likelyToBeReverted(f *Entry) bool {
-	switch {
-	case !w.svc.revertsCulprits() || w.svc.BuildsElsewhere() || w.svc.Incident(f.test()) != nil:
+	switch seen := w.earlier.Entry(f.Commit); {
+	case !w.svc.revertsCulprits() || w.svc.BuildsElsewhere() || w.svc.Incident(f.test()) != nil || seen != nil && seen.Fixed:
 		return false
 	case f.Convicted:
 		return len(f.Revert.GetRefusedOn()) == 0
@@ -366,6 +375,8 @@ func (l Line) order(shippedSeq uint64) []*Entry {
 			blocking = append(blocking, e.suspicion(shippedSeq)...)
 		}
 	}
+	// A parent that is being built ahead cannot be tried as it is.
+	blocking = slices.DeleteFunc(blocking, func(e *Entry) bool { return l.Entry(e.Commit) != e })
 	for _, e := range blocking {
 		e.Urgency = Blocking
 	}

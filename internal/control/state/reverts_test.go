@@ -482,3 +482,20 @@ func TestWhatARevertedRevertHadTakenOutStaysOutUntilItIsBack(t *testing.T) {
 		t.Errorf("one commit is built without %v, and the next without %v", between.Without, back.Without)
 	}
 }
+
+func TestNothingIsBuiltAheadOfAFaultThatHasBeenFixed(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("parent", "bad", "next", "fix", "newest")
+	l.Built("parent")
+	l.Time += 10 * time.Second
+	l.FailedOn("builder-a", "bad")
+	l.FailedOn("builder-a", "next")
+	l.Time += 30 * time.Second
+	l.Merge("late")
+	l.Built("late")
+	for _, e := range l.Svc().Line() {
+		if e.Ahead {
+			t.Errorf("%s is built without %v", e.Id, e.Without)
+		}
+	}
+}
