@@ -68,7 +68,8 @@ func (shares Shares) Scopes() (scopes []Scope) {
 }
 
 // MayExtend reports whether permits in a scope may have the extended life. The release must be a good one, and no
-// candidate of the same group may share its build, so that rolling a candidate back never waits for an extended permit.
+// candidate of the same group may share its build, so that rolling a candidate back never waits for an extended permit. Canaries
+// are the exception, since no end of their runs bars a good build.
 func MayExtend(g *api.Goal, scope Scope) bool {
 	var ofGroup *api.Assignment
 	if i := slices.IndexFunc(g.GetAssignments(), func(a *api.Assignment) bool { return a.Group == scope.Group }); i >= 0 {
@@ -77,7 +78,7 @@ func MayExtend(g *api.Goal, scope Scope) bool {
 	stable, fallback := Good(g, ofGroup)
 	for _, good := range []*api.Release{stable, fallback} {
 		if good != nil && good.Id == scope.Release {
-			return !slices.ContainsFunc(g.Assignments, func(a *api.Assignment) bool {
+			return IsCanaryGroup(scope.Group) || !slices.ContainsFunc(g.Assignments, func(a *api.Assignment) bool {
 				return a.Group == scope.Group && a.Release.GetBuild() == good.Build && HasCandidate(g, a)
 			})
 		}

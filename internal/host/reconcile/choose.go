@@ -46,7 +46,7 @@ func (m *Machine) fetchedTooLong(r *api.Release) bool {
 // build, provided that the goal names that as the fallback. This helps on a link that is too slow for ordinary permits:
 // a fallback can get an extended permit, and a candidate cannot.
 func (m *Machine) standIn(r *api.Release) *api.Release {
-	if fallback := m.assigned.Fallback; !m.served() && fallback != nil && fallback.Id != r.Id && fallback == m.lastGood() {
+	if fallback := m.assigned.Fallback; !m.served() && fallback != nil && fallback.Id != r.Id && fallback.Id == m.lastGood().GetId() {
 		return fallback
 	}
 	return nil

@@ -276,7 +276,7 @@ func parseGoal(words []string) *api.Goal {
 			}
 		}
 	}
-	return goal
+	return proto.CloneOf(goal) // As after a journey over the network, no two of its releases are the same object.
 }
 
 // settle steps the machine until it has nothing more to do at this moment.
