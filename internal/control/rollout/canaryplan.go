@@ -66,9 +66,15 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 			}
 			available = slices.DeleteFunc(available, func(g *canaryGroup) bool { return slices.Contains(groups, g) })
 		case e.Status == state.Failed && (e.Suspect || svc.WorthRetrying(e)):
-			// A canary that is alone first shows that it can run the stable release.
-			if count(k.trusted()) == 1 && e.Canaries.Last == svc.CanaryRuns[len(svc.CanaryRuns)-1] && svc.Stable() != nil {
+			// A canary that is alone first shows that it can run something else: the stable release, or failing that the parent.
+			passedSince := func(run *api.CanaryRun) bool {
+				return run.Result == api.CanaryRun_RESULT_PASSED && run.Started.FleetMs >= e.Canaries.Last.Ended.FleetMs
+			}
+			unproven := count(k.trusted()) == 1 && !slices.ContainsFunc(svc.CanaryRuns, passedSince)
+			if unproven && svc.Stable() != nil {
 				place(nil, k.trustedIn(""))
+			} else if unproven && e.Suspect && ready(svc, e.Parent) {
+				place(e.Parent, k.trustedIn(""))
 			} else if k.waitedSinceFailure(e, fleet.RetryPause) && ready(svc, e) {
 				place(e, k.trustedIn(k.ifTrusted(e.Canaries.ConfinedTo())))
 			}
