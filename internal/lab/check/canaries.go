@@ -263,6 +263,9 @@ func (r *record) failedCanaryRunsAreFinal() {
 		if !isBad && !r.excuse(r.excuseFailedRun(run)...) {
 			r.violation("P10", "canary run %s failed a sound build at %v: %s", run.Id, run.ended, run.Reason)
 		}
+		if !slices.ContainsFunc(r.hostsInRun(run), func(h *instance) bool { return h.CanaryOf != "" }) {
+			continue // A borrowed host is no canary, and what fails during an incident is tried again afterwards.
+		}
 		for _, o := range r.rolloutsOf(run.service) {
 			if o.build() != run.Build || o.build() == o.Previous.GetBuild() || o.Accepted.GetFleetMs() <= run.Ended.FleetMs {
 				continue // New settings for the stable build bring it to no further host.

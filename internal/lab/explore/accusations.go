@@ -2,6 +2,7 @@ package explore
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -43,6 +44,7 @@ const (
 	failedInAWave    = "it failed in a wave, from an outside cause"
 	relayWasStolen   = "a relay was stolen during its rollout"
 	cameAfterABadOne = "it came after a build that was rejected"
+	failedAlone      = "it failed three times by accident, where too few canaries were left for a trial"
 	lostItsTrial     = "it failed its whole trial by accident, and its parent did not"
 )
 
@@ -149,9 +151,22 @@ func union(some, more []*attempt) []*attempt {
 	return append(some, slices.DeleteFunc(slices.Clone(more), func(a *attempt) bool { return slices.Contains(some, a) })...)
 }
 
+// isBad reports whether a commit brings in a defect, as it is or once some commits have been taken out that the branch has reverted.
+// The revert of a fix may do harm only then.
+func (c *checker) isBad(culprit *commit) bool {
+	return culprit.isBad() || slices.ContainsFunc(culprit.builtWithout, func(leftOut []*commit) bool {
+		if culprit.parent == nil || slices.ContainsFunc(leftOut, func(left *commit) bool { return !c.wasReverted(left) }) {
+			return false
+		}
+		suspect, _ := c.w.source.buildWithout(culprit, leftOut)
+		parent, _ := c.w.source.buildWithout(culprit.parent, leftOut)
+		return len(without(suspect.unfixed, parent.unfixed)) > 0
+	})
+}
+
 // checkRevert requires that a commit is reverted once, and only when it has lost a trial.
 func (c *checker) checkRevert(by *world.Process, culprit *commit) {
-	w, sound := c.w, !culprit.isBad()
+	w, sound := c.w, !c.isBad(culprit)
 	w.counts[RevertsPushed]++
 	if sound {
 		w.counts[WrongReverts]++
@@ -259,7 +274,7 @@ func (c *checker) excuseVerdict(r *api.Rollout) *excuse {
 func (c *checker) checkCulprit(culprit *commit, because string) {
 	w := c.w
 	w.note("%s is named as a culprit: %s", culprit.id, because)
-	if w.counts[Culprits]++; culprit.isBad() {
+	if w.counts[Culprits]++; c.isBad(culprit) {
 		return
 	}
 	w.counts[WrongCulprits]++
@@ -273,8 +288,30 @@ func (c *checker) checkCulprit(culprit *commit, because string) {
 			c.use(c.excuseVerdict(rejected), p.suspect)
 			return
 		}
+		if last := c.thirdAccident(p.suspect); last != nil && strings.Contains(because, "too few canaries") {
+			c.use(&excuse{failedAlone, last.where, last.failedAt}, p.suspect)
+			return
+		}
 	}
 	w.violate("P9", "%s brought in no defect, and was named as a culprit: %s", culprit.id, because)
+}
+
+// thirdAccident returns the third failure of a build from an outside cause, or nil. Only those count before which the same host has
+// served another build through a bake, since the last.
+func (c *checker) thirdAccident(b *build) *attempt {
+	var counted []*attempt
+	for _, a := range b.starts {
+		if a.cause != "" && (counted == nil || slices.ContainsFunc(c.periods[c.w.hostNamed[a.where]], func(p period) bool {
+			return p.build != b.id && p.from >= counted[len(counted)-1].failedAt && p.to != 0 && p.to <= a.failedAt &&
+				p.to-p.from >= min(leastProbe, fleet.Millis(c.w.spec.Policy.BakeMs))*98/100
+		})) {
+			counted = append(counted, a)
+		}
+		if len(counted) == 3 {
+			return a
+		}
+	}
+	return nil
 }
 
 // checkOnBranch requires that the rollout of a commit has that commit's build, less any commits that it names and that the branch has
