@@ -153,3 +153,22 @@ func TestAnIncidentOfBuildsEndsWhenCITakesOver(t *testing.T) {
 		t.Errorf("nothing can end the incident any more: %v", incident)
 	}
 }
+
+func TestACommitThatHasShippedIsNotNamedWhenALaterOneWithItsBytesFails(t *testing.T) {
+	l := New(t, 3, nil)
+	depart := func(id, word string) string {
+		l.Time += time.Minute
+		l.Merge(id)
+		l.BuiltAs(id, word)
+		rollout := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: l.Svc().CommitByID(id).Seq}}}).Rollout
+		l.Must(open(rollout, 0))
+		return rollout
+	}
+	for _, id := range []string{"first", "second", "third"} {
+		l.Must(succeed(depart(id, id), 3))
+	}
+	l.Must(fail(depart("undo-third", "second"), api.Cause_CAUSE_VERDICT))
+	if got := l.Culprits(); !slices.Equal(got, []string{"undo-third"}) {
+		t.Errorf("the culprits are %v", got)
+	}
+}

@@ -489,6 +489,7 @@ func (svc *Service) accusation(e *Entry) (because string, provedBy []string) {
 	case e.Status == BuildFailed && svc.BuildsElsewhere() && (e.Fault == nil || e.Fault.Status != BuildFailed):
 		return e.attempts.failures[0].Builder + " reported that its build failed", nil
 	case e.Ahead || e.Parent == nil || svc.Incident(api.Incident_KIND_PROGRAMS) != nil && e.CulpritBecause == "":
+	case e.Status == Barred && e.Shipped != nil && e.Shipped.FleetMs < e.bar.Made.FleetMs: // The bar is about a later commit with its bytes.
 	case e.Status == Barred && e.bar.Convicted != "" && e.Parent.Status == Passed:
 		return fmt.Sprintf("its build is the same as that of the culprit %s", fleet.Short(e.bar.Convicted)), nil
 	case e.lostToEarlierBuild():

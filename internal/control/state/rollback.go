@@ -56,6 +56,11 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 			return nil, reject(Conflict, "%s has no earlier good build to return to%s: ship one",
 				svc.Name(), suffix(" in stage ", at(svc.Spec.Stages, i).GetName()))
 		}
+		if stable := svc.StableIn(i); stable != nil && covers(stable) && stable.Sequence < svc.before(bad).GetSequence() {
+			return nil, reject(Conflict, "stage %[1]s ran this very release before rollout %[2]s, and would lose it too: to do that on purpose, "+
+				"add --stage %[1]s; otherwise freeze %[3]s, and ship build %[4]s with --despite-freeze",
+				svc.Spec.Stages[i].Name, bad.Id, svc.Name(), fleet.Short(svc.before(bad).Build))
+		}
 	}
 	s.withdraw(svc, withdrawal{
 		bad: bad, cause: api.Cause_CAUSE_OPERATOR, reason: "rolled back by " + cmd.By + suffix(": ", req.Reason),
@@ -159,6 +164,7 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 		// These hosts, or all, have run this very release, and a verdict never withdraws such a one.
 		s.endRolledBack(svc, w.decided, w.cause, w.reason)
 		svc.leaveGate(w.bad)
+		svc.stopUnlessBarred(w, before)
 		return
 	case !newBuild:
 		rejected = svc.changesIn(before.Sequence, w.bad.Release)
@@ -186,6 +192,7 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 			reason := fmt.Sprintf("withdrawn because it came after build %s (%s)", fleet.Short(origin.Build), w.reason)
 			s.bar(svc, r, &api.Bar{Cause: w.cause, Reason: reason, Stage: w.bad.StageIndex, Inherited: true})
 		}
+		svc.stopUnlessBarred(w, before)
 	}
 
 	// A fault that got this far is one that the canaries and the first stage may not see, so a person must say when to go on.
@@ -200,6 +207,13 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 		svc.stopTrain(w.bad, why)
 	}
 	svc.Next = nil
+}
+
+// stopUnlessBarred keeps the train from bringing back a rejected release that no bar keeps out, because another stage runs its build.
+func (svc *Service) stopUnlessBarred(w withdrawal, before *api.Release) {
+	if bad := w.bad.Release; bad.Id != before.GetId() && svc.Barred(bad.Build) == nil {
+		svc.stopTrain(w.bad, "rejected, though another stage runs its build: "+w.reason)
+	}
 }
 
 // removeFromStages returns each stage to its newest release that is not withdrawn, and starts the rollback deadlines.

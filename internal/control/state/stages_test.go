@@ -41,3 +41,44 @@ func TestANewHostIsPlacedInItsStageWhileARolloutRuns(t *testing.T) {
 		t.Errorf("the first stage has %d hosts, of which the rollout counts %d: want 2 and 1", placed, counted)
 	}
 }
+
+// returningToLastStagesBuild returns a service whose last stage runs v1, and whose first has gone on to v2.
+func returningToLastStagesBuild(t *testing.T) *Log {
+	l := New(t, 3, nil)
+	shipped(l, "v0")
+	shipped(l, "v1")
+	first := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"h1"}}}}
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Stages = []*api.RolloutStage{{Name: "first", Hosts: first}, {Name: "rest"}}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	shipped(l, "v2")
+	return l
+}
+
+func TestAVerdictOnABuildThatCannotBeBarredStopsTheTrain(t *testing.T) {
+	for _, otherSettings := range []bool{false, true} {
+		l := returningToLastStagesBuild(t)
+		if otherSettings {
+			applyEnv(l, "MODE", "new")
+		}
+		l.Must(fail(opened(l, "v1"), api.Cause_CAUSE_VERDICT))
+		if svc := l.Svc(); svc.FrozenBecause == "" || svc.StableIn(1).Build != BuildID("v1") || svc.Barred(BuildID("v1")) != nil {
+			t.Errorf("otherSettings is %v: the service is frozen because %q, with bars %v", otherSettings, svc.FrozenBecause, svc.Bars)
+		}
+	}
+}
+
+func TestARollbackDoesNotMoveAStageThatNeverHadTheRollout(t *testing.T) {
+	l := returningToLastStagesBuild(t)
+	id := opened(l, "v1")
+	rejected(l, rollback(), "stage rest")
+	l.Must(succeed(id, 1))
+	rejected(l, rollback(), "stage rest")
+
+	everywhere := rollback()
+	everywhere.GetRollback().Stage = "rest"
+	l.Must(everywhere)
+	if svc := l.Svc(); svc.StableIn(0).Build != BuildID("v0") || svc.StableIn(1).Build != BuildID("v0") {
+		t.Errorf("the stages run %v and %v, want v0", svc.StableIn(0), svc.StableIn(1))
+	}
+}
