@@ -1,4 +1,4 @@
-# What 30,000 more seeds found in the judge
+# What many more seeds found in the judge
 
 ## The problem, and how we knew
 
@@ -44,3 +44,21 @@ Four rules could object to histories that were sound. The reviewer found that we
 - New settings for the stable build were taken to spread a build that had failed on canaries.
 
 `explore` also left commits out all at once, where a builder undoes them one by one, the newest first.
+
+## The second round
+
+At `359ebfc`, 39,800 new seeds and 15 runs of `chaos --mixed` had nine failures and one. That is half the rate of the first round for `explore`, and a seventh for `chaos`.
+Meanwhile the outsider tried reverts that bring back the bytes of an earlier release, which neither generator makes often.
+
+| What happened | Found by | The cause, and the fix |
+|---|---|---|
+| The train stood still. | two seeds | Commits were built without a fault that a later commit had fixed, and that would therefore never be reverted. The walk along the branch is now made a second time when that shows. |
+| A host on a slow link never went back to its last good build. | two seeds | Two releases were compared by address. That matched in the unit test, which built its goals in memory, and never on a real host. The test now copies them. |
+| A sound commit was named, with one canary. | one seed | Before a service's first success there is no stable release to try between failures, so one outage counted three times. The parent now serves for that. |
+| **A rejected build rolled out every 7 s, for ever.** | the outsider | The last stage still ran those bytes, so they could not be barred. The service is now frozen. |
+| A rollback in the first stage took the last one back too. | the outsider | The same bytes again. It is now refused, with the two commands that say which is meant. |
+| A commit that had shipped long before was named. | the outsider | A bar is on a hash, and so fell on every commit with those bytes. |
+
+For the fourth we also thought of a bar that holds in one stage only. Permits, goals and the checker all take a bar to be absolute, and we would not weaken that for so rare a case.
+
+Three seeds and the run of `chaos` were sound histories that the checkers did not know, and one seed was [the late ending](everything-mixed.md#the-two-failures-that-were-left) that stays.
