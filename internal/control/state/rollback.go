@@ -212,7 +212,7 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 // stopUnlessBarred keeps the train from bringing back a rejected release that no bar keeps out, because another stage runs its build.
 func (svc *Service) stopUnlessBarred(w withdrawal, before *api.Release) {
 	if bad := w.bad.Release; bad.Id != before.GetId() && svc.Barred(bad.Build) == nil {
-		svc.stopTrain(w.bad, "rejected, though another stage runs its build: "+w.reason)
+		svc.stopTrain(w.bad, fmt.Sprintf("rejected in stage %s, though another stage runs its build: %s", w.bad.Stage, w.reason))
 	}
 }
 
