@@ -58,6 +58,7 @@ Meanwhile the outsider tried reverts that bring back the bytes of an earlier rel
 | **A rejected build rolled out every 7 s, for ever.** | the outsider | The last stage still ran those bytes, so they could not be barred. The service is now frozen. |
 | A rollback in the first stage took the last one back too. | the outsider | The same bytes again. It is now refused, with the two commands that say which is meant. |
 | A commit that had shipped long before was named. | the outsider | A bar is on a hash, and so fell on every commit with those bytes. |
+| After two stalls, a new commit waited five minutes. | the outsider | It was the turn of an older commit's retry, which first had to pause. A new commit now goes ahead of that. |
 
 For the fourth we also thought of a bar that holds in one stage only. Permits, goals and the checker all take a bar to be absolute, and we would not weaken that for so rare a case.
 

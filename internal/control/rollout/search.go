@@ -43,7 +43,8 @@ func chooseCommit(svc *state.Service, waiting []*api.Commit) *api.Pick {
 	lastFailed, lastTried := gaps[len(gaps)-1].failed, svc.Latest().GetToSeq()
 	lastWasOlder := lastTried != 0 && lastTried < lastFailed.Seq
 	// A commit that has just run out of time may do so every time, so it does not go again while a new one waits.
-	if older != nil && !lastWasOlder && older.Seq != lastTried {
+	// Nor does a new one wait for any retry that must first pause.
+	if older != nil && !lastWasOlder && older.Seq != lastTried && !mustPauseForStall(svc, svc.Commit(older.Seq).Build) {
 		return older
 	}
 	newest.Because += ", which may fix " + fleet.Short(lastFailed.Id)

@@ -221,6 +221,19 @@ func TestABuildThatStallsDoesNotHoldUpTheOneBefore(t *testing.T) {
 	}
 }
 
+func TestANewCommitDoesNotWaitForTheRetryOfOneThatStalled(t *testing.T) {
+	r := newRig(t, 3, nil)
+	for _, id := range []string{"c1", "c2", "c3"} {
+		r.mergeAndBuild(id)
+		r.runUntil("a wave", func() bool { return len(r.Svc().Running().GetWaves()) > 0 })
+		running := r.Svc().Running()
+		if running.Release.Commit != id {
+			t.Fatalf("%s is new, and the train waited to take %s", id, running.Release.Commit)
+		}
+		r.Must(&api.Command{Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: running.Id, Cause: api.Cause_CAUSE_STALLED}}})
+	}
+}
+
 // Health checks may not see what an operator saw, so bisecting must not try a commit that may lack the operator's fix.
 func TestTheSearchAfterAnOperatorsRollbackStartsAtTheThaw(t *testing.T) {
 	b := newBranch(t, "sscsc")

@@ -146,6 +146,11 @@ func chooseAmong(svc *state.Service, waiting []*state.Entry, mayTake func(*state
 	return chooseCommit(svc, eligible)
 }
 
+// mustPauseForStall reports whether the last rollout stalled, and this build has stalled or run out of time too.
+func mustPauseForStall(svc *state.Service, build string) bool {
+	return svc.Latest().GetEnding().GetCause() == api.Cause_CAUSE_STALLED && timeouts(svc)[build] != 0
+}
+
 // pauseAfterStall is the gap between a stalled rollout and a retry of a build that has stalled or run out of time. The first is
 // short, since a host may only have met an outage. If its stage stalls twice in a row, that is unlikely to change soon.
 func pauseAfterStall(svc *state.Service, stalled *api.Rollout) time.Duration {
@@ -166,7 +171,7 @@ func pauseBeforeRetry(svc *state.Service, build string) wait {
 	ending := last.GetEnding()
 	ended := fleet.Millis(ending.GetEnded().GetFleetMs())
 	switch {
-	case ending.GetCause() == api.Cause_CAUSE_STALLED && timeouts(svc)[build] != 0:
+	case mustPauseForStall(svc, build):
 		return waitf("a new commit, or a second try (%s)", ending.Reason).until(ended + pauseAfterStall(svc, last))
 	case ending.GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK && last.Release.Build == build:
 		return waitf("a short pause before the same build is tried again").until(ended + retryPause)
