@@ -28,7 +28,7 @@ func (r *record) acceptedAfter(o *rollout) moment {
 // hosts, or twice on its only one. An outage that lasts until the ending is none, since the stable release then fails too.
 func (r *record) excuseVerdict(o *rollout) []excuse {
 	hosts, from := r.hostsIn(o), r.acceptedAfter(o)
-	harms := slices.Concat(r.harmsOn(hosts, o.build(), from, o.ended), r.lostSupervisors(hosts, o.build(), from, o.ended))
+	harms := slices.Concat(r.harmsOn(hosts, o.build(), from, o.ended), r.unloggedHarms(hosts, o.build(), o.Ending.GetReason(), from, o.ended))
 	harms = slices.DeleteFunc(harms, func(e excuse) bool {
 		of := map[string]string{startOutage: scenario.OfStart, healthOutage: scenario.OfHealth}[e.name]
 		return r.surelyDown(of, r.nodes[e.host].Region, min(e.from+second, o.ended), o.ended)

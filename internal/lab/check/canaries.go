@@ -330,7 +330,7 @@ func (r *record) hasBaked(run *canaryRun, from, until moment) bool {
 func (r *record) excuseFailedRun(run *canaryRun) []excuse {
 	hosts := slices.DeleteFunc(r.hostsInRun(run), func(h *instance) bool { return !slices.Contains(run.FailedOn, h.Name) })
 	from := r.openedAfter(run)
-	harms := slices.Concat(r.harmsOn(hosts, run.Build, from, run.ended), r.lostSupervisors(hosts, run.Build, from, run.ended))
+	harms := slices.Concat(r.harmsOn(hosts, run.Build, from, run.ended), r.unloggedHarms(hosts, run.Build, run.Reason, from, run.ended))
 	if distinctHosts(harms) < len(run.FailedOn) {
 		return nil
 	}

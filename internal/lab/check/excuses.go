@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
@@ -129,14 +130,18 @@ func (r *record) harmsOn(hosts []*instance, build string, from, until moment) (h
 	return harms
 }
 
-// lostSupervisors lists the losses of supervisors on hosts that had been told to run a build, where it has logged no start. The
-// loss can have come between the order and the first line of the program's log.
-func (r *record) lostSupervisors(hosts []*instance, build string, from, until moment) (harms []excuse) {
+// unloggedHarms lists the losses of supervisors and programs on hosts that had been told to run a build, where it has logged no start.
+// The loss can have come between the order and the first line of the program's log. A killed program must show in the reason.
+func (r *record) unloggedHarms(hosts []*instance, build, reason string, from, until moment) (harms []excuse) {
 	for _, f := range r.faults {
 		for _, h := range hosts {
 			started := slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == build && from <= p.started && p.started < f.placed })
-			if f.ofSupervisors() && f.on(h.Name) && f.during(from, until) && !started {
+			switch {
+			case !f.on(h.Name) || !f.during(from, until) || started:
+			case f.ofSupervisors():
 				harms = append(harms, excuse{supervisorLost, h.Name, build, f.began, f.placed})
+			case f.ofPrograms() && strings.Contains(reason, "SIGKILL"):
+				harms = append(harms, excuse{programKilled, h.Name, build, f.began, f.placed})
 			}
 		}
 	}

@@ -105,13 +105,20 @@ func TestACrashingBuildMustGetItsVerdict(t *testing.T) {
 		return s().ship(10, "new").fault(11, 11, scenario.Kill, scenario.Supervisor, hosts...).
 			rollsBack(12, "new", api.Cause_CAUSE_VERDICT)
 	}
+	killedAt := func(when float64, reason string) *story {
+		return s().ship(10, "new").fault(when, when, scenario.Kill, scenario.Program, h1, h2).
+			ends(12, "new", &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_VERDICT, Reason: reason})
+	}
 	judgeAll(t, map[string]telling{
-		"a verdict":                  {crashed().rollsBack(20, "bad", api.Cause_CAUSE_VERDICT), ""},
-		"excused until the deadline": {crashed().timesOut(69, "bad"), "P5.*verdict was due"},
-		"with nobody to give one":    {crashed().noMajority(13, 60).timesOut(69, "bad"), ""},
-		"blamed for one supervisor":  {blamed(h1), "P10.*blamed"},
-		"blamed for two on one host": {blamed(h1).fault(11.5, 11.5, scenario.Kill, scenario.Supervisor, h1), "P10.*blamed"},
-		"blamed for two":             {blamed(h1, h2), ""},
+		"a verdict":                    {crashed().rollsBack(20, "bad", api.Cause_CAUSE_VERDICT), ""},
+		"excused until the deadline":   {crashed().timesOut(69, "bad"), "P5.*verdict was due"},
+		"with nobody to give one":      {crashed().noMajority(13, 60).timesOut(69, "bad"), ""},
+		"blamed for one supervisor":    {blamed(h1), "P10.*blamed"},
+		"blamed for two on one host":   {blamed(h1).fault(11.5, 11.5, scenario.Kill, scenario.Supervisor, h1), "P10.*blamed"},
+		"blamed for two":               {blamed(h1, h2), ""},
+		"killed before its first line": {killedAt(11, "killed by SIGKILL"), ""},
+		"killed before the rollout":    {killedAt(5, "killed by SIGKILL"), "P10.*blamed"},
+		"and not blamed for that":      {killedAt(11, "exit status 1"), "P10.*blamed"},
 	})
 }
 

@@ -109,7 +109,7 @@ func (s *story) ship(t float64, build string) *story {
 }
 
 func (s *story) ends(t float64, id string, e *api.Ending) *story {
-	e.Decided, e.Ended, e.Reason = stamp(t-0.1), stamp(t-0.1), "because"
+	e.Decided, e.Ended, e.Reason = stamp(t-0.1), stamp(t-0.1), cmp.Or(e.Reason, "because")
 	return s.shows(t, id, func(r *api.Rollout) { r.Ending = e })
 }
 
