@@ -117,7 +117,7 @@ func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err er
 	return voters, err
 }
 
-// refound puts a new configuration at the end of the log or, given a state, in place of the log.
+// writeNewCluster puts a new configuration at the end of the log or, given a state, in place of the log.
 func (n *Node) writeNewCluster(at position, c raft.Configuration, state []byte) error {
 	if state != nil {
 		if err := n.fsm.Restore(io.NopCloser(bytes.NewReader(state))); err != nil {

@@ -68,8 +68,8 @@ func (m *Machine) known() []*api.Release {
 // hasCandidate reports whether the host is assigned a release that has yet to succeed.
 func (m *Machine) hasCandidate() bool { return fleet.HasCandidate(m.goal, m.assigned) }
 
-// staged returns the builds that the goal tells this host to fetch, most urgent first.
-func (m *Machine) staged() []*api.Stage { return slices.Concat(m.assigned.Stage, m.goal.Stage) }
+// prefetches returns the builds that the goal tells this host to fetch, most urgent first.
+func (m *Machine) prefetches() []*api.Stage { return slices.Concat(m.assigned.Stage, m.goal.Stage) }
 
 // rememberGood updates the list of good builds that the host holds, and forgets the records of rollouts that are over.
 func (m *Machine) rememberGood() {
@@ -133,7 +133,7 @@ func (m *Machine) Wants() (stages []*api.Stage) {
 		s := m.stage(r)
 		add(&api.Stage{Build: s.Build, SizeBytes: s.SizeBytes, Base: s.Base, ForGroup: s.ForGroup, Urgent: r.Id == m.stable().GetId()})
 	}
-	for _, s := range m.staged() {
+	for _, s := range m.prefetches() {
 		add(s)
 	}
 	for _, r := range m.memory.Good {
@@ -143,7 +143,7 @@ func (m *Machine) Wants() (stages []*api.Stage) {
 }
 
 func (m *Machine) stage(r *api.Release) *api.Stage {
-	for _, s := range m.staged() {
+	for _, s := range m.prefetches() {
 		if s.Build == r.Build {
 			return s
 		}

@@ -11,7 +11,7 @@ const (
 	// verifiedFor is how long a verification stays valid, if the build was read because it was about to be started.
 	verifiedFor = 2 * time.Second
 
-	// A staged build of at least readAheadBytes is verified as soon as it has arrived, because reading it would hold up
+	// A prefetched build of at least readAheadBytes is verified as soon as it has arrived, because reading it would hold up
 	// every wave. That verification stays valid for readAheadFor, provided that the files are not written to. Only damage
 	// that bypasses the file system can go unseen for that long. Smaller builds are quick to read, and do not take this risk.
 	readAheadBytes = 1e9
@@ -79,17 +79,17 @@ func (m *Machine) Verified(now time.Duration, build string, err error) {
 	}
 }
 
-// readAhead verifies each large staged build once, when it has arrived. It leaves the disk alone while nothing healthy
+// readAhead verifies each large prefetched build once, when it has arrived. It leaves the disk alone while nothing healthy
 // is serving, and skips the builds that the host has already run or is about to start.
 func (m *Machine) readAhead() {
 	if !m.served() {
 		return
 	}
-	for _, stage := range m.staged() {
-		build := stage.Build
+	for _, prefetch := range m.prefetches() {
+		build := prefetch.Build
 		inUse := build == m.want.GetBuild() || build == m.serving().Release.Build || build == m.stable().GetBuild()
-		if stage.SizeBytes >= readAheadBytes && !inUse && m.verificationOf(build) == nil && m.Holding(build).Whole {
-			m.verify(build, "it is large, and is staged for a later wave")
+		if prefetch.SizeBytes >= readAheadBytes && !inUse && m.verificationOf(build) == nil && m.Holding(build).Whole {
+			m.verify(build, "it is large, and was prefetched for a later wave")
 			m.verificationOf(build).ahead = true
 		}
 	}

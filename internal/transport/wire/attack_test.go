@@ -47,7 +47,7 @@ func (b *bench) intruders(n *api.Node) map[string]*tls.Certificate {
 	}
 }
 
-// careless is the configuration of a peer that checks nothing.
+// unverifiedConfig is the configuration of a peer that checks nothing.
 func unverifiedConfig(cert *tls.Certificate, protocols ...string) *tls.Config {
 	return &tls.Config{
 		InsecureSkipVerify:   true,
