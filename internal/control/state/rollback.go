@@ -164,7 +164,11 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 		// These hosts, or all, have run this very release, and a verdict never withdraws such a one.
 		s.endRolledBack(svc, w.decided, w.cause, w.reason)
 		svc.leaveGate(w.bad)
-		svc.stopUnlessBarred(w, before)
+		if !newBuild && w.bad.StageIndex == 0 && w.bad.Release.Id != before.Id {
+			svc.rejectChanges(svc.changesIn(before.Sequence, w.bad.Release), w.bad, false)
+		} else {
+			svc.stopUnlessBarred(w, before)
+		}
 		return
 	case !newBuild:
 		rejected = svc.changesIn(before.Sequence, w.bad.Release)

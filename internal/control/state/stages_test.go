@@ -82,3 +82,39 @@ func TestARollbackDoesNotMoveAStageThatNeverHadTheRollout(t *testing.T) {
 		t.Errorf("the stages run %v and %v, want v0", svc.StableIn(0), svc.StableIn(1))
 	}
 }
+
+func TestAVerdictRejectsAReturnToTheLastStagesSettings(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	first := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"h1"}}}}
+	earlier := proto.CloneOf(l.Svc().Spec)
+	earlier.Stages = []*api.RolloutStage{{Name: "first", Hosts: first}, {Name: "rest"}}
+	later := proto.CloneOf(earlier)
+	later.Run.Env = map[string]string{"MODE": "new"}
+	rollOut := func(spec *api.Service) string {
+		l.Must(&api.Command{RollOut: true, Kind: &api.Command_ApplyService{ApplyService: proto.CloneOf(spec)}})
+		id := l.Must(&api.Command{Kind: &api.Command_RollOutSettings{RollOutSettings: l.Svc().SettingsRevision}}).Rollout
+		l.Must(open(id, 0))
+		return id
+	}
+	l.Must(succeed(rollOut(later), 1))
+	id := rollOut(earlier)
+	l.Must(fail(id, api.Cause_CAUSE_VERDICT))
+
+	// Changes that are due go ahead of every commit, so after a thaw they would fail again and freeze the service again.
+	svc := l.Svc()
+	if svc.DueChanges() != nil || svc.SettingsRejectedWith() != id || svc.FrozenBecause != "" {
+		t.Errorf("the changes are %v, and the service is frozen because %q", svc.Changes, svc.FrozenBecause)
+	}
+	if svc.StableIn(0).GetRun().GetEnv()["MODE"] != "new" || svc.StableIn(1).GetBuild() != BuildID("v1") {
+		t.Errorf("the stages run %v and %v", svc.StableIn(0), svc.StableIn(1))
+	}
+}
+
+func TestAVerdictOnARepeatOfTheStableReleaseFreezesNothing(t *testing.T) {
+	l := returningToLastStagesBuild(t)
+	l.Must(fail(opened(l, "v2"), api.Cause_CAUSE_VERDICT))
+	if svc := l.Svc(); svc.FrozenBecause != "" || svc.StableIn(0).Build != BuildID("v2") {
+		t.Errorf("the first stage runs %v, and the service is frozen because %q", svc.StableIn(0), svc.FrozenBecause)
+	}
+}
