@@ -383,3 +383,58 @@ func TestTheTrainWaitsForARevertThatIsDueSoonAndNoLonger(t *testing.T) {
 		})
 	}
 }
+
+// newLoneCanaryRig returns a service with one canary, on which the commit "parent" has passed. Unless that is to ship, the other
+// hosts are dead, and so there is no stable release.
+func newLoneCanaryRig(t *testing.T, ships bool) *rig {
+	only := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"h1"}}}}
+	r := newRig(t, 4, &api.Policy{BakeMs: canaryBake.Milliseconds(), Canary: &api.Canaries{Hosts: only}})
+	for _, h := range r.hosts[1:] {
+		h.dead = !ships
+	}
+	r.land("parent")
+	r.runFor(time.Minute)
+	if !r.Svc().Line().Head().Canaries.PassedIn("") || (r.Svc().Stable() != nil) != ships {
+		t.Fatalf("the runs are %v, and the stable release is %v", r.Svc().CanaryRuns, r.Svc().Stable())
+	}
+	return r
+}
+
+func TestOneLongOutageOnALoneCanaryIsOneFailure(t *testing.T) {
+	for _, ships := range []bool{false, true} {
+		r := newLoneCanaryRig(t, ships)
+		r.crashes = func(h *host, _ string) bool { return h.Name == "h1" }
+		r.afterStep = func() {
+			if r.Culprits() != nil {
+				t.Fatalf("ships is %v: %v is named after the runs %v", ships, r.Culprits(), r.Svc().CanaryRuns)
+			}
+		}
+		r.land("sound")
+		r.runFor(5 * time.Minute)
+
+		r.crashes = is()
+		for _, h := range r.hosts {
+			h.dead = false
+		}
+		r.untilShipped("sound")
+		r.runUntil("trust in the canary", func() bool { return len(r.Svc().DoubtedHosts) == 0 })
+	}
+}
+
+func TestALoneCanaryNamesACulpritThoughItsParentKeepsPassing(t *testing.T) {
+	for _, ships := range []bool{false, true} {
+		r := newLoneCanaryRig(t, ships)
+		r.crashes = is("bad")
+		r.land("bad")
+		r.runFor(5 * time.Minute)
+		if !slices.Equal(r.Culprits(), []string{"bad"}) || len(r.Svc().Bars) > 0 {
+			t.Errorf("ships is %v: after %d runs the culprits are %v, and the bars %v", ships, len(r.runsOf("bad")), r.Culprits(), r.Svc().Bars)
+		}
+
+		for _, h := range r.hosts {
+			h.dead = false
+		}
+		r.land("fix")
+		r.untilShipped("fix")
+	}
+}

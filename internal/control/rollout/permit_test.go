@@ -145,3 +145,34 @@ func TestOnlyALeaderThatCanChangeTheGoalTellsHostsToWaitForThat(t *testing.T) {
 		t.Errorf("when the new goal cannot be shown, the answer is %v", grant)
 	}
 }
+
+func TestAWithdrawalOutwaitsACanarysExtendedPermitDuringARunOfTheStableBuild(t *testing.T) {
+	for _, failover := range []bool{false, true} {
+		r := newLoneCanaryRig(t, true)
+		r.land("good")
+		r.untilShipped("good")
+		r.crashes = is("bad")
+		r.land("bad")
+		r.runUntil("a run of the stable build", func() bool {
+			runs := r.Svc().CurrentCanaryRuns()
+			return len(runs) > 0 && runs[0].Commit == ""
+		})
+		group, stable := fleet.CanaryPermitGroup(1), r.Svc().Stable()
+		life := func(release *api.Release) time.Duration {
+			asks := &api.AskBatch{Wanted: []*api.Activation{{Service: service, Group: group, Release: release.Id, Extended: true}}}
+			r.step()
+			return fleet.Life(r.leader.Grant(r.Stamp(), asks), r.goal, fleet.Scope{Group: group, Release: release.Id})
+		}
+		life(stable) // This makes the log allow extended permits.
+		tried, good := life(r.Svc().CanaryRounds[0].Sides[0].Release), life(stable)
+		if tried != fleet.PermitLife || good != fleet.ExtendedPermitLife {
+			t.Fatalf("permits last %v for the run's release, and %v for the stable one", tried, good)
+		}
+		if failover {
+			r.elect()
+		}
+		if took := r.rollBack(stable); took < fleet.ExtendedPermitDrain {
+			t.Errorf("with failover %v, the withdrawal took %v", failover, took)
+		}
+	}
+}

@@ -477,7 +477,7 @@ func (svc *Service) accusation(e *Entry) (because string, provedBy []string) {
 		parent = fleet.Short(e.Parent.Id)
 	}
 	alone := slices.DeleteFunc(slices.Clone(e.Canaries.Failures), func(run *api.CanaryRun) bool {
-		return run.Round > 0 || run.Commit != e.Id || e.Parent != nil && run.Ended.FleetMs <= e.Parent.Canaries.PassedAt
+		return run.Round > 0 || run.Commit != e.Id || e.Parent != nil && run.Ended.FleetMs <= e.Parent.Canaries.firstPassedAt
 	})
 	switch {
 	case e.Convicted && e.Status == BuildFailed:

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -24,6 +25,8 @@ type Standing struct {
 	Cancelled int
 
 	passedIn []string
+	// firstPassedAt is the fleet time at which its earliest pass ended, or zero.
+	firstPassedAt int64
 	// succeeded means that a rollout of the release has, which is worth a pass in every region.
 	succeeded bool
 	// clearedAt is the fleet time at which a pass last made up for earlier failures, or zero.
@@ -43,6 +46,7 @@ func (svc *Service) standing(build, settings string, since int64) (s Standing) {
 		switch {
 		case run.Result == api.CanaryRun_RESULT_PASSED:
 			s.passedIn, s.PassedAt = append(s.passedIn, run.Regions...), run.Ended.FleetMs
+			s.firstPassedAt = cmp.Or(s.firstPassedAt, s.PassedAt)
 		case run.Result == api.CanaryRun_RESULT_FAILED && !s.succeeded && run.Ended.FleetMs > since && !svc.excused(run):
 			s.Failures = append(s.Failures, run)
 		case run.Control:
