@@ -263,12 +263,13 @@ func (r *record) failedCanaryRunsAreFinal() {
 		if !isBad && !r.excuse(r.excuseFailedRun(run)...) {
 			r.violation("P10", "canary run %s failed a sound build at %v: %s", run.Id, run.ended, run.Reason)
 		}
-		if !slices.ContainsFunc(r.hostsInRun(run), func(h *instance) bool { return h.CanaryOf != "" }) {
-			continue // A borrowed host is no canary, and what fails during an incident is tried again afterwards.
-		}
+		borrowed := slices.ContainsFunc(r.hostsInRun(run), func(h *instance) bool { return h.CanaryOf == "" })
 		for _, o := range r.rolloutsOf(run.service) {
 			if o.build() != run.Build || o.build() == o.Previous.GetBuild() || o.Accepted.GetFleetMs() <= run.Ended.FleetMs {
 				continue // New settings for the stable build bring it to no further host.
+			}
+			if borrowed && (o.OrderedBy != "train" || r.incidentMayHaveEnded(run, o)) {
+				continue // A borrowed host is no canary. An operator may ship during an incident, and the train tries again after it.
 			}
 			// The failure of a sound build is forgotten with its cause, so an earlier pass still counts.
 			since := r.openedAfter(run)
@@ -282,6 +283,22 @@ func (r *record) failedCanaryRunsAreFinal() {
 			}
 		}
 	}
+}
+
+// leastProbe is how long a probe of the stable release must last, if the bake is longer.
+const leastProbe = 5 * second
+
+// incidentMayHaveEnded reports whether a rollout succeeded, or another build was started and lasted as long as a probe, between a run and a
+// later rollout.
+func (r *record) incidentMayHaveEnded(run *canaryRun, later *rollout) bool {
+	from, probe := r.openedAfter(run), min(leastProbe, moment(r.Scenario.Service(run.service).Bake.Duration()))
+	return slices.ContainsFunc(r.rolloutsOf(run.service), func(o *rollout) bool {
+		return o.succeeded() && run.Ended.FleetMs <= o.Accepted.GetFleetMs() && o.Accepted.GetFleetMs() < later.Accepted.GetFleetMs()
+	}) || slices.ContainsFunc(r.hostsOf(run.service), func(h *instance) bool {
+		return slices.ContainsFunc(h.processes, func(p *process) bool {
+			return p.Build != run.Build && p.started >= from && p.ready+probe <= min(later.seen, p.failed+detectionTime, p.signalled)
+		})
+	})
 }
 
 // openedAfter returns a moment before which a run had not been opened.

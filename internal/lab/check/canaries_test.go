@@ -335,3 +335,25 @@ func TestOnlyTheStableBuildRollsOutAfterItHasFailedOnCanaries(t *testing.T) {
 	}
 	wantViolations(t, "and was then accepted", map[string]*story{"the stable build": stable}, map[string]*story{"another": rollsOut("bad")})
 }
+
+func TestTheTrainTakesWhatFailedOnABorrowedHostOnlyAfterAFreshPass(t *testing.T) {
+	failsOn := func(host string) *story {
+		return newCanaryStory().runs(11, "bad", host).showsCommit(12, &api.Commit{Id: "bad", Canary: &api.CanaryRun{
+			Id: "run", Commit: "bad", Build: "bad", Opened: stamp(10), Ended: stamp(12), Result: api.CanaryRun_RESULT_FAILED,
+			Reason: "because", Hosts: []string{host}, FailedOn: []string{host},
+		}}).logs(11.5, history.Crashed, "bad", host)
+	}
+	takenBy := func(who string, s *story) *story {
+		s.accepts(30, "later", "bad").OrderedBy = who
+		return s.timesOut(31, "later")
+	}
+	wantViolations(t, "and was then accepted", map[string]*story{
+		"a fresh pass":        takenBy("train", failsOn(h1).runs(13, "old", h1)),
+		"a success":           takenBy("train", failsOn(h1).ship(13, "good").succeeds(20, "good")),
+		"an operator's order": takenBy("ann", failsOn(h1)),
+	}, map[string]*story{
+		"no pass":               takenBy("train", failsOn(h1)),
+		"a probe that fails":    takenBy("train", failsOn(h1).cannotStart(13, "old", h1)),
+		"a failure on a canary": takenBy("train", failsOn(canary).runs(13, "old", canary)),
+	})
+}

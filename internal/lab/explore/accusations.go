@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -152,7 +153,7 @@ func union(some, more []*attempt) []*attempt {
 }
 
 // isBad reports whether a commit brings in a defect, as it is or once some commits have been taken out that the branch has reverted.
-// The revert of a fix may do harm only then.
+// The revert of a fix may do harm only then, and such a tree counts only if it has really failed.
 func (c *checker) isBad(culprit *commit) bool {
 	return culprit.isBad() || slices.ContainsFunc(culprit.builtWithout, func(leftOut []*commit) bool {
 		if culprit.parent == nil || slices.ContainsFunc(leftOut, func(left *commit) bool { return !c.wasReverted(left) }) {
@@ -160,7 +161,8 @@ func (c *checker) isBad(culprit *commit) bool {
 		}
 		suspect, _ := c.w.source.buildWithout(culprit, leftOut)
 		parent, _ := c.w.source.buildWithout(culprit.parent, leftOut)
-		return len(without(suspect.unfixed, parent.unfixed)) > 0
+		return len(without(suspect.unfixed, parent.unfixed)) > 0 &&
+			slices.ContainsFunc(slices.Concat(suspect.compiles, suspect.starts), func(a *attempt) bool { return a.failedAt > 0 })
 	})
 }
 
@@ -288,7 +290,7 @@ func (c *checker) checkCulprit(culprit *commit, because string) {
 			c.use(c.excuseVerdict(rejected), p.suspect)
 			return
 		}
-		if last := c.thirdAccident(p.suspect); last != nil && strings.Contains(because, "too few canaries") {
+		if last := c.thirdAccident(p); last != nil && strings.Contains(because, "too few canaries") {
 			c.use(&excuse{failedAlone, last.where, last.failedAt}, p.suspect)
 			return
 		}
@@ -296,14 +298,19 @@ func (c *checker) checkCulprit(culprit *commit, because string) {
 	w.violate("P9", "%s brought in no defect, and was named as a culprit: %s", culprit.id, because)
 }
 
-// thirdAccident returns the third failure of a build from an outside cause, or nil. Only those count before which the same host has
-// served another build through a bake, since the last.
-func (c *checker) thirdAccident(b *build) *attempt {
+// thirdAccident returns the third failure of a suspect on canaries from an outside cause, or nil. Only those count before which the same
+// host has served another build through a bake, since the last. Some host must also have served the parent through a bake.
+func (c *checker) thirdAccident(of pair) *attempt {
+	least := min(leastProbe, fleet.Millis(c.w.spec.Policy.BakeMs)) * 98 / 100
+	parentPassed := func(p period) bool { return p.build == of.parent.id && cmp.Or(p.to, c.w.now())-p.from >= least }
+	if of.parent == nil || !slices.ContainsFunc(c.w.hosts, func(h *host) bool { return slices.ContainsFunc(c.periods[h], parentPassed) }) {
+		return nil
+	}
 	var counted []*attempt
-	for _, a := range b.starts {
-		if a.cause != "" && (counted == nil || slices.ContainsFunc(c.periods[c.w.hostNamed[a.where]], func(p period) bool {
-			return p.build != b.id && p.from >= counted[len(counted)-1].failedAt && p.to != 0 && p.to <= a.failedAt &&
-				p.to-p.from >= min(leastProbe, fleet.Millis(c.w.spec.Policy.BakeMs))*98/100
+	for _, a := range of.suspect.starts {
+		h := c.w.hostNamed[a.where]
+		if a.cause != "" && h.isCanary() && (counted == nil || slices.ContainsFunc(c.periods[h], func(p period) bool {
+			return p.build != of.suspect.id && p.from >= counted[len(counted)-1].failedAt && p.to != 0 && p.to <= a.failedAt && p.to-p.from >= least
 		})) {
 			counted = append(counted, a)
 		}
