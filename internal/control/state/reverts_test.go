@@ -297,6 +297,24 @@ func TestABuildThatFailedWithoutACulpritIsKeptForItsOwnTrial(t *testing.T) {
 	}
 }
 
+// If a builder or a mirror spoils every new build, each commit in turn loses a trial to the same old build.
+func TestASecondCulpritInARowIsRevertedOnlyOnceANewerBuildHasPassed(t *testing.T) {
+	l := suspected(t)
+	trial(l, "suspect", fails, outlasts, fails, outlasts)
+	l.Merge("second")
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"suspect"}})
+	l.Built("second", "revert")
+	try(l, "second", fails)
+	try(l, "revert", fails)
+	trial(l, "second", fails, outlasts, fails, outlasts)
+	if pending(l, "second") || !strings.Contains(refusal(l, "second"), "nothing that was built since") {
+		t.Fatalf("the second culprit's revert is %v", l.Svc().CommitByID("second").Revert)
+	}
+	if l.BuiltAs("revert", "sound"); !pending(l, "second") {
+		t.Errorf("without it the branch passes, and its revert is %v", l.Svc().CommitByID("second").Revert)
+	}
+}
+
 func TestOnlyTwoFailuresThatTheParentOutlastsConvict(t *testing.T) {
 	type endings = []*api.EndCanaryRound_Side
 	for name, c := range map[string]struct {
