@@ -221,7 +221,7 @@ func explainRevert(svc *state.Service, c *api.Commit) string {
 func explainFailure(svc *state.Service, e *state.Entry) (stage, explanation string) {
 	detail, kind := buildOutput(e.Commit), api.Incident_KIND_BUILDS
 	if stage = "building"; e.Status != state.BuildFailed {
-		stage, detail, kind = "canary", ": "+cmp.Or(svc.Barred(e.Build).GetReason(), e.Canary.GetReason()), api.Incident_KIND_PROGRAMS
+		stage, detail, kind = "canary", ": "+cmp.Or(e.Bar().GetReason(), e.Canary.GetReason()), api.Incident_KIND_PROGRAMS
 	}
 	switch incident, fault := svc.Incident(kind), e.Fault; {
 	case svc.RevertPending(e.Commit) && e.Revert.Proposal.GetState() == api.Proposal_STATE_OPEN:

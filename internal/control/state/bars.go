@@ -10,10 +10,30 @@ import (
 // Barred returns the bar that forbids running a build, or nil.
 func (svc *Service) Barred(build string) *api.Bar { return svc.bars[build] }
 
+// barOn returns the bar that keeps a commit's build from shipping, or nil. A build that a later stage runs cannot be barred, as when a
+// revert has brought it back. A verdict on that commit's rollout then stands in for a bar, against that commit alone.
+func (svc *Service) barOn(c *api.Commit, build string) *api.Bar {
+	if bar := svc.Barred(build); bar != nil || !svc.isStableSomewhere(build) || build == svc.Stable().GetBuild() {
+		return bar
+	}
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if r.ToSeq == c.Seq && r.Release.Build == build && r.StageIndex == 0 {
+			if r.Ending.GetCause() != api.Cause_CAUSE_VERDICT {
+				break
+			}
+			return &api.Bar{Build: build, Cause: r.Ending.Cause, Reason: r.Ending.Reason, Settings: settingsDigest(r.Release.Run), Made: r.Ending.Ended}
+		}
+	}
+	return nil
+}
+
+func (svc *Service) isStableSomewhere(build string) bool {
+	return slices.ContainsFunc(svc.Stages, func(stage *api.StageRecord) bool { return len(stage.Good) > 0 && stage.Good[0].Build == build })
+}
+
 // bar forbids running a release's build again, unless a stage has it as its stable one: the fault then lies elsewhere.
 func (s *State) bar(svc *Service, release *api.Release, bar *api.Bar) {
-	isStable := func(stage *api.StageRecord) bool { return at(stage.Good, 0).GetBuild() == release.Build }
-	if svc.Barred(release.Build) != nil || slices.ContainsFunc(svc.Stages, isStable) {
+	if svc.Barred(release.Build) != nil || svc.isStableSomewhere(release.Build) {
 		return
 	}
 	bar.Build, bar.Settings, bar.Made = release.Build, settingsDigest(release.Run), s.data.Now

@@ -78,6 +78,9 @@ type Entry struct {
 	bar      *api.Bar
 }
 
+// Bar returns what keeps the entry's build from shipping for good, or nil.
+func (e *Entry) Bar() *api.Bar { return e.bar }
+
 // Failing reports whether the entry has failed to build or to run.
 func (e *Entry) Failing() bool { return e.Status == BuildFailed || e.Status >= Failed }
 
@@ -240,7 +243,7 @@ func (w *walk) examine(c *api.Commit, without []string) *Entry {
 	e := &Entry{Commit: c, without: without, attempts: w.svc.attemptsAt(c, without, w.buildClearedAt)}
 	build := e.attempts.settled.GetBuild()
 	if build != "" || c.Storing != "" {
-		e.Canaries, e.bar = w.svc.standing(cmp.Or(build, c.Storing), w.svc.nextDigest, w.runClearedAt), w.svc.Barred(build)
+		e.Canaries, e.bar = w.svc.standing(cmp.Or(build, c.Storing), w.svc.nextDigest, w.runClearedAt), w.svc.barOn(c, build)
 	}
 	switch {
 	case len(e.attempts.failures) > 0:

@@ -166,8 +166,6 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 		svc.leaveGate(w.bad)
 		if !newBuild && w.bad.StageIndex == 0 && w.bad.Release.Id != before.Id {
 			svc.rejectChanges(svc.changesIn(before.Sequence, w.bad.Release), w.bad, false)
-		} else {
-			svc.stopUnlessBarred(w, before)
 		}
 		return
 	case !newBuild:
@@ -196,7 +194,6 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 			reason := fmt.Sprintf("withdrawn because it came after build %s (%s)", fleet.Short(origin.Build), w.reason)
 			s.bar(svc, r, &api.Bar{Cause: w.cause, Reason: reason, Stage: w.bad.StageIndex, Inherited: true})
 		}
-		svc.stopUnlessBarred(w, before)
 	}
 
 	// A fault that got this far is one that the canaries and the first stage may not see, so a person must say when to go on.
@@ -211,13 +208,6 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 		svc.stopTrain(w.bad, why)
 	}
 	svc.Next = nil
-}
-
-// stopUnlessBarred keeps the train from bringing back a rejected release that no bar keeps out, because another stage runs its build.
-func (svc *Service) stopUnlessBarred(w withdrawal, before *api.Release) {
-	if bad := w.bad.Release; bad.Id != before.GetId() && svc.Barred(bad.Build) == nil {
-		svc.stopTrain(w.bad, fmt.Sprintf("rejected in stage %s, though another stage runs its build: %s", w.bad.Stage, w.reason))
-	}
 }
 
 // removeFromStages returns each stage to its newest release that is not withdrawn, and starts the rollback deadlines.

@@ -55,15 +55,21 @@ func returningToLastStagesBuild(t *testing.T) *Log {
 	return l
 }
 
-func TestAVerdictOnABuildThatCannotBeBarredStopsTheTrain(t *testing.T) {
+func TestACommitWhoseBuildCannotBeBarredIsNotShippedAgainAfterAVerdict(t *testing.T) {
 	for _, otherSettings := range []bool{false, true} {
 		l := returningToLastStagesBuild(t)
 		if otherSettings {
 			applyEnv(l, "MODE", "new")
 		}
-		l.Must(fail(opened(l, "v1"), api.Cause_CAUSE_VERDICT))
-		if svc := l.Svc(); svc.FrozenBecause == "" || svc.StableIn(1).Build != BuildID("v1") || svc.Barred(BuildID("v1")) != nil {
-			t.Errorf("otherSettings is %v: the service is frozen because %q, with bars %v", otherSettings, svc.FrozenBecause, svc.Bars)
+		l.Merge("undo")
+		l.BuiltAs("undo", "v1")
+		id := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: 1}}}).Rollout
+		l.Must(open(id, 0))
+		l.Must(fail(id, api.Cause_CAUSE_VERDICT))
+		svc := l.Svc()
+		if svc.Shippable(svc.Commit(1)) || svc.FrozenBecause != "" || svc.StableIn(1).Build != BuildID("v1") || svc.Bars != nil {
+			t.Errorf("otherSettings is %v: the commit's status is %v, the freeze %q and the bars %v",
+				otherSettings, svc.Line().Head().Status, svc.FrozenBecause, svc.Bars)
 		}
 	}
 }
