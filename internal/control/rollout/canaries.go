@@ -196,18 +196,26 @@ func (k *canaries) hostToBorrow(svc *state.Service) uint32 {
 		return 0
 	}
 	incident := svc.Incident(api.Incident_KIND_PROGRAMS)
-	hosts := k.hostsInRegions(incident.Regions)
+	hosts, silent := k.hostsInRegions(incident.Regions), roaring.New()
 	if k.hadTimeForReports() {
-		hosts.And(k.reports.Present())
+		silent = roaring.AndNot(hosts, k.reports.Present())
+		hosts.AndNot(silent)
 	}
 	if hosts.Intersects(k.state.Canaries(svc)) {
 		return 0
 	}
 	hosts.And(k.state.Countable(svc))
 	// The hosts that failed may be broken themselves, so another is better, unless its healthy program would have to be stopped.
-	best := roaring.AndNot(hosts, k.state.HostsNamed(incident.FailedOn))
+	failed := k.state.HostsNamed(incident.FailedOn)
+	best := roaring.AndNot(hosts, failed)
 	if svc.Spec.Run.Replace == api.Run_REPLACE_STOP_FIRST {
-		best = roaring.AndNot(hosts, best)
+		probed, until := k.probedSince(svc, incident)
+		failed.Or(probed)
+		best = roaring.And(hosts, failed)
+		failed.And(k.state.Countable(svc))
+		if failed.Or(k.state.Canaries(svc)); best.IsEmpty() && silent.Intersects(failed) && k.now() < until+restAfterTimeout {
+			return 0 // One that has nothing to lose may soon be back.
+		}
 	}
 	if last := len(k.groups) - 1; last >= 0 && k.groups[last].Borrowed && k.groups[last].hosts.Intersects(hosts) {
 		host := k.groups[last].hosts.Minimum()
@@ -226,6 +234,19 @@ func (k *canaries) hostToBorrow(svc *state.Service) uint32 {
 		}
 	}
 	return 0
+}
+
+// probedSince returns the hosts of the runs since an incident began, and the fleet time at which the last of those ended.
+func (k *canaries) probedSince(svc *state.Service, incident *api.Incident) (hosts *roaring.Bitmap, until time.Duration) {
+	hosts, until = roaring.New(), fleet.Millis(incident.Began.FleetMs)
+	for _, run := range slices.Backward(svc.CanaryRuns) {
+		if run.Ended.FleetMs < incident.Began.FleetMs {
+			break
+		}
+		hosts.Or(k.state.HostsNamed(run.Hosts))
+		until = max(until, fleet.Millis(run.Ended.FleetMs))
+	}
+	return hosts, until
 }
 
 // hasHadItsTurn reports whether a borrowed host has been probing in vain for long. It may be broken itself, or too far away to get

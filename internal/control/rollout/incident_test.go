@@ -268,6 +268,29 @@ func TestAnotherHostIsBorrowedIfOneIsBroken(t *testing.T) {
 	}
 }
 
+func TestAShortAbsenceOfTheBorrowedHostStopsNoHealthyProgram(t *testing.T) {
+	r := newRig(t, 24, threeWaves())
+	spec := proto.CloneOf(r.Svc().Spec)
+	spec.Run.Replace = api.Run_REPLACE_STOP_FIRST
+	r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	r.land("base")
+	r.untilShipped("base")
+	r.crashes = nothingStarts
+	r.land("sound")
+	r.runUntil("an incident", r.inIncident)
+	r.runFor(time.Minute)
+	failed := r.Svc().Incident(api.Incident_KIND_PROGRAMS).FailedOn
+	for _, h := range r.hosts {
+		h.dead = slices.Contains(failed, h.Name)
+	}
+	r.runFor(3 * time.Minute)
+	if last := r.Svc().CanaryRuns[len(r.Svc().CanaryRuns)-1].Hosts[0]; !slices.Contains(failed, last) {
+		t.Errorf("%v had failed, and the program of %s was stopped too", failed, last)
+	}
+	r.crashes = is()
+	r.runUntil("the incident's end, without those hosts", func() bool { return !r.inIncident() })
+}
+
 func TestOneOfTwoHostsCanJudgeABuildThoughItHasFailedLately(t *testing.T) {
 	r := newRig(t, 2, &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000})
 	r.land("base")
