@@ -127,7 +127,7 @@ func (q *Queue) ExtendClaim(at *api.Stamp, builder, service, commit string) bool
 	if claim.Builder != builder {
 		return false
 	}
-	if claim.preemptible && svc.Line().Entry(c).Urgency > state.Newest && q.headIsWaiting(now, builder) {
+	if svc.Line().Entry(c).Urgency > state.Newest && q.mustYield(now, svc, claim) {
 		q.lastPreempted = now
 		delete(q.claims, key)
 		return false
@@ -259,8 +259,17 @@ func (q *Queue) leftForWarmBuilder(now time.Duration, svc *state.Service, c *api
 	return false
 }
 
-// headIsWaiting reports whether the head of some branch has waited long enough to preempt this builder's commit.
-func (q *Queue) headIsWaiting(now time.Duration, builder string) bool {
-	j, ok := q.nextJob(now, builder)
-	return ok && j.entry.Urgency <= state.Newest && now > max(fleet.Millis(j.entry.Seen.FleetMs), q.lastPreempted)+preemptAfter
+// mustYield reports whether the head of some branch has waited long enough to preempt a claim. One that was not preemptible yields only
+// to a service that has no builder, and only if its own has an older claim, so that each service gets some builds finished.
+func (q *Queue) mustYield(now time.Duration, svc *state.Service, claim *Claim) bool {
+	j, ok := q.nextJob(now, claim.Builder)
+	if !ok || j.entry.Urgency > state.Newest || now <= max(fleet.Millis(j.entry.Seen.FleetMs), q.lastPreempted)+preemptAfter {
+		return false
+	}
+	var served, hasOlder bool
+	for key, other := range q.claims {
+		served = served || key.service == j.svc.Name()
+		hasOlder = hasOlder || key.service == svc.Name() && other.Since < claim.Since
+	}
+	return claim.preemptible || !served && hasOlder
 }

@@ -1,8 +1,11 @@
 package buildqueue
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
@@ -58,5 +61,28 @@ func TestTheBuilderWithTheMostRecentCheckoutGoesFirst(t *testing.T) {
 	_, second := q.Claim(l.Stamp(), "newer")
 	if first != nil || second.GetId() != "next" {
 		t.Errorf("the builder of the older commit got %q, and that of the newer %q", first.GetId(), second.GetId())
+	}
+}
+
+func TestAServiceWhoseBuildsHangMakesRoomForAnother(t *testing.T) {
+	l := statetest.New(t, 3, nil)
+	q := New(l.State, 0, func(string) bool { return false })
+	for _, id := range []string{"c1", "c2", "c3"} {
+		l.Time += time.Millisecond
+		l.Merge(id)
+		q.Claim(l.Stamp(), "builder of "+id)
+	}
+	other := proto.CloneOf(l.Svc().Spec)
+	other.Name = "web"
+	l.Apply(l.Index()+1, &api.Command{At: l.Stamp(), Service: "web", Kind: &api.Command_ApplyService{ApplyService: other}})
+	seen := &api.ObserveCommitsRequest{Commits: []*api.Commit{{Id: "w1"}}}
+	l.Apply(l.Index()+1, &api.Command{At: l.Stamp(), Service: "web", Kind: &api.Command_ObserveCommits{ObserveCommits: seen}})
+	l.Time += 2 * time.Second
+	var goesOn []bool
+	for _, id := range []string{"c1", "c3", "c2"} {
+		goesOn = append(goesOn, q.ExtendClaim(l.Stamp(), "builder of "+id, statetest.ServiceName, id))
+	}
+	if _, next := q.Claim(l.Stamp(), "builder of c2"); !slices.Equal(goesOn, []bool{true, true, false}) || next.GetId() != "w1" {
+		t.Errorf("of the oldest, the newest and the one between, these go on: %v; and the free builder gets %q", goesOn, next.GetId())
 	}
 }
