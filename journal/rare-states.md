@@ -55,11 +55,19 @@ Meanwhile the outsider tried reverts that bring back the bytes of an earlier rel
 | The train stood still. | two seeds | Commits were built without a fault that a later commit had fixed, and that would therefore never be reverted. The walk along the branch is now made a second time when that shows. |
 | A host on a slow link never went back to its last good build. | two seeds | Two releases were compared by address. That matched in the unit test, which built its goals in memory, and never on a real host. The test now copies them. |
 | A sound commit was named, with one canary. | one seed | Before a service's first success there is no stable release to try between failures, so one outage counted three times. The parent now serves for that. |
-| **A rejected build rolled out every 7 s, for ever.** | the outsider | The last stage still ran those bytes, so they could not be barred. The service is now frozen. |
+| **A rejected build rolled out every 7 s, for ever.** | the outsider | The last stage still ran those bytes, so they could not be barred. The verdict now counts against that commit alone. We first froze the service instead, and the thaw brought the build back. |
 | A rollback in the first stage took the last one back too. | the outsider | The same bytes again. It is now refused, with the two commands that say which is meant. |
 | A commit that had shipped long before was named. | the outsider | A bar is on a hash, and so fell on every commit with those bytes. |
 | After two stalls, a new commit waited five minutes. | the outsider | It was the turn of an older commit's retry, which first had to pause. A new commit now goes ahead of that. |
+| **A mirror that served a broken package got every commit reverted.** | the outsider | See below. |
+| Each short absence of a probing host cost a stop-first service another healthy one. | the outsider | A host that is down already is now waited for, for ten minutes. |
+| One service whose builds hung took every builder. | the outsider | A job for the newest commit could never be preempted. It now yields to a service that has no builder, unless it is its own service's oldest. |
 
-For the fourth we also thought of a bar that holds in one stage only. Permits, goals and the checker all take a bar to be absolute, and we would not weaken that for so rare a case.
+**The broken package is bounded, and not cured.** A trial on hosts compares a new build with the parent's old one, so whatever has changed around the build counts against the
+suspect. The cure is to build the parent again, and to try that build if its bytes differ. That adds a build to every revert and, where builds are not reproducible, a second
+trial, on the path that sets the p99. We did not build it. Instead, a culprit that directly follows another is reverted only once something newer has passed. So one
+sound commit is reverted, where the limit was 30 an hour, and two real faults in a row cost about two builds more.
+
+For the build that could not be barred we also thought of a bar that holds in one stage only. Permits, goals and the checker all take a bar to be absolute, and we would not weaken that for so rare a case.
 
 Three seeds and the run of `chaos` were sound histories that the checkers did not know, and one seed was [the late ending](everything-mixed.md#the-two-failures-that-were-left) that stays.
