@@ -153,7 +153,7 @@ var Bugs = []Bug{
 			{"internal/control/state/reverts.go", "case !e.Convicted:", "case false:"},
 			{"internal/control/state/reverts.go", "e != nil && e.Convicted && !e.Fixed", "e != nil && !e.Fixed"},
 		},
-		Check: []string{"explore", "--with", "reverts", "--seeds", "20"},
+		Check: []string{"explore", "--with", "reverts", "--seeds", "100"},
 	},
 	{
 		Name: "ship-a-trial-build", Promise: "P9", What: "the train takes a build that leaves out a suspect, before that has been reverted",
