@@ -33,7 +33,7 @@ const (
 )
 
 // ErrNoLog means that no store which answered has the log.
-var ErrNoLog = errors.New("no store has that build's log: it has not started yet, or is too old")
+var ErrNoLog = errors.New("no store has that build's log: it has not started yet, is too old, or ran in your own CI")
 
 // OpenLog returns a writer that copies a build command's output to every store. Writing never waits for a store and
 // never fails, because a log is not worth holding up a build for.

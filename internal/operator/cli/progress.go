@@ -223,7 +223,8 @@ func (p *progress) moved() string {
 	if u := p.upload; u.Total > 0 {
 		sentences = append(sentences, fmt.Sprintf("Uploaded %s of %s.", size(u.Sent), size(u.Total)))
 	}
-	if text := describeShare(p.status.GetFlow()); text != "" {
+	// The agents that received an upgrade have been replaced by now, and their counts have gone with them.
+	if text := describeShare(p.status.GetFlow()); text != "" && p.status.Service != fleet.AgentService {
 		sentences = append(sentences, text)
 	}
 	return strings.Join(sentences, " ")

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func TestPipedProgressPrintsChangesAndNotEveryStatus(t *testing.T) {
@@ -49,6 +50,15 @@ func TestPipedProgressPrintsChangesAndNotEveryStatus(t *testing.T) {
 `
 	if out.String() != want {
 		t.Errorf("got\n%s\nwant\n%s", &out, want)
+	}
+}
+
+func TestAnUpgradeDoesNotSayHowMuchHostsReceived(t *testing.T) {
+	for service, want := range map[string]bool{"web": true, fleet.AgentService: false} {
+		p := &progress{status: &api.ServiceStatus{Service: service, Flow: &api.Flow{DoneBytes: 171e6, RackBytes: 84e3}}}
+		if got := p.moved(); strings.Contains(got, "hosts received") != want {
+			t.Errorf("the rollout of %s ends with %q", service, got)
+		}
 	}
 }
 

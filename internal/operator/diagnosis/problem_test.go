@@ -62,6 +62,9 @@ func TestEachCauseIsOneProblem(t *testing.T) {
 		}, []string{"a is down on 2 of its 3 hosts"}},
 		"what stops every rollout comes first among the nodes": {survey("c2", "s1", "s2"), nil,
 			[]string{"2 stores do not answer: s1, s2", "Controller c2 does not answer"}},
+		"canaries that were never labelled are not dead": {survey(), []*api.ServiceStatus{
+			{Service: "a", Canaries: &api.CanaryStatus{}}, {Service: "b", Canaries: &api.CanaryStatus{Hosts: 2, Groups: 1}},
+		}, []string{"No host of a is a canary", "No canary of b is alive"}},
 		"no majority": {survey("c1", "c2"), nil, []string{"1 of 3 controllers vote, and a majority is 2"}},
 	} {
 		var titles []string

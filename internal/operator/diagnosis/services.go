@@ -174,10 +174,15 @@ func deadCanaries(s *api.ServiceStatus) []Problem {
 	if s.Canaries == nil || s.Canaries.LiveGroups > 0 || s.Incident != nil || s.Health.GetHosts() > 0 && s.Health.Silent.GetCount() == s.Health.Hosts {
 		return nil
 	}
-	return []Problem{{
+	p := Problem{
 		Kind: Stuck, Title: "No canary of " + s.Service + " is alive", Detail: "Commits ship untried, and only their waves judge them.",
 		Next: "`fleetwave hosts --troubled --service " + s.Service + "`",
-	}}
+	}
+	if s.Canaries.Hosts == 0 {
+		p.Title = "No host of " + s.Service + " is a canary"
+		p.Next = "give two hosts the labels in rollout.canary.hosts, with `fleetwave hosts label HOST --set KEY=VALUE`"
+	}
+	return []Problem{p}
 }
 
 // badCommits returns the commits that a person must fix. Those that Fleetwave is trying or reverting need nobody.
