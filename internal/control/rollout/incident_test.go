@@ -144,10 +144,8 @@ func TestAParentThatIsSlowerToNoticeAnOutageConvictsNobody(t *testing.T) {
 	r.wantNobodyBlamed()
 }
 
-func TestAVerdictIsFollowedByAnIncidentIfTheStableReleaseFailsToo(t *testing.T) {
-	r := newRig(t, 12, threeWaves())
-	r.land("base")
-	r.untilShipped("base")
+// wantAnIncidentAfterAVerdict has a sound commit blamed, and then breaks the stable release on the hosts that accused it.
+func wantAnIncidentAfterAVerdict(t *testing.T, r *rig) {
 	r.crashes = is("sound")
 	r.land("sound")
 	r.runUntil("a culprit", func() bool { return r.Culprits() != nil })
@@ -157,6 +155,13 @@ func TestAVerdictIsFollowedByAnIncidentIfTheStableReleaseFailsToo(t *testing.T) 
 	if r.runFor(time.Second); !r.inIncident() || r.Culprits() != nil {
 		t.Errorf("the incidents are %v, and %v are named", r.Svc().Incidents, r.Culprits())
 	}
+}
+
+func TestAVerdictIsFollowedByAnIncidentIfTheStableReleaseFailsToo(t *testing.T) {
+	r := newRig(t, 12, threeWaves())
+	r.land("base")
+	r.untilShipped("base")
+	wantAnIncidentAfterAVerdict(t, r)
 }
 
 func TestRolloutsDuringAnIncidentTakeTheHostsThatAreDown(t *testing.T) {
@@ -346,15 +351,7 @@ func TestSecondThoughtsOnHostsThatHaveOftenFailed(t *testing.T) {
 			Hosts: fleet.EncodeHosts(r.Members(r.Svc())),
 		})
 	}
-	r.crashes = is("sound")
-	r.land("sound")
-	r.runUntil("a culprit", func() bool { return r.Culprits() != nil })
-	for _, h := range r.exposed(r.Svc().Latest()) {
-		h.broken = true
-	}
-	if r.runFor(time.Second); !r.inIncident() || r.Culprits() != nil {
-		t.Errorf("the incidents are %v, and %v are named", r.Svc().Incidents, r.Culprits())
-	}
+	wantAnIncidentAfterAVerdict(t, r)
 }
 
 func TestFlakyHostsAreNoAccusersAfterAnIncident(t *testing.T) {
