@@ -268,8 +268,10 @@ func (q *Queue) mustYield(now time.Duration, svc *state.Service, claim *Claim) b
 	}
 	var served, hasOlder bool
 	for key, other := range q.claims {
-		served = served || key.service == j.svc.Name()
-		hasOlder = hasOlder || key.service == svc.Name() && other.Since < claim.Since
+		if other.expires > now {
+			served = served || key.service == j.svc.Name()
+			hasOlder = hasOlder || key.service == svc.Name() && other.Since < claim.Since
+		}
 	}
 	return claim.preemptible || !served && hasOlder
 }

@@ -77,6 +77,7 @@ func TestAServiceWhoseBuildsHangMakesRoomForAnother(t *testing.T) {
 	l.Apply(l.Index()+1, &api.Command{At: l.Stamp(), Service: "web", Kind: &api.Command_ApplyService{ApplyService: other}})
 	seen := &api.ObserveCommitsRequest{Commits: []*api.Commit{{Id: "w1"}}}
 	l.Apply(l.Index()+1, &api.Command{At: l.Stamp(), Service: "web", Kind: &api.Command_ObserveCommits{ObserveCommits: seen}})
+	q.claims[claimKey{"web", "finished long ago"}] = &Claim{}
 	l.Time += 2 * time.Second
 	var goesOn []bool
 	for _, id := range []string{"c1", "c3", "c2"} {
