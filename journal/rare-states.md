@@ -62,6 +62,10 @@ Meanwhile the outsider tried reverts that bring back the bytes of an earlier rel
 | **A mirror that served a broken package got every commit reverted.** | the outsider | See below. |
 | Each short absence of a probing host cost a stop-first service another healthy one. | the outsider | A host that is down already is now waited for, for ten minutes. |
 | One service whose builds hung took every builder. | the outsider | A job for the newest commit could never be preempted. It now yields to a service that has no builder, unless it is its own service's oldest. |
+| **Five sound commits took a whole region of a stop-first service down.** | the outsider | Its database was down, and it was the last stage. Any pass or success elsewhere ended the incident, so each commit began afresh there, on healthy hosts. An incident now ends only where it showed. The stage tries each new release once meanwhile, on the hosts that are down. |
+| A rollout whose last host was retired waited for its deadline. | the outsider | It now ends at once, as stalled. |
+
+The fixes for stop-first probes and for hanging builds each passed their unit test and failed on real processes. One had let the train leave instead, and the other counted claims that had expired.
 
 **The broken package is bounded, and not cured.** A trial on hosts compares a new build with the parent's old one, so whatever has changed around the build counts against the
 suspect. The cure is to build the parent again, and to try that build if its bytes differ. That adds a build to every revert and, where builds are not reproducible, a second

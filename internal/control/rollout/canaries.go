@@ -156,7 +156,8 @@ func (k *canaries) freeGroups() []*canaryGroup {
 // newLayout returns the groups that the canaries should form, or nil if they do already. The hosts are dealt to the groups
 // like cards, region by region and rack by rack, so each group spans as many of both as it can.
 func (k *canaries) newLayout(svc *state.Service) *api.GroupCanaries {
-	hosts, layout := k.state.Canaries(svc), &api.GroupCanaries{BorrowedHost: k.hostToBorrow(svc)}
+	borrowed, _ := k.hostToBorrow(svc)
+	hosts, layout := k.state.Canaries(svc), &api.GroupCanaries{BorrowedHost: borrowed}
 	grouped, groups, borrowed := roaring.New(), 0, uint32(0)
 	for _, g := range k.groups {
 		if g.Borrowed {
@@ -190,10 +191,11 @@ func (k *canaries) newLayout(svc *state.Service) *api.GroupCanaries {
 	return layout
 }
 
-// hostToBorrow returns the counted host that is to show when an incident is over, or zero if a canary can or none is needed.
-func (k *canaries) hostToBorrow(svc *state.Service) uint32 {
+// hostToBorrow returns the counted host that is to show when an incident is over, if one is needed because no canary can. It is
+// zero, though needed, while the right host is silent.
+func (k *canaries) hostToBorrow(svc *state.Service) (host uint32, needed bool) {
 	if !svc.MayBorrow() || svc.Stable() == nil {
-		return 0
+		return 0, false
 	}
 	incident := svc.Incident(api.Incident_KIND_PROGRAMS)
 	hosts, silent := k.hostsInRegions(incident.Regions), roaring.New()
@@ -202,7 +204,7 @@ func (k *canaries) hostToBorrow(svc *state.Service) uint32 {
 		hosts.AndNot(silent)
 	}
 	if hosts.Intersects(k.state.Canaries(svc)) {
-		return 0
+		return 0, false
 	}
 	hosts.And(k.state.Countable(svc))
 	// The hosts that failed may be broken themselves, so another is better, unless its healthy program would have to be stopped.
@@ -214,26 +216,26 @@ func (k *canaries) hostToBorrow(svc *state.Service) uint32 {
 		best = roaring.And(hosts, failed)
 		failed.And(k.state.Countable(svc))
 		if failed.Or(k.state.Canaries(svc)); best.IsEmpty() && silent.Intersects(failed) && k.now() < until+restAfterTimeout {
-			return 0 // One that has nothing to lose may soon be back.
+			return 0, true // One that has nothing to lose may soon be back.
 		}
 	}
 	if last := len(k.groups) - 1; last >= 0 && k.groups[last].Borrowed && k.groups[last].hosts.Intersects(hosts) {
 		host := k.groups[last].hosts.Minimum()
 		if !k.hasHadItsTurn(svc, incident, host) {
-			return host
+			return host, true
 		}
 		if svc.Spec.Run.Replace != api.Run_REPLACE_STOP_FIRST {
 			best = hosts
 		}
 		all := append(best.ToArray(), host)
-		return all[max(0, slices.IndexFunc(all, func(other uint32) bool { return other > host }))]
+		return all[max(0, slices.IndexFunc(all, func(other uint32) bool { return other > host }))], true
 	}
 	for _, choice := range []*roaring.Bitmap{best, hosts} {
 		if !choice.IsEmpty() {
-			return choice.Minimum()
+			return choice.Minimum(), true
 		}
 	}
-	return 0
+	return 0, false
 }
 
 // probedSince returns the hosts of the runs since an incident began, and the fleet time at which the last of those ended.
@@ -267,7 +269,7 @@ func (k *canaries) hasHadItsTurn(svc *state.Service, incident *api.Incident, hos
 // and a rollout serves as the probe.
 func (k *canaries) heldByIncident(svc *state.Service) wait {
 	incident := svc.Incident(api.Incident_KIND_PROGRAMS)
-	if incident == nil || k.hadTimeForReports() && len(k.groupsIn(svc, incident)) == 0 && k.hostToBorrow(svc) == 0 {
+	if _, borrows := k.hostToBorrow(svc); incident == nil || k.hadTimeForReports() && len(k.groupsIn(svc, incident)) == 0 && !borrows {
 		return wait{}
 	}
 	return waitf("the end of an incident: %s", fleet.Line(incident.Reason, fleet.MaxTroubleBytes))

@@ -210,7 +210,8 @@ func (k *canaries) groupsIn(svc *state.Service, incident *api.Incident) []*canar
 	live := func(hosts *roaring.Bitmap) []*canaryGroup {
 		return slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return !g.live.Intersects(hosts) })
 	}
-	if groups := live(k.hostsInRegions(incident.Regions)); len(groups) > 0 || !k.hadTimeForReports() || k.hostToBorrow(svc) != 0 {
+	_, borrows := k.hostToBorrow(svc)
+	if groups := live(k.hostsInRegions(incident.Regions)); len(groups) > 0 || !k.hadTimeForReports() || borrows {
 		return groups
 	}
 	return live(k.reports.Present())

@@ -119,7 +119,7 @@ func (p *progress) stableFailsToo() (string, *roaring.Bitmap) {
 	enough := func(hosts *roaring.Bitmap) bool { return count(hosts) > 1 && (p.tooMany(hosts) || p.cannotSucceed()) }
 	// One host must do if the rollout would otherwise never learn more.
 	noMoreToTry := p.HostCount == 1 || fleet.MaySwitch(p.Policy.MaxUnavailable, int(p.HostCount)) == 1 ||
-		count(p.failed) == 2 && count(p.accusers()) == 1
+		count(p.failed) == 2 && count(p.accusers()) == 1 || p.sparesHealthyHosts()
 	switch incident := p.svc.Incident(api.Incident_KIND_PROGRAMS); {
 	case enough(both) || !both.IsEmpty() && noMoreToTry:
 		return fmt.Sprintf("the build failed, but so did the stable one on %s (%s)", p.listHosts(both), p.exampleHost(both)), both

@@ -379,3 +379,26 @@ func TestFlakyHostsAreNoAccusersAfterAnIncident(t *testing.T) {
 		})
 	}
 }
+
+func TestTheTrainWaitsForSilentCanariesInAnIncidentOfAStopFirstService(t *testing.T) {
+	r := newCanaryRig(t, 3, 3)
+	spec := proto.CloneOf(r.Svc().Spec)
+	spec.Run.Replace = api.Run_REPLACE_STOP_FIRST
+	r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	r.land("next")
+	r.untilShipped("next")
+	r.crashes = nothingStarts
+	r.land("sound")
+	r.runUntil("an incident", r.inIncident)
+	before := r.Svc().Latest()
+	for _, h := range r.hosts[:3] {
+		h.dead = true
+	}
+	r.runFor(time.Minute)
+	r.land("later")
+	if r.runFor(3 * time.Minute); r.Svc().Latest() != before {
+		t.Errorf("the train left, with %v", r.Svc().Latest())
+	}
+	r.crashes = is()
+	r.untilShipped("sound")
+}

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 // When a build has failed on one host out of a few, that may be an accident or the first sign of a bad build. The rollout goes
@@ -40,7 +42,7 @@ func (p *progress) timeFirstHost() {
 // secondHosts returns the hosts that could try the build after it has failed on exactly one. It is empty if no such try is
 // needed. They are in the failed host's region if possible, since a build can be bad in one region only.
 func (p *progress) secondHosts() *roaring.Bitmap {
-	if count(p.failed) != 1 || count(p.assigned) >= flakyOneIn && !p.cannotSucceed() {
+	if count(p.failed) != 1 || p.sparesHealthyHosts() || count(p.assigned) >= flakyOneIn && !p.cannotSucceed() {
 		return roaring.New()
 	}
 	able := roaring.AndNot(p.holding, roaring.FastOr(p.failed, p.evidence.flaky, p.cannotRun()))
@@ -50,6 +52,11 @@ func (p *progress) secondHosts() *roaring.Bitmap {
 		}
 	}
 	return able
+}
+
+// sparesHealthyHosts reports whether a second try is too dear: in an incident, a program that is stopped first may not come back.
+func (p *progress) sparesHealthyHosts() bool {
+	return p.svc.Incident(api.Incident_KIND_PROGRAMS) != nil && p.Release.Run.GetReplace() == api.Run_REPLACE_STOP_FIRST
 }
 
 // needsSecondHost reports whether to add one of those hosts to the wave now. It first waits to see whether the wave's other hosts

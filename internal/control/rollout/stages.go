@@ -127,13 +127,25 @@ func (s *service) heldAtGate(svc *state.Service, stage int, w *api.WaitingReleas
 	if shortage := s.train.hostShortageIn(svc, stage-1, true); shortage != "" && svc.Spec.Stages[stage].SoakMs > 0 {
 		return waitf("hosts of stage %s to return or be excluded: %s", before, shortage)
 	}
-	if held := cmp.Or(s.train.cannotStart(svc, stage), s.canaries.heldByIncident(svc)); held.what != "" {
+	incident := s.canaries.heldByIncident(svc)
+	if s.canaries.onlyLaterStageFails() && !metIncident(svc, stage, w.Release) {
+		incident = wait{} // It may be the cure, and so gets one try.
+	}
+	if held := cmp.Or(s.train.cannotStart(svc, stage), incident); held.what != "" {
 		return held
 	}
 	if pause := pauseBeforeReentry(svc, stage, w.Release); s.now() < pause.ends {
 		return pause
 	}
 	return wait{}
+}
+
+// metIncident reports whether a stage has been tried with a release, or a later one, since the present incident began.
+func metIncident(svc *state.Service, stage int, release *api.Release) bool {
+	began := svc.Incident(api.Incident_KIND_PROGRAMS).GetBegan().GetFleetMs()
+	return slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
+		return int(r.StageIndex) == stage && r.Release.Sequence >= release.Sequence && r.Ending.GetEnded().GetFleetMs() >= began
+	})
 }
 
 // closedGate returns the conditions of the service file that a release has yet to meet.

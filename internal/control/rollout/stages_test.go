@@ -1,6 +1,7 @@
 package rollout_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -267,4 +268,54 @@ func TestANewBuildNeedNotWaitOutThePauseAfterAStageHasStalled(t *testing.T) {
 	if r.runFor(time.Minute); !r.stagesRun("v3", "v3", "v3") {
 		t.Errorf("the service waits for %s", r.waitingFor())
 	}
+}
+
+func TestAnIncidentInALaterStageEndsOnlyThereAndSpreadsNoFurther(t *testing.T) {
+	for _, cure := range []bool{false, true} {
+		canaries := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"h1", "h4"}}}}
+		r := newRig(t, 24, &api.Policy{BakeMs: 1000, WavesPercent: []float64{10, 100}, Canary: &api.Canaries{Hosts: canaries, GroupSize: 2}})
+		spec := proto.CloneOf(r.Svc().Spec)
+		spec.Run.Replace = api.Run_REPLACE_STOP_FIRST
+		r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+		r.land("base")
+		r.untilShipped("base")
+		r.stageRegions(&api.RolloutStage{}, &api.RolloutStage{})
+		stopped := map[string]bool{}
+		r.crashes = func(h *host, build string) bool {
+			fails := h.Region == "c" && build != BuildID("cure")
+			if fails && h.serving.GetBuild() != BuildID("cure") { // The rig itself never stops a program first.
+				stopped[h.Name], h.serving = true, nil
+			}
+			return fails
+		}
+		for i := range 6 {
+			r.land(fmt.Sprint("sound-", i))
+			r.runFor(time.Minute)
+		}
+		if incidents := r.Svc().Incidents; len(incidents) != 1 || !r.inIncident() || len(stopped) > 2 || r.Svc().StableIn(1).Commit != "sound-5" {
+			t.Fatalf("there were %d incidents, which stopped %v, and the second stage runs %s", len(incidents), stopped, r.Svc().StableIn(1).Commit)
+		}
+		last := "sound-5"
+		if cure {
+			last = "cure"
+			r.land(last)
+		} else {
+			r.crashes = is()
+		}
+		r.runUntil("the last stage's success", func() bool { return r.Svc().StableIn(2).Commit == last && !r.inIncident() })
+	}
+}
+
+func TestARolloutEndsOnceItCountsNoHost(t *testing.T) {
+	r := newStagesRig(t, &api.RolloutStage{}, &api.RolloutStage{})
+	r.ship("v2")
+	r.runUntil("the last stage", func() bool { return r.Svc().Running().GetStageIndex() == 2 })
+	rollout := r.Svc().Running()
+	for _, h := range r.hosts {
+		if h.dead = h.Region == "c"; h.dead {
+			retire := &api.ChangeNodeRequest{Name: h.Name, Action: api.ChangeNodeRequest_ACTION_EXCLUDE, Reason: "lost"}
+			r.Must(&api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: retire}})
+		}
+	}
+	r.wantEnd(rollout, api.Cause_CAUSE_STALLED, 10*time.Second)
 }

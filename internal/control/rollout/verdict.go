@@ -50,6 +50,8 @@ func (p *progress) silencedHosts() string {
 func (p *progress) whyStalled() string {
 	allHaveTried := roaring.AndNot(roaring.And(p.holding, p.assigned), p.tried).IsEmpty()
 	switch {
+	case p.HostCount == 0:
+		return "every host that it counted has been excluded or retired"
 	case p.cannotSucceed() && allHaveTried && p.outlastedFailure(p.secondHosts()):
 		return fmt.Sprintf("a success needs every host and one cannot run the build, but no other host has failed on it (%s)",
 			p.exampleHost(p.evidence.gaveUp))

@@ -332,11 +332,10 @@ func (s *State) judgeHosts(svc *Service, round *api.CanaryRound, end *api.EndCan
 		case api.CanaryRun_RESULT_PASSED:
 			doubted.AndNot(onSide(round.Sides[i], end.Sides[i].HealthyHosts))
 			doubted.Or(s.HostsNamed(run.FailedOn))
-			// A probe that has no host where the incident showed was made because none is left there.
-			affected := func(region string) bool {
-				return slices.Contains(svc.Incident(api.Incident_KIND_PROGRAMS).GetRegions(), region)
-			}
-			if slices.ContainsFunc(run.Regions, affected) || !slices.ContainsFunc(regions, affected) {
+			// A pass elsewhere counts only if a host could have been borrowed where the incident showed, and none was left.
+			noneLeft := svc.MayBorrow() && !svc.CanaryGroups[len(svc.CanaryGroups)-1].Borrowed && !svc.incidentShowedIn(regions) &&
+				run.Started.FleetMs >= svc.Latest().GetEnding().GetEnded().GetFleetMs()
+			if svc.incidentShowedIn(run.Regions) || noneLeft {
 				s.endIncident(svc, api.Incident_KIND_PROGRAMS, run.Started.FleetMs)
 			}
 		case api.CanaryRun_RESULT_FAILED:

@@ -38,6 +38,11 @@ func covers(i *api.Incident, from, to int64) bool {
 	return (i.Ended == nil || from <= i.Ended.FleetMs) && to >= i.Began.FleetMs-incidentLead.Milliseconds()
 }
 
+// incidentShowedIn reports whether the programs' incident has shown in any of these regions.
+func (svc *Service) incidentShowedIn(regions []string) bool {
+	return slices.ContainsFunc(svc.Incident(api.Incident_KIND_PROGRAMS).GetRegions(), func(r string) bool { return slices.Contains(regions, r) })
+}
+
 // beginIncident records an incident, unless one of its kind is going on.
 func (s *State) beginIncident(svc *Service, kind api.Incident_Kind, reason string, regions, failedOn []string) {
 	if svc.Incident(kind) != nil {

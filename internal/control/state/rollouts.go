@@ -325,7 +325,10 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 		recall.Superseded = true
 	}
 	svc.markShipped(r)
-	s.endIncident(svc, api.Incident_KIND_PROGRAMS, OpenWave(r).Opened.FleetMs)
+	otherStages := roaring.AndNot(s.Countable(svc), s.HostsIn(svc, int(r.StageIndex)))
+	if svc.incidentShowedIn(s.RegionsOf(proven)) || !svc.incidentShowedIn(s.RegionsOf(otherStages)) {
+		s.endIncident(svc, api.Incident_KIND_PROGRAMS, OpenWave(r).Opened.FleetMs)
+	}
 	return nil
 }
 
@@ -348,7 +351,7 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		for _, change := range changes {
 			change.Alone = len(changes) > 1 && r.SettingsOnly
 		}
-	case cause == api.Cause_CAUSE_STALLED && opened, cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
+	case cause == api.Cause_CAUSE_STALLED && (opened || r.HostCount == 0), cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
 		if r.SettingsOnly { // They go ahead of every commit, and so must not keep trying.
 			svc.rejectChanges(svc.changesIn(r.Release.Sequence-1, r.Release), r, false)
