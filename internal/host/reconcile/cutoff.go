@@ -33,9 +33,12 @@ func (m *Machine) waitedTooLong() bool {
 	return min(m.askedInVain(), m.permits.askedAt-m.permits.downSince) >= fleet.CutOffAfter || m.downTooLong()
 }
 
-// cutOff reports whether the host can get no permit for anything, from anywhere.
+// cutOff reports whether the host can get no permit for anything, from anywhere. A permit for the stand-in shows that it could, even if
+// the goal changed before that was used.
 func (m *Machine) cutOff() bool {
-	return m.waitedTooLong() && (m.permits.searched || m.downTooLong()) && !m.standInPermitted()
+	p := &m.permits
+	searchedInVain := p.searched && m.askedInVain() >= fleet.CutOffAfter && !m.standInPermitted()
+	return m.waitedTooLong() && (searchedInVain || m.downTooLong() && m.reached(p.standInUntil-fleet.CutOffAfter+fleet.CutOffAtLatest))
 }
 
 func (m *Machine) standInPermitted() bool { return m.now < m.permits.standInUntil }
