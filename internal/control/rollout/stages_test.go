@@ -319,3 +319,21 @@ func TestARolloutEndsOnceItCountsNoHost(t *testing.T) {
 	}
 	r.wantEnd(rollout, api.Cause_CAUSE_STALLED, 10*time.Second)
 }
+
+func TestABadBuildIsNotTriedOverAndOverWhileALaterStagesIncidentCannotBeProbed(t *testing.T) {
+	r := newStagesRig(t, &api.RolloutStage{}, &api.RolloutStage{})
+	r.crashes = func(h *host, build string) bool { return h.Region == "c" || build == BuildID("bad") }
+	r.land("sound")
+	r.runUntil("an incident", r.inIncident)
+	for _, h := range r.hosts {
+		h.dead = h.Region == "c"
+	}
+	r.runFor(time.Minute)
+	before := len(r.Svc().Rollouts)
+	r.land("bad")
+	if r.runFor(2 * time.Minute); len(r.Svc().Rollouts) != before+1 {
+		t.Errorf("the bad build had %d rollouts", len(r.Svc().Rollouts)-before)
+	}
+	r.land("fix")
+	r.runUntil("the fix in the second stage", func() bool { return r.Svc().StableIn(1).Commit == "fix" })
+}

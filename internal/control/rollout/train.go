@@ -53,8 +53,11 @@ func (t *train) depart(svc *state.Service) decision {
 		return decision{}
 	}
 	incident := t.canaries.heldByIncident(svc)
-	if t.canaries.onlyLaterStageFails() && svc.Latest().ToSeq != waiting[len(waiting)-1].Seq {
+	headWasTried := svc.Latest().GetToSeq() == waiting[len(waiting)-1].Seq
+	if t.canaries.onlyLaterStageFails() && !headWasTried {
 		incident = wait{}
+	} else if headWasTried && t.failedBesideAnIncident(svc) {
+		incident = cmp.Or(incident, waitf("a new commit, or the end of an incident in a later stage"))
 	}
 	if held := cmp.Or(t.cannotStart(svc, 0), incident); held.what != "" {
 		return decision{wait: held}
@@ -66,6 +69,17 @@ func (t *train) depart(svc *state.Service) decision {
 		}
 	}
 	return t.departWithCommit(svc, waiting)
+}
+
+// failedBesideAnIncident reports whether the last rollout failed in the first stage, during an incident that only a later one can end.
+// Another try could then bring neither a verdict nor the incident's end.
+func (t *train) failedBesideAnIncident(svc *state.Service) bool {
+	last, incident := svc.Latest(), svc.Incident(api.Incident_KIND_PROGRAMS)
+	if incident == nil || last.StageIndex > 0 || last.Ending.GetCause() != api.Cause_CAUSE_INCIDENT {
+		return false
+	}
+	affected := roaring.And(t.canaries.hostsInRegions(incident.Regions), t.state.Countable(svc))
+	return !affected.IsEmpty() && !affected.Intersects(t.state.HostsIn(svc, 0))
 }
 
 // cannotStart returns what keeps the train from starting any rollout in a stage. It is the zero wait if nothing does.
