@@ -120,7 +120,8 @@ func (r *record) hostsAreBorrowedOnlyForIncidents() {
 			continue
 		}
 		inRun := slices.ContainsFunc(r.canaryRuns, func(other *canaryRun) bool {
-			return other.service == run.service && other.HadPassed && other.Ended.GetFleetMs() <= run.Started.GetFleetMs()
+			return other.service == run.service && other.HadPassed && other.Ended.GetFleetMs() <= run.Started.GetFleetMs() &&
+				!r.succeededBefore(run, other.Ended.GetFleetMs())
 		})
 		if len(run.Hosts) > 1 || !inRun && !r.followsARolloutsIncident(run) {
 			r.violation("P4", "canary run %s was given %v, which are not all canaries, nor one host for an incident", run.Id, run.Hosts)
@@ -140,10 +141,19 @@ func (r *record) followsARolloutsIncident(run *canaryRun) bool {
 		case o.Ending.GetCause() == api.Cause_CAUSE_INCIDENT:
 			return !succeeded
 		case o.Ending.GetCause() == api.Cause_CAUSE_VERDICT:
-			return r.stableFailedToo(o, run.sightings[0].at)
+			return r.stableFailedToo(o, run.sightings[0].at) && !r.succeededBefore(run, o.Ending.GetEnded().GetFleetMs()+60_000)
 		}
 	}
 	return false
+}
+
+// succeededBefore reports whether a rollout that was accepted after some fleet time had succeeded on a run's host when the run started.
+// That ends any incident for which the host could be borrowed.
+func (r *record) succeededBefore(run *canaryRun, afterMs int64) bool {
+	return slices.ContainsFunc(r.rolloutsOf(run.service), func(o *rollout) bool {
+		between := afterMs < o.Accepted.GetFleetMs() && o.Ending.GetEnded().GetFleetMs() < run.Started.GetFleetMs()
+		return o.succeeded() && between && slices.ContainsFunc(r.hostsInRun(run), o.reaches)
+	})
 }
 
 // stableFailedToo reports whether the stable release failed, or came to harm, on two of the hosts that had started a rollout's release,

@@ -292,6 +292,9 @@ func TestAHostIsBorrowedOnlyWhileAnIncidentMayLast(t *testing.T) {
 	}
 	both := func(t float64) *story { return crashes(verdict(newCanaryStory()), t, h1, h2) }
 	incident := func() *story { return newCanaryStory().ship(7, "new").rollsBack(9, "new", api.Cause_CAUSE_INCIDENT) }
+	inRun := func() *story {
+		return newCanaryStory().showsCommit(9, &api.Commit{Canary: &api.CanaryRun{Id: "earlier", Build: "old", Ended: stamp(9), HadPassed: true}})
+	}
 	settings := newCanaryStory().add(5, history.Event{Settings: &history.Settings{Service: "web", Mark: "bad", Bad: true}})
 	settings.accepts(10, "settings", "old")
 	crashes(settings.runsWith(11, "bad"), 12, h1, h2).rollsBack(14, "settings", api.Cause_CAUSE_VERDICT)
@@ -299,6 +302,8 @@ func TestAHostIsBorrowedOnlyWhileAnIncidentMayLast(t *testing.T) {
 	wantViolations(t, "nor one host for an incident", map[string]*story{
 		"an incident":                borrows(incident(), 20),
 		"failures after the verdict": borrows(both(16), 20),
+		"a success just after it":    borrows(both(16).ship(17, "next").succeeds(19, "next"), 20),
+		"an incident in a run":       borrows(inRun(), 20),
 	}, map[string]*story{
 		"a success since":           borrows(incident().ship(10, "next").succeeds(15, "next"), 20),
 		"a verdict alone":           borrows(verdict(newCanaryStory()), 20),
@@ -308,6 +313,8 @@ func TestAHostIsBorrowedOnlyWhileAnIncidentMayLast(t *testing.T) {
 		"failures much later":       borrows(both(80), 90),
 		"another verdict since":     borrows(both(16).ship(17, "next").rollsBack(19, "next", api.Cause_CAUSE_VERDICT), 20),
 		"failures of bad settings":  borrows(settings, 20),
+		"a success long after it":   borrows(both(16).ship(80, "next").succeeds(85, "next"), 90),
+		"a success since the run":   borrows(inRun().ship(10, "next").succeeds(15, "next"), 20),
 	})
 }
 
