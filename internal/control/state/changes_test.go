@@ -3,6 +3,7 @@ package state_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -102,6 +103,27 @@ func TestAFileThatWasReplacedDuringItsRolloutStaysOutWhenItsSuccessorIsRejected(
 	l.Must(rollback())
 	opened(l, "v3")
 	if run := l.Svc().Running().Release.Run; run.Env["MODE"] != "" {
+		t.Errorf("the next rollout has %v", run)
+	}
+}
+
+func TestAReplacedFileStaysOutWhenOneRollbackEndsItsRolloutAndRejectsItsSuccessor(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	apply := func(mode string) {
+		l.Time += time.Second
+		spec := proto.CloneOf(l.Svc().Spec)
+		spec.Run.Env = map[string]string{"SHARED": "new", "MODE": mode}
+		l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	}
+	apply("first")
+	first := shipped(l, "v2")
+	apply("replaced")
+	opened(l, "v3")
+	apply("successor")
+	l.Must(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: first}}})
+	opened(l, "v4")
+	if run := l.Svc().Running().Release.Run; len(run.Env) > 0 {
 		t.Errorf("the next rollout has %v", run)
 	}
 }

@@ -48,11 +48,12 @@ func (svc *Service) forgetOldRecords() {
 	oldestGood := at(svc.Good(), len(svc.Good())-1)
 	for _, change := range slices.Clone(svc.Changes) {
 		// What a change has replaced must go, or it could be waiting again one day. That is safe once the change is old, or once the
-		// earlier one has come back from a rollout that failed.
+		// earlier one has come back from a rollout that failed. A change that was rejected before that rollout has replaced nothing.
 		old := change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence < oldestGood.GetSequence()
 		cameBack := func(c *api.SettingsChange) bool {
-			return c != change && c.State == api.SettingsChange_STATE_WAITING && change.State != api.SettingsChange_STATE_REJECTED &&
-				svc.rollout(c.Rollout).GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK
+			r := svc.rollout(c.Rollout)
+			return c != change && c.State == api.SettingsChange_STATE_WAITING && r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK &&
+				(change.State != api.SettingsChange_STATE_REJECTED || change.Revision > r.SettingsRevision)
 		}
 		i := slices.Index(svc.Changes, change) + 1
 		svc.Changes = slices.Concat(slices.DeleteFunc(svc.Changes[:i], func(c *api.SettingsChange) bool {
