@@ -37,7 +37,7 @@ func (m *Machine) waitedTooLong() bool {
 // the goal changed before that was used.
 func (m *Machine) cutOff() bool {
 	p := &m.permits
-	searchedInVain := p.searched && m.askedInVain() >= fleet.CutOffAfter && !m.standInPermitted()
+	searchedInVain := p.searched && m.askedInVain() >= fleet.CutOffAfter && p.askedAt >= p.standInUntil
 	return m.waitedTooLong() && (searchedInVain || m.downTooLong() && m.reached(p.standInUntil-fleet.CutOffAfter+fleet.CutOffAtLatest))
 }
 
