@@ -115,6 +115,7 @@ func (m *Machine) start() {
 
 	m.forgetVerification(c)
 	m.lastProgram = max(m.lastProgram+1, uint64(m.now))
+	m.lastStarted = r.Build
 	m.order("start "+name(r)+": "+m.reason(), &api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
 		Program: m.lastProgram, Release: r, ByNs: int64(ends), StartTimeoutMs: m.startTimeout(r).Milliseconds(), Renewable: true,
 	}}})

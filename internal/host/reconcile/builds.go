@@ -171,6 +171,9 @@ func (m *Machine) Keeps() (builds []string, ok bool) {
 	for _, p := range m.supervisor.Programs {
 		builds = append(builds, p.GetRelease().GetBuild())
 	}
+	if m.supervisor.Done < m.awaited {
+		builds = append(builds, m.lastStarted) // The supervisor may be starting it, and has yet to say so.
+	}
 	slices.Sort(builds)
 	return slices.DeleteFunc(slices.Compact(builds), func(build string) bool { return build == "" }), true
 }

@@ -95,6 +95,7 @@ type Machine struct {
 	}
 
 	supervisor      *api.SupervisorState // nil until the first state arrives
+	lastStarted     string               // the build of the last order to start one
 	orders, awaited uint64               // the number of the last order, and of the last that changes anything
 	lastProgram     uint64               // the highest program id seen or given out
 	supervisorInUse bool                 // a supervisor process may be running, and has not been told to exit
