@@ -13,12 +13,13 @@ func (svc *Service) Barred(build string) *api.Bar { return svc.bars[build] }
 // barOn returns the bar that keeps a commit's build from shipping, or nil. A build that a later stage runs cannot be barred, as when a
 // revert has brought it back. A verdict on that commit's rollout then stands in for a bar, against that commit alone.
 func (svc *Service) barOn(c *api.Commit, build string) *api.Bar {
-	if bar := svc.Barred(build); bar != nil || !svc.isStableSomewhere(build) || build == svc.Stable().GetBuild() {
+	// A build that has been barred is no longer among the good ones, even if its bar was lifted.
+	if bar := svc.Barred(build); bar != nil || slices.IndexFunc(svc.Good(), func(r *api.Release) bool { return r.Build == build }) < 1 {
 		return bar
 	}
 	for _, r := range slices.Backward(svc.Rollouts) {
 		if r.ToSeq == c.Seq && r.Release.Build == build && r.StageIndex == 0 {
-			if r.Ending.GetCause() != api.Cause_CAUSE_VERDICT {
+			if r.Ending.GetCause() != api.Cause_CAUSE_VERDICT || r.Previous.GetBuild() == build {
 				break
 			}
 			return &api.Bar{Build: build, Cause: r.Ending.Cause, Reason: r.Ending.Reason, Settings: settingsDigest(r.Release.Run), Made: r.Ending.Ended}
@@ -27,13 +28,10 @@ func (svc *Service) barOn(c *api.Commit, build string) *api.Bar {
 	return nil
 }
 
-func (svc *Service) isStableSomewhere(build string) bool {
-	return slices.ContainsFunc(svc.Stages, func(stage *api.StageRecord) bool { return len(stage.Good) > 0 && stage.Good[0].Build == build })
-}
-
 // bar forbids running a release's build again, unless a stage has it as its stable one: the fault then lies elsewhere.
 func (s *State) bar(svc *Service, release *api.Release, bar *api.Bar) {
-	if svc.Barred(release.Build) != nil || svc.isStableSomewhere(release.Build) {
+	isStable := func(stage *api.StageRecord) bool { return at(stage.Good, 0).GetBuild() == release.Build }
+	if svc.Barred(release.Build) != nil || slices.ContainsFunc(svc.Stages, isStable) {
 		return
 	}
 	bar.Build, bar.Settings, bar.Made = release.Build, settingsDigest(release.Run), s.data.Now

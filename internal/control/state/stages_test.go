@@ -71,6 +71,11 @@ func TestACommitWhoseBuildCannotBeBarredIsNotShippedAgainAfterAVerdict(t *testin
 			t.Errorf("otherSettings is %v: the commit's status is %v, the freeze %q and the bars %v",
 				otherSettings, svc.Line().Head().Status, svc.FrozenBecause, svc.Bars)
 		}
+		later := l.Must(&api.Command{Kind: &api.Command_EnterStage{EnterStage: &api.EnterStage{Stage: 1, Sequence: svc.Stable().Sequence}}}).Rollout
+		l.Must(open(later, 0))
+		if l.Must(succeed(later, 3)); svc.Shippable(svc.Commit(1)) {
+			t.Errorf("otherSettings is %v: the commit may ship again, now that the last stage has moved on", otherSettings)
+		}
 	}
 }
 
