@@ -130,16 +130,13 @@ func (r *record) hostsAreBorrowedOnlyForIncidents() {
 }
 
 // followsARolloutsIncident reports whether an incident that a rollout met with may have been going on when a run started. One may also
-// begin just after a verdict. A success ends an incident, and there is no verdict while one lasts.
+// begin just after a verdict. A success in its stage ends an incident, and there is no verdict while one lasts.
 func (r *record) followsARolloutsIncident(run *canaryRun) bool {
-	succeeded := false
 	for _, o := range slices.Backward(r.rolloutsOf(run.service)) {
 		switch {
 		case o.Ending.GetEnded().GetFleetMs() > run.Started.GetFleetMs():
-		case o.succeeded():
-			succeeded = true
 		case o.Ending.GetCause() == api.Cause_CAUSE_INCIDENT:
-			return !succeeded
+			return !r.succeededBefore(run, o.Ending.GetEnded().GetFleetMs()-1)
 		case o.Ending.GetCause() == api.Cause_CAUSE_VERDICT:
 			return r.stableFailedToo(o, run.sightings[0].at) && !r.succeededBefore(run, o.Ending.GetEnded().GetFleetMs()+60_000)
 		}
