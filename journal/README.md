@@ -125,7 +125,7 @@ day and a 10 GB program.
 | [lab](lab.md) | How the lab avoids results that are too good, and when it failed to. |
 | [lab-branch](lab-branch.md) | Commits that git can revert, and how the lab times those that sit on a fault. |
 | [lab-outages](lab-outages.md) | Outages and untidy people on real processes, and the eight sound commits that the first judge blamed in a day of incidents. |
-| [lab-incidents](lab-incidents.md) | 1,000 incidents on the product's own code: 2 wrong reverts and 8.5% of culprits missed. What `explore` found in the new judge. |
+| [lab-incidents](lab-incidents.md) | 1,000 incidents on the product's own code: no wrong revert, and 7.0% of culprits missed. What `explore` found in the new judge. |
 | [separate-machines](separate-machines.md) | Running the lab on many machines, with one history at the end. |
 | [checker](checker.md) | A checker that complains only with proof. |
 | [everything-mixed](everything-mixed.md) | What `chaos --mixed` found in the new judge, and in the checker. |

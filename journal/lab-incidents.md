@@ -8,41 +8,43 @@ outages, settings and untidy people with every other feature. Both know which co
 
 ## Figures
 
-The old judge compares a failure with a pass in the past, and is the one at ce1120c. The judge with trials is the one at 494a4c5. The
-first two columns are `incidents --count 100`, with the same seeds, and the third is `incidents --count 1000`, which took two hours of one core.
+The old judge compares a failure with a pass in the past, and is the one at ce1120c. Its column is `incidents --count 100`, and the other two are
+`incidents --count 1000`. The last of those took eleven hours of one core, and had 315,772 commits.
 
-| | Old judge, 102 incidents | Trials, the same 102 | Trials, 1,000 | The model | Wanted |
+| | Old judge, 102 incidents | First trials, at 494a4c5 | **At bce452c** | The model | Wanted |
 |---|---|---|---|---|---|
-| Wrong reverts in 1,000 incidents | 863 | 0 | **2** | 1 | at most 6 |
-| Sound commits named | 1,353 | 0 | 5 | | |
+| Wrong reverts in 1,000 incidents | 863 | 2 | **0** | 1 | at most 6 |
+| Sound commits named | 1,353 | 5 | 2 | | |
 | Wrong bars by canaries or trials | 5,294 | 0 | 0 | 1 | |
-| Wrong bars by rollouts | 1,059 | 20 | 34 | 51 | |
-| Culprits missed | 3.1% | 3.1% | **8.5%** | 4.4% | at most 6% |
-| From an incident's end to the next success, p50 / p99 | 91 / 488 s | 140 / 272 s | 139 / 343 s | | |
-| From a bad commit's merge to its revert | 69 / 214 s | 126 / 345 s | 120 / 423 s | 90 / 253 s | |
-| From a sound commit's merge to its success | 240 / 716 s | 243 / 692 s | 241 / 681 s | 223 / 586 s | |
+| Wrong bars by rollouts | 1,059 | 34 | 49 | 51 | |
+| Culprits missed | 3.1% | 8.5% | **7.0%** (322 of 4,619) | 4.4% | at most 6% |
+| From an incident's end to the next success, p50 / p99 | 91 / 488 s | 139 / 343 s | 105 / 394 s | | |
+| From a bad commit's merge to its revert | 69 / 214 s | 120 / 423 s | 111 / 339 s | 90 / 253 s | |
+| From a sound commit's merge to its success | 240 / 716 s | 241 / 681 s | 225 / 562 s | 223 / 586 s | |
 
-A success followed every incident, after 713 s at most. **The limit on missed culprits is not met.** We first took the 3.1% of the small run
-for the answer. Misses come in clusters, because one culprit that is found late hides those behind it, so a hundred incidents say little.
+A success followed every incident, after 1,003 s at most. **The limit on missed culprits is not met.**
+
+We guessed that figure wrongly twice. A first run of 100 incidents gave 3.1%, but misses come in clusters, because one culprit that is found late hides those behind it.
+And to save time the first two columns played only one minute of each calm, and weighted it. That minute lay close to two incidents, so single runs gave anything from 6 to 22%.
+The last column plays all of the calm, so its share of misses cannot be compared with theirs.
 
 ### Why culprits are missed
 
-A culprit is missed if it has not been reverted within 300 s of its merge. We read eight seeds, with 17 misses. All but one had an outage
-close by, and all had another bad commit within 300 s. No trial can be held during an outage, and two things cost time after it:
+A culprit is missed if it has not been reverted within 300 s of its merge. It is still reverted later, after 639 s at most. Nearly every miss that we read had an outage
+close by, and another bad commit within 300 s. No trial can be held during an outage, and two things cost time after it:
 
 - **An incident ends up to 90 s after its outage.** It takes a probe that passes a whole bake, and the probes take turns between the stable
-  release and the newest build, which may be bad itself. In seed 33 the outage ended at 763 s, and the incident at 855 s.
-- **A backlog that crashes on start is searched from its end, and not by halves.** A commit that fails at its start is a suspect even while
-  its parent is untried, which saves a bake on an ordinary day. With 50 untried commits, each in turn is the suspect, until its parent fails too.
-  Seed 33 starts and cancels 16 trials in 50 s, and keeps the builders busy with builds that leave out the wrong commit.
+  release and the newest build, which may be bad itself.
+- **The outage leaves a backlog of untried commits,** which is searched by halves, and a trial begins only once the parent has passed. Each step is a bake.
 
-Neither has been changed. The second is the one to try first, and a change must be measured on `bad-day` too.
+We tried two changes on the same 202 culprits, of which 31 were missed. Spreading the canaries evenly over the backlog missed 34, and keeping groups in reserve for
+trials missed 33, so neither was kept. To try a suspect before its parent has passed is quicker, and caused the two wrong reverts below.
 
 ### The two wrong reverts
 
-Neither came from an outage's failures. In seeds 75 and 170 a tree had two faults, and the lab's program shows only the older one, which turns
+These were at 494a4c5. A trial now waits for the parent's pass. Neither came from an outage's failures. In seeds 75 and 170 a tree had two faults, and the lab's program shows only the older one, which turns
 it unhealthy late in the bake. The commit that fixed that fault uncovered the other, a crash on start. It failed both rounds beside a parent that
-had not passed, and had not failed yet. The checker reports both as violations, and we have left it so.
+had not passed, and had not failed yet.
 
 ## What `explore` found
 

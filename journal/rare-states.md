@@ -75,3 +75,16 @@ sound commit is reverted, where the limit was 30 an hour, and two real faults in
 For the build that could not be barred we also thought of a bar that holds in one stage only. Permits, goals and the checker all take a bar to be absolute, and we would not weaken that for so rare a case.
 
 Three seeds and the run of `chaos` were sound histories that the checkers did not know, and one seed was [the late ending](everything-mixed.md#the-two-failures-that-were-left) that stays.
+
+## The third round
+
+12,800 seeds at `d00ae35` found only the late ending, and eight runs of `chaos` nothing. 9,600 more, at `5ace724` and `a20e790` and about half of them with stages and outages, found four rare defects.
+
+| What happened | The cause, and the fix |
+|---|---|
+| A build was removed from the disk just as it was started. | A goal dropped it between the agent's order and the supervisor's answer. It is now kept until the answer. |
+| Replaced settings rolled out, once more. | One rollback ended their rollout and rejected their successor, which then seemed to have replaced nothing. |
+| A host started its last good build without a permit, too soon, in two seeds. | It had had a permit for the fallback, and the goal changed before it could use that. Such a permit now counts as contact. |
+
+A reviewer of the second round's fixes found a bad build that rolled out every 7 s while a later stage was silent, and a rejected commit that shipped again once the last stage had moved on. Both are mended.
+What stays is the price of the guard against broken packages: of three real culprits in a row, only the first is reverted.
