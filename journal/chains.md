@@ -78,6 +78,9 @@ and would give up the first invariant for the links under it.
 
 In the first run no host had yet assembled a build on its disk, which adds a sixteenth. In the second, shorter bakes made more of the builds bases.
 
+The whole day, on a quiet machine at `4565722`, gave a `host_written_copies` of 0.158, 0.172 and 0.158 in three seeds, where hosts without memory write 1.05. The p50 was the
+same with and without ([PERFORMANCE.md](../docs/PERFORMANCE.md#with-builds-in-memory)).
+
 ## How it is tested
 
 `fault_test.go` cuts the power, kills the process and fails each step, at every step of a chain's life, for a store and for a host. Nine bugs were planted by

@@ -32,6 +32,17 @@ kills of four canaries' programs. Other work shared the machine, which was 65% b
 `chaos --mixed` showed the opposite mistake. A build crashed on both hosts of a first wave, and got no verdict: twice its rollout ran to the
 deadline. One of the hosts had been through an outage two minutes before, still reported that the stable release kept failing, and so was no witness.
 
+## After: the same day with trials
+
+Seeds 1 to 3 ran at `4565722`, and again at `050e688`. All six runs named and reverted the three bad commits and no other, and shipped every sound one
+([PERFORMANCE.md](../docs/PERFORMANCE.md#on-a-day-of-outages)). The p99 was 115 to 179 s, where the old judge's was 82 s, though on a less busy machine.
+
+Each run barred one to four sound builds, all while starts flapped. A build fails on two hosts, the outage lifts, and the stable release then starts there. No trial
+precedes a bar, so this is the case that [LIMITS.md](../docs/LIMITS.md#a-sound-build-or-commit-can-be-blamed) describes.
+
+Seed 3 failed the checker at `4565722`, because a canary run had failed a sound build. The lab had killed that program 0.3 s after its start, before it had logged its first
+line. So the history had no process for the kill to excuse. The commit was neither named nor barred, and `b02776a` taught the checker the case.
+
 ## How an outage is made
 
 | Way | Why not, or why |

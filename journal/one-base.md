@@ -19,6 +19,10 @@ These are estimates, from the measured cost of a pass over the bytes. What decid
 upload, while the same base is still the hosts' newest. So the builder's delta is the very one that 120,000 hosts need, and nobody encodes again.
 It also deletes code: the builders' kept outputs, each group's base, and the stores' duty to keep both.
 
+On real processes, `heavy-day` at a quarter of its size and on six cores had a p99 of 140 s at `9f67a15`, and 72 to 78 s with one base. A build was ready 1 s after it
+was built, where it had taken 8 s. We expected the old design to collapse in that run, as it had on six cores before, and it did not
+([PERFORMANCE.md](../docs/PERFORMANCE.md#short-of-processors)). So nothing has yet tried the new design under the load that broke the old.
+
 ## The price
 
 A builder uploads more than it did on a good day, because its base is older. It is the same delta that used to leave the store for the canaries, so

@@ -69,6 +69,8 @@ nine-regions: 200 MB to 144 hosts, from one origin. The first three rows ran in 
     sudo bin/fleetwave-lab rival libtorrent scenarios/nine-regions.yaml --out out/torrent --data /dev/shm
     sudo bin/fleetwave-lab rival http scenarios/nine-regions.yaml --size-mb 4 --out out/http --data /dev/shm
 
+The baseline's row is no fair comparison. On a quiet machine it takes 1.23 to 1.30 times the floor ([baseline](baseline.md)).
+
 The target of no more CPU per GB than libtorrent is met in these runs, but only by 5%. At `4775011` it was 12.3 against
 14.6. On another machine libtorrent used 10.5 s/GB, and Fleetwave has not been that low in this scenario. In an earlier
 profile, about 40% of an agent's CPU went on waking and parking threads, and 9% on SHA-256.

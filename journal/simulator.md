@@ -133,11 +133,26 @@ other's, so a build without a culprit looked nearly the same as one with it.
 | The same: p99 | 130 s | 91 s | |
 | The same cut to 12 sound commits of 40 MB, 4 groups, and builds and bakes of 3 s: p50 | 17.3 s | 17.5 s | One run, on a busy machine. |
 | That run's `built_to_ready_s` | 0.34 | 0.69 | **Twice too slow,** for a reason that I did not find. |
-| `heavy-day` with links and `host_memory_mb: 800`: p50 | 54.8 s | 50.3 s | The real run had 200 commits, and is older than the rules of [after-a-culprit](after-a-culprit.md). |
-| Its `store_written_copies` and `host_written_copies` | 0.27, 0.19 | 0.21, 0.15 | The simulator has no file system's journal, and no cache of pieces. |
 
-The encoding times agree with those measured because they are the table's entries, so that is no check. **`built_to_ready_s` has not been compared on the whole of `heavy-day`,** for
-lack of a quiet machine.
+The whole of `heavy-day`, with today's design. Each figure is the median of seeds 1 to 3. The simulated runs are at `4565722`, and the real ones had a quiet machine
+([PERFORMANCE.md](../docs/PERFORMANCE.md#with-large-builds-on-real-processes)).
+
+    bin/fleetwave-lab sim scenarios/heavy-day.yaml --seed 1 --out out/heavy
+
+| | Real | Simulated | Difference | Allowed |
+|---|--:|--:|--:|--:|
+| p50, against real runs at `3b1dfa6` | 51.3 s | 50.9 s | -1% | 15% |
+| p99 | 70.7 s | 65.5 s | -7% | |
+| `built_to_ready_s` | 0.68 | 0.64 | -6% | 25% |
+| `builder_copies` | 0.139 | 0.143 | +3% | |
+| `store_written_copies` | 0.218 | 0.214 | -2% | |
+| With `host_memory_mb: 800`, against real runs at `4565722`: p50 | 51.2 s | 50.2 s | -2% | 15% |
+| Its p99 | 66.5 s | 67.0 s | +1% | |
+| Its `built_to_ready_s` | 0.65 | 0.65 | +1% | 25% |
+| Its `host_written_copies` | 0.158 | 0.154 | -3% | |
+
+So the simulator is near on the whole day, and a little too fast. The run of 12 commits above is still unexplained. The encoding times agree with those
+measured because they are the table's entries, so that is no check.
 
 **A wrong turn.** To iterate faster I halved the groups of canaries, and cut builds into 64 or 96 pieces. That left one canary behind the slow links to
 Australia, where a piece of 20 MB holds a link for a sixth of a second. It fetched a build in 16 s, and in 37 s one time in ten, against 9 and 10 s with
