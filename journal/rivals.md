@@ -25,6 +25,9 @@ I first guessed that the request queue was the limit. It is the rack's uplink: t
 Hosts of one rack fetch the same piece from outside, each knowing nothing of the others. One hashing thread and two for
 the disk saved about a quarter of the CPU. HTTP's CPU figure means little at 4 MB.
 
+On a quiet machine at `050e688`, three runs with the defaults took 1.77, 1.78 and 1.80 times the floor, and left 40% of the cores idle. So the load on the shared
+computer did not slow libtorrent down.
+
 ## A quarter of the size and rates, to try more
 
 Pieces of 32 KiB, a queue of 16, one origin, four runs at once.
