@@ -173,10 +173,13 @@ func (svc *Service) deriveLine() {
 func (w *walk) along() (line Line) {
 	first := at(w.svc.window(), 0).GetSeq()
 	for _, c := range w.svc.Commits {
+		if c.Dropped {
+			continue // If it has been pushed again since, it is further on too.
+		}
 		before := slices.Clone(w.reverted)
 		w.reach(c)
 		switch {
-		case c.Dropped || c.Ignored:
+		case c.Ignored:
 		case c.RevertedBy != "" && c.ShippedIn == "" && (c.RevertedWith != "" || c.Seq < first || w.examine(c, w.leftOut()).Failing()):
 			w.reverted = append(before, c) // If it is a revert itself, what it took out must not come back by accident.
 		case c.Seq >= first:

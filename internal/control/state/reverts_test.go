@@ -517,3 +517,16 @@ func TestNothingIsBuiltAheadOfAFaultThatHasBeenFixed(t *testing.T) {
 		}
 	}
 }
+
+func TestACulpritStaysOutUntilItsRevertWhenAForcePushIsUndone(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("bad", "next")
+	l.Broke("bad")
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"bad"}})
+	rewrite := &api.ObserveCommitsRequest{After: "revert", Rewritten: true, Fork: "bad", Commits: []*api.Commit{{Id: "next"}}}
+	l.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: rewrite}})
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"bad"}})
+	if next := l.Svc().CommitByID("next"); !slices.Equal(next.Without, []string{"bad"}) {
+		t.Errorf("the commit between the culprit and its revert is built without %v", next.Without)
+	}
+}
