@@ -1,8 +1,7 @@
 # Independent checks of the promises
 
-This entry records the independent checks that were made up to commit c97c5eb. The product has changed since:
-[drafts](drafts.md) are gone, `--drafts` is now `--slow-shippers`, and the scenario `drafts-and-rollbacks` is now
-`slow-ships-and-rollbacks`. *Chores* are the runbook's maintenance tasks.
+This entry records the independent checks of the promises, [the first release's](#the-first-release) last. In the earlier ones, [drafts](drafts.md) still existed:
+`--drafts` is now `--slow-shippers`, and the scenario `drafts-and-rollbacks` is now `slow-ships-and-rollbacks`. *Chores* are the runbook's maintenance tasks.
 
 Each round was made from the promises and the documents, by someone who wrote none of the product. The lab recorded what
 clients sent and got back while nodes failed, and the record was judged. The machine was busy, so no time here is a
@@ -27,7 +26,7 @@ runs had 1,443 rollouts and 1,824 faults, and seven failed. Found, some of it by
 - Hosts stayed with relays that heard no leader, and were 11 s late off a rolled-back build (321, P5).
 - Faults of the lab (304, 306).
 
-## The last round
+## The round at c97c5eb
 
     fleetwave-lab chaos --minutes 4 --seed S [--controllers 5] [--drafts] [--chores LIST] --out DIR
     fleetwave-lab run FILE --out DIR
@@ -77,7 +76,7 @@ short of 99.5%. All that it did find is within what [GUARANTEES.md](../docs/GUAR
 - After a restore from a backup, some rollouts ended otherwise than before, and builds that had been rolled back since
   the backup ran again.
 
-## Not checked
+### Not checked then
 
 - The other files in `scenarios/`, which [PERFORMANCE.md](../docs/PERFORMANCE.md) and [SCALE.md](../docs/SCALE.md) measure.
 - Fleets over 200 hosts, separate machines, and any speed. The attacks run with no faults beside them.
@@ -86,3 +85,32 @@ short of 99.5%. All that it did find is within what [GUARANTEES.md](../docs/GUAR
   enrols between a backup and its restore; that a refused maintenance order never runs; a force push; an upgrade to
   another version in this round, or going back to an older one; a stolen relay's revocation; the cap on a host;
   `doctor`, metrics and webhooks.
+
+## The first release
+
+Somebody who wrote none of the product wrote a program, clients and a checker of their own, and used only the command line. Each case has a real fleet in namespaces: three
+controllers, two each of stores, relays and builders, and about six hosts and four canaries, with a Redis for each region, a git server and a package mirror. The cases make
+those things fail, mix the features, and leave many faults unhealed. Every record is checked for P1, P2, P3, P5 and P9, besides what its case demands.
+
+The cases found about twenty defects over three rounds, and reviewers of the fixes a dozen more. [rare-states.md](rare-states.md) has the last of them. The whole check was then repeated:
+
+| Check | Commit | Result |
+|---|---|---|
+| The outsider's 209 cases, with 991,606 requests, 1,133 commits and 738 faults | `5189706`, after the last fix | 198 pass. 11 fail in a way that the documents now state. |
+| `explore`, 138,650 seeds in all | `f6f1073` to `8309b17` | 32 failed. Of the last 47,200, three did. |
+| `chaos --mixed --minutes 3 --hosts-per-region 2`, 36 runs with 2,410 faults | `d00ae35` and `8309b17` | None failed. |
+| `incidents --count 1000` | `bce452c` | No wrong revert; [7.0% of culprits missed](lab-incidents.md#figures). |
+| `make planted` | `5189706` | 33 of 33 caught. |
+| `.ci/run` in a clean clone, five times in a row | `5189706` | All passed, in nine minutes each. |
+
+The eleven are in [LIMITS.md](../docs/LIMITS.md#known-failures) or [SERVICE-FILE.md](../docs/SERVICE-FILE.md#who-is-blamed). The worst are a broken package, which gets one sound commit reverted, and a host with a
+read-only disk, which ignores a rollback. In three, a program that meets an outage only after it is ready gets a sound build barred.
+
+**Tests that were changed,** each read by somebody else:
+
+- The script `revert` failed once in CI. A second builder had pushed the revert that the test meant to ask for, as it may. The test now waits until both have been refused.
+- One run of `incident-day` had a violation because the lab killed a program before its first line of log. The checker now knows that, if the run's reason names the signal.
+- The planted bug `revert-without-a-trial` was missed once. It shows in one seed of twelve, and had only 20. It now has 100.
+
+**Not checked by the outsider:** partitions, slow links, wrong wall clocks, lost unsynced writes, more than 14 hosts, the 0.5% rule, S3, containers, conflicting reverts and most of P11.
+Only the project's own tests and its lab cover those.

@@ -93,4 +93,4 @@ hid the search. A probe of the stable release now lasts 5 s if programs had been
 
 The aim was to come out smaller, trials included. `control/state` and `control/rollout` had 9,451 lines without their tests, and had 10,264 after
 the rewrite, so it was missed. The copies went, but trials, incidents, probes and the queue of changes are new, and take more than the copies did.
-Builds from CI, the shared base and the fixes above then took it to about 11,200.
+Builds from CI, the shared base and the fixes above then took it to about 11,200, and those in [rare-states.md](rare-states.md) to 11,437.

@@ -88,3 +88,15 @@ Three seeds and the run of `chaos` were sound histories that the checkers did no
 
 A reviewer of the second round's fixes found a bad build that rolled out every 7 s while a later stage was silent, and a rejected commit that shipped again once the last stage had moved on. Both are mended.
 What stays is the price of the guard against broken packages: of three real culprits in a row, only the first is reverted.
+
+## The last round
+
+At `8309b17`, 47,200 new seeds had three failures, and 28 runs of `chaos --mixed` with 1,879 faults had none.
+
+- **Seed 51400974, the product: a sound commit was convicted.** A force push dropped a revert, and the same revert was then seen again. Its first, dropped record still ended the
+  leaving out of its culprit, so the next commit was built with the fault. Fixed.
+- **Seed 51601739** is the late ending: a bare majority had no store for a minute, and entries were then lost with a disk, twice.
+- **Seed 51801761, the checker.** A bad commit lost a fair trial. The first round's parent started just after the suspect's last crash, and the lab killed it three seconds after that
+  round had ended. The checker takes that for a parent that failed. We have left the rule as strict as it is.
+
+The rate of failed seeds fell from one in 2,000 to one in 16,000 over these rounds, and each round still found something new. More seeds would find more.
