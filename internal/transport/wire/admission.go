@@ -69,7 +69,7 @@ func (l *admissionQueue) evictOldest() {
 	evict := func() {}
 	l.mu.Lock()
 	for entry := l.entrants.Front(); entry != nil; entry = entry.Next() {
-		if oldest := entry.Value.(entrant); oldest.sock.answering.Load() == 0 {
+		if oldest := entry.Value.(entrant); !l.isBeingAnswered(oldest.sock) {
 			if time.Since(oldest.enteredAt) >= l.evictAfter {
 				evict = oldest.evict
 			}
@@ -78,4 +78,14 @@ func (l *admissionQueue) evictOldest() {
 	}
 	l.mu.Unlock()
 	evict()
+}
+
+// isBeingAnswered reports whether the server is working on a connection's call, or has only just begun its first answer. That answer
+// may still be in a buffer.
+func (l *admissionQueue) isBeingAnswered(sock *socket) bool {
+	if sock.answering.Load() > 0 {
+		return true
+	}
+	began := sock.firstAnswer.Load()
+	return began != nil && time.Since(*began) < l.evictAfter
 }

@@ -397,3 +397,14 @@ func TestABurstOfHonestStrangersIsNotEvictedWhileTheServerIsSlow(t *testing.T) {
 	}
 	callers.Wait()
 }
+
+func TestAStrangerIsNotEvictedBeforeItsAnswerCanHaveBeenSent(t *testing.T) {
+	for age, want := range map[time.Duration]bool{0: false, 2 * time.Hour: true} {
+		queue, sock, evicted := newAdmissionQueue(1, time.Hour), &socket{}, false
+		queue.entrants.PushBack(entrant{time.Now().Add(-3 * time.Hour), sock, func() { evicted = true }})
+		sock.firstAnswer.Store(new(time.Now().Add(-age)))
+		if queue.evictOldest(); evicted != want {
+			t.Errorf("%v after its answer began, evicted is %v", age, evicted)
+		}
+	}
+}

@@ -199,7 +199,10 @@ func (g *authHandler) serveStranger(w http.ResponseWriter, r *http.Request) {
 
 	sock := socketOf(r.Context().Value(connKey{}).(*tls.Conn))
 	sock.answering.Add(1)
-	answered := sync.OnceFunc(func() { sock.answering.Add(-1) })
+	answered := sync.OnceFunc(func() {
+		sock.firstAnswer.CompareAndSwap(nil, new(time.Now()))
+		sock.answering.Add(-1)
+	})
 	defer answered()
 	g.next.ServeHTTP(answerWriter{w, answered}, r)
 }

@@ -26,6 +26,8 @@ type socket struct {
 	peer  *api.Node     // set once, by admit; nil if the caller has no valid certificate
 	// answering counts a stranger's calls that have arrived whole, and whose answers the server has yet to begin.
 	answering atomic.Int32
+	// firstAnswer is when the first of those answers began, or nil.
+	firstAnswer atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	closed  bool
