@@ -350,3 +350,17 @@ func TestAWriteToAPartThatVerifyHasReadIsFound(t *testing.T) {
 	left.Store(int64(s.Manifest.NumChunks()))
 	wantError(t, c.Verify(t.Context()), ErrMissing)
 }
+
+// The agent asks Verify whether damage may have caused a crash, and a small chunk can be fetched again before Verify returns.
+func TestVerifyReportsDamageThatIsRepairedMeanwhile(t *testing.T) {
+	s := sampleTree(t)
+	c := mustFetch(t, open(t, t.TempDir(), Options{}), s)
+	flip(t, c.Dir()+"/bin/server", 0)
+	c.files.changed = func(set *chunkSet, i int) {
+		if !c.Has(i) {
+			check(t, put(c, s, i))
+		}
+	}
+	wantError(t, c.Verify(t.Context()), ErrMissing)
+	check(t, c.Verify(t.Context()))
+}

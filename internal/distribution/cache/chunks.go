@@ -4,12 +4,16 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
 // A chunkSet records which chunks one form of a build holds, and whether it is whole. It lives only in memory.
 type chunkSet struct {
+	// drops counts the times that a chunk which was held has been dropped.
+	drops atomic.Uint64
+
 	manifest *artifact.Manifest
 	synced   func()                   // called when the set may have become whole
 	changed  func(s *chunkSet, i int) // called after a chunk is gained or lost
@@ -99,6 +103,7 @@ func (s *chunkSet) set(i int, held bool, sum artifact.Checksum) {
 	} else {
 		s.heldBytes -= int64(s.manifest.ChunkLen(i))
 		s.isWhole = false
+		s.drops.Add(1)
 	}
 	s.mu.Unlock()
 	s.changed(s, i)

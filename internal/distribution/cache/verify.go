@@ -69,7 +69,7 @@ func (a *assembly) verifyOnce(ctx context.Context, writeProtect bool) error {
 	if writeProtect {
 		a.tree.writeProtect()
 	}
-	before := a.tree.versions()
+	before, drops := a.tree.versions(), a.drops.Load()
 	if err := a.dropDamaged(ctx); err != nil {
 		return err
 	}
@@ -78,6 +78,9 @@ func (a *assembly) verifyOnce(ctx context.Context, writeProtect bool) error {
 	}
 	if err := a.errUnlessWhole(); err != nil {
 		return err
+	}
+	if a.drops.Load() != drops {
+		return fmt.Errorf("some of its bytes were %w, and have just been fetched again", ErrMissing)
 	}
 	a.verified.Store(&before)
 	return nil
