@@ -96,15 +96,19 @@ The cases found about twenty defects over three rounds, and reviewers of the fix
 
 | Check | Commit | Result |
 |---|---|---|
-| The outsider's 209 cases, with 991,606 requests, 1,133 commits and 738 faults | `5189706`, after the last fix | 198 pass. 11 fail in a way that the documents now state. |
+| The outsider's 209 cases, with 991,606 requests, 1,133 commits and 738 faults | `5189706` | 198 pass. 11 fail in a way that the documents now state. |
 | `explore`, 138,650 seeds in all | `f6f1073` to `8309b17` | 32 failed. Of the last 47,200, three did. |
 | `chaos --mixed --minutes 3 --hosts-per-region 2`, 36 runs with 2,410 faults | `d00ae35` and `8309b17` | None failed. |
 | `incidents --count 1000` | `bce452c` | No wrong revert; [7.0% of culprits missed](lab-incidents.md#figures). |
 | `make planted` | `5189706` | 33 of 33 caught. |
-| `.ci/run` in a clean clone, five times in a row | `5189706` | All passed, in nine minutes each. |
+| `.ci/run` in a clean clone, five times in a row | `5189706` | All passed, in nine minutes each. **A sixth run failed;** see below. |
 
 The eleven are in [LIMITS.md](../docs/LIMITS.md#known-failures) or [SERVICE-FILE.md](../docs/SERVICE-FILE.md#who-is-blamed). The worst are a broken package, which gets one sound commit reverted, and a host with a
 read-only disk, which ignores a rollback. In three, a program that meets an outage only after it is ready gets a sound build barred.
+
+**Five green runs did not show that nothing fails now and then.** The sixth failed two tests, and both were races in the product. A stranger's connection could be evicted
+after its answer had begun, and before it had been sent. And a damaged chunk could be fetched again before `Verify` returned, so the crash that it had caused counted against the build.
+Each is fixed and has a test of its own, and neither old test was changed.
 
 **Tests that were changed,** each read by somebody else:
 
