@@ -208,7 +208,7 @@ func (d deployed) runScript(t *testing.T, reference string, lines ...string) {
 	supervisortest.Eventually(t, "the script ends", func() bool { return strings.Contains(d.log(), "the script has ended") })
 	log := d.log()
 	for _, line := range lines {
-		if !strings.Contains(log, "\n"+line+"\n") {
+		if !strings.Contains("\n"+log, "\n"+line+"\n") {
 			t.Errorf("the line %q is missing from:\n%s", line, log)
 		}
 	}

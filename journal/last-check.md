@@ -114,6 +114,7 @@ Each is fixed and has a test of its own, and neither old test was changed.
 
 - The script `revert` failed once in CI. A second builder had pushed the revert that the test meant to ask for, as it may. The test now waits until both have been refused.
 - One run of `incident-day` had a violation because the lab killed a program before its first line of log. The checker now knows that, if the run's reason names the signal.
+- `TestContainers` failed in the seventh run. It looked for a line break before each line, and the program had written the log's very first line before the supervisor did.
 - The planted bug `revert-without-a-trial` was missed once. It shows in one seed of twelve, and had only 20. It now has 100.
 
 **Not checked by the outsider:** partitions, slow links, wrong wall clocks, lost unsynced writes, more than 14 hosts, the 0.5% rule, S3, containers, conflicting reverts and most of P11.
