@@ -5863,7 +5863,7 @@ type ClaimCommitResponse struct {
 	// Absent if there was nothing to do.
 	Service *Service `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Commit  *Commit  `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	// The commit has failed on this builder before, so nothing that earlier builds left in a checkout is to be used.
+	// Always set. Without it, a builder of version 0.1.0 would use what earlier builds have left in a checkout.
 	CleanCheckout bool `protobuf:"varint,3,opt,name=clean_checkout,json=cleanCheckout,proto3" json:"clean_checkout,omitempty"`
 	// The changes that the commit is to be built without, oldest first.
 	LeaveOut []*Change `protobuf:"bytes,20,rep,name=leave_out,json=leaveOut,proto3" json:"leave_out,omitempty"`

@@ -180,9 +180,6 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 	}
 
 	tree, free := space.takeCheckout(account)
-	if job.CleanCheckout {
-		tree.markNotReusable()
-	}
 	claimed := attempt{space, tree, service, revisions[0], log}
 	var output *artifact.Source
 	if job.Control == "" {
@@ -259,8 +256,6 @@ func (a attempt) makeOutputBeside(ctx context.Context, commit string) (output *a
 	defer free()
 	controlLog := &tail.Buffer{MaxBytes: controlLogBytes}
 	control := attempt{a.space, tree, a.service, commit, controlLog}
-	a.tree.markNotReusable()
-	control.tree.markNotReusable()
 
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error {
@@ -286,7 +281,7 @@ func (a attempt) makeOutputBeside(ctx context.Context, commit string) (output *a
 // makeOutput checks the commit out, builds it, and hashes and verifies the result.
 func (a attempt) makeOutput(ctx context.Context) (*artifact.Source, error) {
 	src := a.service.GetSource()
-	err := a.tree.prepare(ctx, a.commit, src.Output)
+	err := a.tree.prepare(ctx, a.commit)
 	if ctx.Err() == nil {
 		a.space.mirror.recordOutcome(err)
 	}
@@ -334,7 +329,6 @@ func (a attempt) runBuildCommand(ctx context.Context) error {
 	exit, exited := errors.AsType[*sandbox.ExitError](err)
 	switch {
 	case err == nil:
-		a.tree.markReusable()
 		return nil
 	case ctx.Err() != nil || !exited:
 		return err
@@ -342,9 +336,7 @@ func (a attempt) runBuildCommand(ctx context.Context) error {
 		return fmt.Errorf("the build command failed with this builder's disk full: make room in %s", a.space.dir)
 	case timedOut:
 		return badCommit("the build command was still running after %v: fix it, or raise source.timeout\n%s", a.timeout(), output)
-	case !killed(exit):
-		a.tree.markReusable()
-	case !a.space.isRepeat(unclearFailure{a.commit, "killed"}):
+	case killed(exit) && !a.space.isRepeat(unclearFailure{a.commit, "killed"}):
 		return fmt.Errorf("the build command was killed (%w): is this builder out of memory?", exit)
 	}
 	return badCommit("the build command failed: %v\n%s", exit, output)
@@ -360,7 +352,6 @@ func (a attempt) runVerifyCommand(ctx context.Context) error {
 	if err == nil {
 		return nil
 	}
-	a.tree.markNotReusable()
 	if _, exited := errors.AsType[*sandbox.ExitError](err); ctx.Err() != nil || !exited {
 		return err
 	}

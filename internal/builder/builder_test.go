@@ -331,7 +331,7 @@ func TestAFailureIsBlamedOnTheCommitOrTheBuilder(t *testing.T) {
 		{"echo warm > cache; echo one > out; touch litter", "built: one"},
 		{"true", "blamed: the build command succeeded but left nothing at out"},
 		{"echo syntax error >&2; exit 3", "blamed: the build command failed: exit status 3\nsyntax error"},
-		{"test ! -e litter && cp cache out", "built: warm"},
+		{"test ! -e litter && test ! -e cache && echo clean > out", "built: clean"},
 		{"ln -s /etc/passwd out", "blamed: the output out is a link that leads out"},
 		{"mkdir out; ln -s ../../.. out/up", "blamed: the output out cannot be shipped"},
 		{"echo write: No space left on device; false", "blamed: the build command failed: exit status 1"},
@@ -366,14 +366,35 @@ func TestAFailureIsBlamedOnTheCommitOrTheBuilder(t *testing.T) {
 	}
 }
 
+// Build tools such as Maven fill a folder that .gitignore names, and pack whatever is in it.
+func TestABuildHasNothingOfAnotherCommit(t *testing.T) {
+	w := newWorld(t)
+	b := w.builder(Config{})
+	w.write("a.txt", "a\n")
+	first := w.script("mkdir -p cache .git/info; cp *.txt cache; cat cache/* | tr '\\r\\n' 'R ' > out; echo 'c.txt eol=crlf' > .git/info/attributes")
+	w.write("b.txt", "b\n")
+	added := w.commit("add a file")
+	w.git("rm", "b.txt")
+	w.write("c.txt", "c\n")
+	replaced := w.commit("replace it")
+	w.write(".gitattributes", "a.txt eol=crlf\n")
+	converted := w.commit("change the line endings")
+	for _, step := range [][2]string{{added, "a b"}, {first, "a"}, {replaced, "a c"}, {converted, "aR c"}} {
+		if got := w.outcome(b, step[0]); got != "built: "+step[1] {
+			t.Errorf("got %q, want %q", got, step[1])
+		}
+	}
+}
+
 func TestAnOutputThatFailsVerificationIsNeverPublished(t *testing.T) {
 	w := newWorld(t)
 	w.service.Source.VerifyCommand = "cksum < out | cmp - sum"
 	b := w.builder(Config{})
 	var commit string
+	inCache := "cache=" + filepath.Join(t.TempDir(), "cache") + "; "
 	for _, step := range []struct{ script, want string }{
-		{"echo one > cache; cp cache out; echo one | cksum > sum; echo rot > cache", "built: one"},
-		{"test -e cache || echo two > cache; cp cache out; echo two | cksum > sum", "let go: source.verify refused"},
+		{inCache + "echo one > out; echo one | cksum > sum; echo rot > $cache", "built: one"},
+		{inCache + "test -e $cache || echo two > $cache; mv $cache out; echo two | cksum > sum", "let go: source.verify refused"},
 		{"", "built: two"},
 		{"echo rot > out; echo three | cksum > sum", "let go: source.verify refused"},
 		{"", "blamed: source.verify refused"},
@@ -412,7 +433,6 @@ func TestADamagedMirrorIsReplaced(t *testing.T) {
 	if err := os.Remove(filepath.Join(space.mirror.dir, "objects", blob[:2], blob[2:])); err != nil {
 		t.Fatal(err)
 	}
-	os.RemoveAll(filepath.Join(space.dir, "checkout-0"))
 	for range maxMirrorFailures {
 		if got := w.outcome(b, commit); !strings.HasPrefix(got, "let go") {
 			t.Fatalf("a damaged mirror gave %q", got)

@@ -131,7 +131,7 @@ func TestAServiceKeepsItsUserAndCachesButNoneThatWereShared(t *testing.T) {
 		t.Fatal(got)
 	}
 	count := w.script("printf x >> cache; printf y >> ~/cache; cat cache ~/cache > out")
-	for _, want := range []string{"xy", "xxyy"} {
+	for _, want := range []string{"xy", "xyy"} {
 		if got := w.buildAs(w.isolatingBuilder(data), "web", count); got != want {
 			t.Errorf("after a restart the build gave %q, want %q", got, want)
 		}

@@ -102,16 +102,15 @@ func (w *workspace) isRepeat(m unclearFailure) bool {
 	return false
 }
 
-// A checkout is a working tree. It is kept from one build to the next, with the files that .gitignore names, so that
-// builds are incremental. Commands in it always run as the build's account, because a build can leave hooks and
-// symlinks there.
+// A checkout is a working tree. Every build gets a new one, so that what ships, and what a commit is judged by, has nothing of
+// another commit. Commands in it always run as the build's account, because a build can leave hooks and symlinks there.
 type checkout struct {
 	dir     string
 	mirror  *mirror
 	account account
 }
 
-// takeCheckout reserves the first free checkout. Always preferring the first keeps its caches up to date.
+// takeCheckout reserves the first free checkout. Preferring the first helps those caches of build tools that go by path.
 func (w *workspace) takeCheckout(a account) (c checkout, release func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -127,22 +126,8 @@ func (w *workspace) takeCheckout(a account) (c checkout, release func()) {
 	}
 }
 
-// reusableMarker is a file that exists if the last build here ran to its end. An interrupted build may have left
-// half-written files that look up to date, so its checkout is not reused.
-func (c checkout) reusableMarker() string { return c.dir + ".reusable" }
-
-func (c checkout) markReusable() { _ = os.WriteFile(c.reusableMarker(), nil, 0o644) }
-
-func (c checkout) markNotReusable() { _ = os.Remove(c.reusableMarker()) }
-
-// prepare checks a commit out, and makes sure that no earlier build's output is there to be taken for this one's.
-func (c checkout) prepare(ctx context.Context, commit, output string) error {
-	// The marker is removed for as long as the build runs, so that a crash leaves the checkout unmarked.
-	wasReusable := os.Remove(c.reusableMarker()) == nil
-	outputIsWholeCheckout := filepath.Clean(output) == "."
-	if wasReusable && !outputIsWholeCheckout && c.update(ctx, commit, output) == nil {
-		return nil
-	}
+// prepare checks a commit out into an empty folder.
+func (c checkout) prepare(ctx context.Context, commit string) error {
 	if err := c.recreate(ctx); err != nil {
 		return err
 	}
@@ -150,19 +135,8 @@ func (c checkout) prepare(ctx context.Context, commit, output string) error {
 	return err
 }
 
-func (c checkout) update(ctx context.Context, commit, output string) error {
-	// The output goes first, so that the checkout restores any part of it that is in the repository.
-	if err := c.account.run(ctx, c.dir, nil, nil, "rm", "-rf", "--", filepath.Clean(output)); err != nil {
-		return err
-	}
-	if _, err := c.account.git(ctx, c.dir, "checkout", "--quiet", "--force", "--detach", commit); err != nil {
-		return err
-	}
-	_, err := c.account.git(ctx, c.dir, "clean", "--quiet", "-ffd")
-	return err
-}
-
 func (c checkout) recreate(ctx context.Context) error {
+	_ = os.Remove(c.dir + ".reusable") // Version 0.1.0 left this mark, and would trust it after a downgrade.
 	if os.RemoveAll(c.dir) != nil {
 		// Some tools, Go among them, make their caches read-only.
 		_ = c.account.run(ctx, c.dir, nil, nil, "chmod", "-R", "u+rwX", ".")

@@ -29,7 +29,7 @@ const (
 	preemptAfter = time.Second
 	// idleLife is how long a builder that got no commit is taken to be still waiting for one.
 	idleLife = 300 * time.Millisecond
-	// warmCommits is how far back on a branch the last build of a builder may be, for its checkout to count as warm.
+	// warmCommits is how far back on a branch the last build of a builder may be, for its caches to count as warm.
 	warmCommits = 200
 )
 
@@ -236,8 +236,8 @@ func (q *Queue) reservedForAnother(now time.Duration, svc *state.Service, c *api
 	return false
 }
 
-// leftForWarmBuilder reports whether a builder with a more recent checkout of the service is idle and may take the commit.
-// The more recent the checkout, the less there is to rebuild, and the smaller the delta that is uploaded. A cold builder has to
+// leftForWarmBuilder reports whether a builder with a more recent build of the service is idle and may take the commit.
+// The more recent its caches, the less there is to rebuild, and the smaller the delta that is uploaded. A cold builder has to
 // clone the repository and build from nothing, so it is used only when the warm ones are busy.
 func (q *Queue) leftForWarmBuilder(now time.Duration, svc *state.Service, c *api.Commit, builder string) bool {
 	warmth := map[string]int{}

@@ -270,7 +270,7 @@ func (svc *Service) WorthRetrying(e *Entry) bool {
 
 // BuildJob returns what a builder needs to know to build a commit. A suspect is built beside its parent.
 func (svc *Service) BuildJob(c *api.Commit) *api.ClaimCommitResponse {
-	job := &api.ClaimCommitResponse{Service: svc.Spec, Commit: proto.CloneOf(c), CleanCheckout: len(c.FailedOn) > 0}
+	job := &api.ClaimCommitResponse{Service: svc.Spec, Commit: proto.CloneOf(c), CleanCheckout: true}
 	for _, id := range c.Without {
 		job.LeaveOut = append(job.LeaveOut, svc.Change(svc.CommitByID(id)))
 	}
