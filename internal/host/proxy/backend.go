@@ -26,18 +26,18 @@ type Backend struct {
 	byAddress map[string]*Backend
 
 	// These carry requests to the program. pass chooses among them.
-	http1, http2 *http.Transport
-	gets         pool
+	upgrades, http2 *http.Transport
+	idle            pool
 }
 
 // NewBackend returns the backend of a program with the given settings.
 func NewBackend(address string, run *api.Run) *Backend {
 	b := &Backend{Address: address, run: run, byAddress: map[string]*Backend{}}
 	b.Connect = func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", address) }
-	b.http1, b.http2 = b.newTransport(), b.newTransport()
+	b.upgrades, b.http2 = b.newTransport(), b.newTransport()
 	b.http2.Protocols = new(http.Protocols)
 	b.http2.Protocols.SetUnencryptedHTTP2(true)
-	b.gets.dial = b.Dial
+	b.idle.dial = b.Dial
 	return b
 }
 
@@ -52,9 +52,9 @@ func (b *Backend) AwaitClients() { b.clients.Wait() }
 
 // CloseIdleConnections closes the connections that are kept for later requests.
 func (b *Backend) CloseIdleConnections() {
-	b.http1.CloseIdleConnections()
+	b.upgrades.CloseIdleConnections()
 	b.http2.CloseIdleConnections()
-	b.gets.closeIdleFor(0)
+	b.idle.closeIdleFor(0)
 	for _, port := range b.byAddress {
 		if port != b {
 			port.CloseIdleConnections()

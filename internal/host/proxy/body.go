@@ -17,6 +17,7 @@ type requestBody struct {
 	mu           sync.Mutex
 	waited       time.Duration // in the reads that have returned
 	waitingSince time.Time     // zero unless a read is under way
+	readAt       time.Time     // when a read last began or returned
 }
 
 func (b *requestBody) Read(p []byte) (int, error) {
@@ -44,7 +45,7 @@ func (b *requestBody) setWaiting(since time.Time) {
 	if !b.waitingSince.IsZero() {
 		b.waited += time.Since(b.waitingSince)
 	}
-	b.waitingSince = since
+	b.waitingSince, b.readAt = since, time.Now()
 }
 
 // timeWaiting returns how long the front has so far spent waiting for the client to send the body.
@@ -55,4 +56,14 @@ func (b *requestBody) timeWaiting() time.Duration {
 		return b.waited
 	}
 	return b.waited + time.Since(b.waitingSince)
+}
+
+// isStalled reports whether the client has stopped sending, or the program has stopped reading.
+func (b *requestBody) isStalled() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.waitingSince.IsZero() {
+		return !b.readAt.IsZero() && time.Since(b.readAt) > abandonLimit
+	}
+	return time.Since(b.waitingSince) > lingerLimit
 }

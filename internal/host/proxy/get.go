@@ -42,7 +42,7 @@ func (e *exchange) passGet(r *http.Request) error {
 	if out.Header["User-Agent"] == nil {
 		out.Header["User-Agent"] = noUserAgent
 	}
-	response, err := e.backend.gets.get(&out, e.client)
+	response, err := e.RoundTrip(&out)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/fleetwave/fleetwave/api"
 )
 
@@ -70,55 +72,88 @@ func (h *httpServer) Accept() (net.Conn, error) {
 func (h *httpServer) Addr() net.Addr { return h.local }
 func (h *httpServer) Close() error   { close(h.closed); return nil }
 
+// keepsAlive reports whether connections to the program are reused. Clients can outlast a change to another kind of front, and
+// then they cannot be: a PROXY header names only one client, and a connection to an inherited socket may belong to a program that
+// is exiting.
+func (b *Backend) keepsAlive() bool { return b.run.GetFront() == api.Run_FRONT_HTTP }
+
 func (b *Backend) newTransport() *http.Transport {
 	return &http.Transport{
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return b.Dial(ctx) },
-		// Clients can outlast a change to another kind of front, and connections cannot be reused for them: a PROXY
-		// header names only one client, and a connection to an inherited socket may belong to a program that is
-		// exiting.
-		DisableKeepAlives:   b.run.GetFront() != api.Run_FRONT_HTTP,
+		DialContext:         func(ctx context.Context, _, _ string) (net.Conn, error) { return b.Dial(ctx) },
+		DisableKeepAlives:   !b.keepsAlive(),
 		MaxIdleConnsPerHost: maxIdleToProgram,
 		IdleConnTimeout:     programIdleTimeout,
 		DisableCompression:  true,
 	}
 }
 
+func isRepeatable(r *http.Request) bool {
+	return r.ContentLength == 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead)
+}
+
 func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
+	// Otherwise the server would read and discard the request's body as soon as the answer begins.
+	_ = http.NewResponseController(w).EnableFullDuplex()
+	if r.Trailer == nil && r.ContentLength < 0 {
+		r.Trailer = http.Header{} // The server adds the trailer to this, even if it was not announced.
+	}
+	// The server's own request must keep its body, by which it knows whether the connection can be used again.
+	hungUp := r.Context()
+	if r.ProtoMajor == 1 {
+		// A client that has closed its sending side may still be waiting for the answer.
+		r = r.WithContext(context.WithoutCancel(hungUp))
+	} else {
+		r = r.WithContext(hungUp)
+	}
 	body := &requestBody{source: r.Body}
 	r.Body = body
 	addForwarding(r)
+	refuse := func(why string, status int) {
+		closeIfEarly(w, r, body)
+		http.Error(w, why, status)
+	}
 	// A request that failed half way may be what crashed the program, so it is repeated once at most, and goes to two
 	// programs at most. A refusal counts towards those: the transport may have sent the request on a kept-alive connection,
 	// and then dialled again.
-	repeatable := r.ContentLength == 0 && (r.Method == http.MethodGet || r.Method == http.MethodHead)
+	repeatable := isRepeatable(r)
 	var repeated bool
 	var failedOn *Backend
 
 	taken := router.route(r.Context(), func(b *Backend) bool {
-		e := &exchange{backend: b, client: w, body: body, versions: &router.versions, began: time.Now()}
+		e := &exchange{backend: b, client: w, body: body, hungUp: hungUp, versions: &router.versions, began: time.Now()}
 		err := e.pass(r)
 		var op *net.OpError
 		refused := errors.As(err, &op) && op.Op == "dial" && !body.touched.Load()
 		switch {
 		case err == nil:
 		case e.malformed:
-			http.Error(w, "the request is malformed", http.StatusBadRequest)
+			refuse("the request is malformed", http.StatusBadRequest)
 		case refused && !repeatable:
 			return false
-		case repeatable && (failedOn == nil || failedOn == b) && (refused || !repeated):
+		case repeatable && (failedOn == nil || failedOn == b) && (refused || !repeated && hungUp.Err() == nil):
 			failedOn, repeated = b, repeated || !refused
 			return false
 		default:
-			http.Error(w, "the program did not answer", http.StatusBadGateway)
+			refuse("the program did not answer", http.StatusBadGateway)
 		}
 		return true
 	})
 	if !taken && router.closed.Load() {
 		panic(http.ErrAbortHandler) // Hang up, so that it is turned away like those who come a moment later.
 	} else if !taken {
-		http.Error(w, "no program is serving", http.StatusServiceUnavailable)
+		refuse("no program is serving", http.StatusServiceUnavailable)
 	}
 	batchWrites() // The server writes a short response when this function returns.
+}
+
+// closeIfEarly makes an HTTP/1 answer the last on its connection if the request has not yet been read to its end, and reports whether it
+// did. The rest of the request may never be read, and must not be taken for the next one.
+func closeIfEarly(w http.ResponseWriter, r *http.Request, body *requestBody) bool {
+	early := r.ProtoMajor == 1 && r.ContentLength != 0 && !body.ended.Load()
+	if early {
+		w.Header().Set("Connection", "close")
+	}
+	return early
 }
 
 // An exchange is one attempt to pass a request to a program, and its answer to the client.
@@ -127,7 +162,9 @@ type exchange struct {
 	client   http.ResponseWriter
 	body     *requestBody
 	versions *versions
+	hungUp   context.Context // ends when the client leaves or, in HTTP/1, closes its sending side
 
+	begun  atomic.Bool // the program has begun its answer to an HTTP/1 request
 	began  time.Time
 	answer *http.Response // nil until the program has begun it
 	// The time until then is divided into that spent waiting for the client's body, and the rest.
@@ -146,13 +183,25 @@ func (e *exchange) pass(r *http.Request) error {
 	}
 	e.client.Header()["Content-Type"] = nil // the program's answer is passed on as it is, with no guessed type
 	defer e.finish(r)                       // It is deferred because a response that breaks off ends in a panic.
-	if isPlainGet(r) && !b.http1.DisableKeepAlives {
+	switch {
+	case isPlainGet(r):
 		return e.passGet(r)
+	case r.ProtoMajor == 2:
+		return e.passToTransport(b.http2, r)
+	case httpguts.HeaderValuesContainsToken(r.Header["Connection"], "Upgrade") && r.Header.Get("Upgrade") != "" && r.ContentLength == 0:
+		return e.passToTransport(b.upgrades, r)
 	}
-	if r.ProtoMajor == 2 {
-		return e.passThrough(b.http2, r)
-	}
-	return e.passThrough(b.http1, r)
+	r.Header.Del("Upgrade") // A server may always decline an upgrade, and the body matters more.
+	return e.passThrough(e, r)
+}
+
+// passToTransport passes a request that ends if its client hangs up.
+func (e *exchange) passToTransport(transport *http.Transport, r *http.Request) error {
+	var connecting atomic.Bool
+	trace := &httptrace.ClientTrace{GetConn: func(string) { connecting.Store(true) }}
+	err := e.passThrough(transport, r.WithContext(httptrace.WithClientTrace(e.hungUp, trace)))
+	e.rejected = !connecting.Load() && e.hungUp.Err() == nil
+	return err
 }
 
 func (e *exchange) answered(response *http.Response) {
@@ -170,15 +219,17 @@ func (e *exchange) finish(r *http.Request) {
 	}
 	if failed := isFailure(e.answer); !failed || !e.mayBeClientsFault(r) {
 		// A client that hangs up is not the program's failure, though it may show that the program was slow.
-		e.backend.Meter.count(e.latency, failed && r.Context().Err() == nil)
+		e.backend.Meter.count(e.latency, failed && e.hungUp.Err() == nil)
 	}
 }
 
 // passThrough can pass any request, in the version of HTTP that the transport speaks.
 func (e *exchange) passThrough(transport http.RoundTripper, r *http.Request) (err error) {
-	proxy := httputil.ReverseProxy{
+	var proxy httputil.ReverseProxy
+	proxy = httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme, r.Out.URL.Host, r.Out.URL.RawQuery = "http", e.backend.Address, r.In.URL.RawQuery
+			r.Out.Trailer = r.In.Trailer // Its values arrive after the body.
 			for _, name := range []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {
 				if values := r.In.Header[name]; values != nil {
 					r.Out.Header[name] = values
@@ -187,6 +238,9 @@ func (e *exchange) passThrough(transport http.RoundTripper, r *http.Request) (er
 		},
 		ModifyResponse: func(response *http.Response) error {
 			e.answered(response)
+			if closeIfEarly(e.client, r, e.body) {
+				proxy.FlushInterval = -1 // The client may be waiting for this before it sends more.
+			}
 			if r.ProtoMajor == 2 {
 				response.Body = streamBody{ReadCloser: response.Body, request: e.body.source}
 			}
@@ -197,10 +251,10 @@ func (e *exchange) passThrough(transport http.RoundTripper, r *http.Request) (er
 		ErrorLog:     discard,
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) { err = cause },
 	}
-	var connecting atomic.Bool
-	trace := &httptrace.ClientTrace{GetConn: func(string) { connecting.Store(true) }}
-	proxy.ServeHTTP(e.client, r.WithContext(httptrace.WithClientTrace(r.Context(), trace)))
-	e.rejected = !connecting.Load() && r.Context().Err() == nil
+	// Given a context that never ends, ReverseProxy would make its own, which ends at a half-close.
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	proxy.ServeHTTP(e.client, r.WithContext(ctx))
 	return err
 }
 

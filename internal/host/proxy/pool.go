@@ -3,24 +3,21 @@ package proxy
 import (
 	"bufio"
 	"context"
-	"errors"
 	"io"
-	"maps"
-	"math"
 	"net"
-	"net/http"
-	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// maxResponseHeaderBytes is http.Transport's own limit.
-const maxResponseHeaderBytes = 10 << 20
+// abandonLimit is how long a program may stay silent once its client has closed its sending side. Most such clients have left.
+const abandonLimit = time.Minute
 
-// A pool sends plain GETs to a program over kept-alive connections. It writes each request and reads its response on
-// the caller's goroutine, whereas http.Transport passes them through two more. That is possible only because a GET has
-// no body to send while the response arrives, and is safe to repeat if an idle connection turns out to have been closed.
+// A pool keeps HTTP/1 connections to a program alive between requests.
 type pool struct {
 	dial func(context.Context) (net.Conn, error)
 
@@ -30,105 +27,62 @@ type pool struct {
 }
 
 type pooledConn struct {
-	net.Conn
-	allowance io.LimitedReader // what in reads from
-	in        *bufio.Reader
-	out       *bufio.Writer
-	idleSince time.Time
+	*net.TCPConn
+	allowance  io.LimitedReader // what in reads from
+	in         *bufio.Reader
+	out        *bufio.Writer
+	idleSince  time.Time
+	halfClosed atomic.Bool
 }
 
-// get returns the final response to a request. It passes informational ones on to the client.
-func (p *pool) get(r *http.Request, client http.ResponseWriter) (*http.Response, error) {
-	if conn := p.take(); conn != nil {
-		if response, err := p.send(conn, r, client); err == nil || r.Context().Err() != nil {
-			return response, err
-		}
-	}
-	conn, err := p.dial(r.Context())
+func (p *pool) connect(ctx context.Context) (*pooledConn, error) {
+	conn, err := p.dial(ctx)
 	if err != nil {
 		return nil, err
 	}
-	fresh := &pooledConn{Conn: conn, allowance: io.LimitedReader{R: conn}, out: bufio.NewWriter(conn)}
+	fresh := &pooledConn{TCPConn: conn.(*net.TCPConn), out: bufio.NewWriter(conn)}
+	fresh.allowance.R = fresh
 	fresh.in = bufio.NewReader(&fresh.allowance)
-	return p.send(fresh, r, client)
+	return fresh, nil
 }
 
-func (p *pool) send(conn *pooledConn, r *http.Request, client http.ResponseWriter) (*http.Response, error) {
-	stopWatching := context.AfterFunc(r.Context(), func() { conn.Close() })
-	response, err := conn.ask(r, client)
-	if err != nil {
-		stopWatching()
-		conn.Close()
-		return nil, err
-	}
-	response.Body = &pooledBody{
-		Reader: response.Body, pool: p, conn: conn, stopWatching: stopWatching, keepAlive: !response.Close,
-	}
-	return response, nil
+// halfClose tells the program that its client will send no more. What that means is for the program to decide.
+func (c *pooledConn) halfClose() {
+	c.halfClosed.Store(true)
+	_ = c.CloseWrite()
+	_ = c.SetReadDeadline(time.Now().Add(abandonLimit))
 }
 
-func (c *pooledConn) ask(r *http.Request, client http.ResponseWriter) (*http.Response, error) {
-	if err := r.Write(c.out); err != nil {
-		return nil, err
+func (c *pooledConn) Read(p []byte) (int, error) {
+	if c.halfClosed.Load() {
+		_ = c.SetReadDeadline(time.Now().Add(abandonLimit))
 	}
-	batchWrites()
-	if err := c.out.Flush(); err != nil {
-		return nil, err
-	}
-	batchWrites() // By then the answer has often come, which also saves a read that would find nothing.
-	c.allowance.N = maxResponseHeaderBytes
-	for {
-		response, err := http.ReadResponse(c.in, r)
-		switch {
-		case err != nil:
-			return nil, err
-		case response.StatusCode >= http.StatusOK:
-			c.allowance.N = math.MaxInt64
-			return response, nil
-		case response.StatusCode < http.StatusContinue || response.StatusCode == http.StatusSwitchingProtocols:
-			return nil, errors.New("the program answered " + response.Status)
-		}
-		header := client.Header()
-		maps.Copy(header, response.Header)
-		client.WriteHeader(response.StatusCode)
-		maps.DeleteFunc(header, func(name string, _ []string) bool { return response.Header[name] != nil })
-	}
+	return c.TCPConn.Read(p)
 }
 
-// batchWrites lets the other requests that are ready run first. Under load, their writes then follow each other closely,
-// and the receiver is woken once for all of them. Waking another core costs more than parsing a request.
-func batchWrites() { runtime.Gosched() }
-
-// A pooledBody returns its connection to the pool when it is closed, if it has been read to its end.
-type pooledBody struct {
-	io.Reader
-	pool             *pool
-	conn             *pooledConn // nil once closed
-	stopWatching     func() bool
-	keepAlive, ended bool
-}
-
-func (b *pooledBody) Read(p []byte) (int, error) {
-	n, err := b.Reader.Read(p)
-	b.ended = err == io.EOF
-	return n, err
-}
-
-func (b *pooledBody) Close() error {
-	conn := b.conn
-	b.conn = nil
-	switch {
-	case conn == nil:
-	case b.stopWatching() && b.keepAlive && b.ended && conn.in.Buffered() == 0:
-		b.pool.put(conn)
-	default:
-		conn.Close()
+// isQuiet reports whether the program has neither closed an idle connection nor written to it.
+func (c *pooledConn) isQuiet() (quiet bool) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+			quiet = err == syscall.EAGAIN
+		})
 	}
-	return nil
+	return quiet
 }
 
-// take returns the connection that was used last, or nil.
+// take returns the open connection that was used last, or nil.
 func (p *pool) take() *pooledConn {
+	for {
+		conn := p.takeLast()
+		if conn == nil || conn.isQuiet() {
+			return conn
+		}
+		conn.Close()
+	}
+}
+
+func (p *pool) takeLast() *pooledConn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	last := len(p.idle) - 1

@@ -14,7 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 )
 
-// The fronts are tested with real programs and switches, in package supervisor.
+// The fronts are also tested with real programs and switches, in package supervisor.
 
 func TestASwitchThatIsNoLongerPermittedIsUndone(t *testing.T) {
 	router, old, next := NewRouter(), NewBackend("old", nil), NewBackend("next", nil)
