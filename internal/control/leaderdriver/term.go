@@ -155,6 +155,9 @@ func (t *Term) dequeue(p *rollout.Proposal) func(Outcome) {
 
 func (t *Term) commit(p *rollout.Proposal, done func(Outcome)) {
 	t.env.Commit(p.Command, func(out Outcome) {
+		if out.Err == nil {
+			t.Leader.Applied(p, out.Result.Err)
+		}
 		// The Leader holds back permits for a proposal, and they must not flow again while its fate is in doubt.
 		if !out.InDoubt {
 			t.Leader.Resolved(p, out.Err == nil)

@@ -71,6 +71,9 @@ func (b *bake) worseThanControl() string { return cmp.Or(b.failedComparison(), b
 
 // exampleHost names one of the hosts for a message. It prefers one that has reported an error, and quotes that.
 func (b *bake) exampleHost(hosts *roaring.Bitmap) string {
+	if hosts.IsEmpty() {
+		return "on a host that no longer counts"
+	}
 	return cmp.Or(b.firstError(b.service, hosts), "for example "+b.state.Host(hosts.Minimum()).Name)
 }
 

@@ -114,6 +114,9 @@ func (k *canaries) gateTrain(svc *state.Service) bool {
 // decide returns the commands that are due, most urgent first, and the work that the rounds need done. Each command concerns
 // different groups, so they may wait for their permits together and be committed in any order.
 func (k *canaries) decide(svc *state.Service) (commands []*api.Command, work decision) {
+	if svc.Deleted {
+		return nil, work
+	}
 	if layout := k.newLayout(svc); layout != nil {
 		return []*api.Command{{Kind: &api.Command_GroupCanaries{GroupCanaries: layout}}}, work
 	}

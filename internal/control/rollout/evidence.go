@@ -46,6 +46,7 @@ func (p *progress) gatherEvidence() {
 	p.tried = roaring.And(p.assigned, roaring.FastOr(p.tried, p.healthy, p.failed))
 	p.gather(e.failedAgain, api.Fact_KIND_KEEPS_FAILING)
 	p.gather(e.gaveUp, api.Fact_KIND_GAVE_UP)
+	e.gaveUp.And(p.failed) // No honest host gives up without having failed.
 	if p.Previous == nil {
 		e.recovered = p.failed
 		return
@@ -125,7 +126,7 @@ func (p *progress) stableFailsToo() (string, *roaring.Bitmap) {
 		return fmt.Sprintf("the build failed, but so did the stable one on %s (%s)", p.listHosts(both), p.exampleHost(both)), both
 	case p.Release.Id == p.Previous.GetId() && p.whyBuildIsBad() != "":
 		return p.whyBuildIsBad() + ", but it is the stable release", p.failed
-	case p.evidence.controlFailed && (enough(p.failed) || p.HostCount == 1):
+	case p.evidence.controlFailed && (enough(p.failed) || p.HostCount == 1 && !p.failed.IsEmpty()):
 		return fmt.Sprintf("the build failed, but so did the hosts that were not running it (%s)", p.exampleHost(p.failed)), p.failed
 	case p.cannotSucceed() && p.noVerdictCanCome():
 		return fmt.Sprintf("the build failed, but the stable one had been failing on the hosts that could judge it (%s)", p.exampleHost(p.failed)), p.failed

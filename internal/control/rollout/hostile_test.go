@@ -1,14 +1,19 @@
 package rollout_test
 
 import (
+	"errors"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func rollback() *api.Command {
@@ -150,4 +155,101 @@ func TestNoRolloutStartsOnTopOfAnEndingThatMayYetBeLost(t *testing.T) {
 	if r.runFor(time.Minute); r.Svc().Latest() != v1 {
 		t.Error("the order was to be refused, and ran")
 	}
+}
+
+func TestTheLeaderDecidesNothingForADeletedService(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.Must(&api.Command{By: "ann", Kind: &api.Command_DeleteService{DeleteService: &api.ServiceOrder{}}})
+	deleted := r.DecidedIndex()
+	if r.runFor(time.Minute); r.DecidedIndex() != deleted {
+		t.Errorf("the leader went on deciding, from entry %d to entry %d", deleted, r.DecidedIndex())
+	}
+}
+
+func TestARejectedCommandBacksOffAndDoesNotPutOffTheEnding(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{DeadlineMs: 600_000})
+	r.crashes = is("v1")
+	rejected := 0
+	r.rejects = func(cmd *api.Command) error {
+		if cmd.GetFail().GetCause() != api.Cause_CAUSE_VERDICT {
+			return nil
+		}
+		rejected++
+		return errors.New("no grounds")
+	}
+	v1 := r.ship("v1")
+	if r.runFor(90 * time.Second); !strings.Contains(r.waitingFor(), "refused (no grounds)") {
+		t.Errorf("the service waits for %q", r.waitingFor())
+	}
+	if r.wantEnd(v1, api.Cause_CAUSE_DEADLINE, 10*time.Minute); rejected < 2 || rejected > 20 {
+		t.Errorf("the command was proposed %d times", rejected)
+	}
+}
+
+func TestNoReportIsAVerdictBeforeTheFirstWave(t *testing.T) {
+	r := newRig(t, 20, &api.Policy{BakeMs: 5000, DeadlineMs: 120_000})
+	r.Svc().Spec.Policy.Traffic = &api.TrafficPolicy{WarmUpMs: 1000}
+	r.Register("v1", "store-a")
+	r.Must(statetest.Start("v1"))
+	v1 := r.Svc().Running()
+	r.sendTraffic(v1, highest)
+	r.runFor(10 * time.Second)
+	r.sendTraffic(v1, lowest)
+	r.runFor(10 * time.Second)
+	r.Publish("v1")
+	wantSuccess(t, r.ending(v1))
+}
+
+// Each seed has the relay report a few facts about the running rollout that need not fit together, while hosts are excluded.
+func TestNoMixtureOfFactsCrashesTheLeaderOrKeepsARolloutFromEnding(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(150) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		r := newRig(t, 1+random.IntN(4), &api.Policy{WavesPercent: []float64{30, 100}, BakeMs: 2000, DeadlineMs: 20_000})
+		v1 := r.ship("v1")
+		r.ending(v1)
+		v2 := r.ship("v2")
+		var lies []*api.FactSet
+		r.lie = func(a *api.Aggregate) { a.Facts = append(a.Facts, lies...) }
+		for v2.Ending == nil && r.Time < state.GiveUpAt(v2)+fleet.PermitDrain+time.Second {
+			h := r.hosts[random.IntN(len(r.hosts))]
+			if random.IntN(40) == 0 {
+				r.Do(exclude(h))
+			}
+			fact := &api.Fact{
+				Kind: api.Fact_Kind(random.IntN(len(api.Fact_Kind_name))), Count: uint32(random.IntN(2)),
+				Subject: []string{v2.Id, v2.Id, v1.Id, v2.Release.Id, v1.Release.Id}[random.IntN(5)],
+			}
+			lies = append(lies[max(0, len(lies)-5):], &api.FactSet{Fact: fact, Hosts: fleet.EncodeHosts(roaring.BitmapOf(h.Number))})
+			r.step()
+		}
+		if v2.Ending == nil {
+			t.Errorf("seed %d: the rollout has no ending", seed)
+		}
+	}
+}
+
+func exclude(h *host) *api.Command {
+	return &api.Command{By: "ann", Kind: &api.Command_ChangeNode{
+		ChangeNode: &api.ChangeNodeRequest{Name: h.Name, Action: api.ChangeNodeRequest_ACTION_EXCLUDE, Reason: "it looks broken"},
+	}}
+}
+
+func TestARolloutGoesOnWhenItsOnlyFailedHostIsExcluded(t *testing.T) {
+	r := newRig(t, 2, &api.Policy{WavesPercent: []float64{50, 100}, BakeMs: 5000, DeadlineMs: 120_000})
+	v1 := r.ship("v1")
+	r.ending(v1)
+	r.hosts[1].slow = true
+	v2 := r.ship("v2")
+	r.runUntil("a bake", func() bool { return state.OpenWave(v2).GetReached() != nil })
+	r.hosts[0].fail(v2.Release)
+	r.hosts[1].serving = nil
+	r.lie = func(a *api.Aggregate) { // The other host serves the stable release, and fails its checks.
+		serves := &api.Fact{Kind: api.Fact_KIND_SERVES, Subject: v1.Release.Id}
+		a.Facts = append(a.Facts, &api.FactSet{Fact: serves, Hosts: fleet.EncodeHosts(roaring.BitmapOf(2))})
+	}
+	r.runFor(2 * time.Second)
+	r.Must(exclude(r.hosts[0]))
+	r.hosts[1].slow = false
+	wantSuccess(t, r.ending(v2))
 }

@@ -119,6 +119,18 @@ func (l *Leader) Order(now *api.Stamp, cmd *api.Command) (p *Proposal, atOnce bo
 	return p, false, nil
 }
 
+// Applied takes the replicated state's answer to a proposal, which is nil if that was accepted. Resolved must follow.
+func (l *Leader) Applied(p *Proposal, rejection error) {
+	if p.decidedOn == 0 {
+		return
+	}
+	s := l.service(p.Command.Service)
+	s.rejections.note(l.now(), p, rejection)
+	if rejection != nil && s.progress != nil && s.progress.failure == p.Command {
+		s.progress.refused = p.Command
+	}
+}
+
 // Resolved says that a proposal has been applied to the replicated state, whatever the result, or that it never will be.
 func (l *Leader) Resolved(p *Proposal, applied bool) {
 	if p.slot != nil {

@@ -49,6 +49,8 @@ type progress struct {
 
 	// failure is the command that will roll the rollout back, once the permits for its release have expired.
 	failure *api.Command
+	// refused is the last such command that the replicated state has rejected.
+	refused *api.Command
 }
 
 func newProgress(t *term, r *api.Rollout) *progress {
@@ -115,12 +117,12 @@ func (p *progress) checkForFailure(waitingFor string) {
 	if p.failure.GetFail().GetCause() == api.Cause_CAUSE_OVERTAKEN && !p.svc.BuildLost(p.Rollout) {
 		p.failure = nil
 	}
-	if p.now() >= state.GiveUpAt(p.Rollout) && (p.failure == nil || !p.durability.mayDecide()) {
+	if p.now() >= state.GiveUpAt(p.Rollout) && (p.failure == nil || p.failure == p.refused || !p.durability.mayDecide()) {
 		p.fail(api.Cause_CAUSE_DEADLINE, fmt.Sprintf("out of time after %v, while waiting for %s",
 			fleet.TimeAllowed(p.Policy), cmp.Or(waitingFor, "a majority of controllers")))
 	}
 	// A verdict gives way if hosts show, while its permits run out, that the stable release is failing too.
-	if cause := p.failure.GetFail().GetCause(); p.failure == nil || cause == api.Cause_CAUSE_VERDICT {
+	if cause := p.failure.GetFail().GetCause(); len(p.Waves) > 0 && (p.failure == nil || cause == api.Cause_CAUSE_VERDICT) {
 		if reason, hosts := p.stableFailsToo(); reason != "" {
 			p.fail(api.Cause_CAUSE_INCIDENT, reason)
 			p.failure.GetFail().FailedHosts = fleet.EncodeHosts(hosts)

@@ -38,6 +38,8 @@ type rig struct {
 	// switchTakes is how long a host has nothing serving when it switches.
 	switchTakes time.Duration
 	afterStep   func()
+	// rejects, if it is set, may reject one of the leader's commands in place of the replicated state.
+	rejects func(*api.Command) error
 }
 
 type host struct {
@@ -113,9 +115,16 @@ func (r *rig) step() {
 	r.report()
 	effects := r.leader.Step(r.Stamp())
 	for _, p := range effects.Proposals {
-		if err := r.Apply(r.Index()+1, p.Command).Err; err != nil {
-			r.T.Fatalf("the replicated state rejected %v: %v", p.Command, err)
+		var rejection error
+		if r.rejects != nil {
+			rejection = r.rejects(p.Command)
 		}
+		if rejection == nil {
+			if err := r.Apply(r.Index()+1, p.Command).Err; err != nil {
+				r.T.Fatalf("the replicated state rejected %v: %v", p.Command, err)
+			}
+		}
+		r.leader.Applied(p, rejection)
 		r.leader.Resolved(p, true)
 	}
 	if !r.cannotMakeDurable {

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -29,6 +30,8 @@ type service struct {
 	// orders are the operators' commands that have yet to be proposed, oldest first.
 	orders []*Proposal
 	slot   proposalSlot
+	// rejections holds back the leader's own commands, and never an order.
+	rejections rejections
 	// waiting is what the status shows the service to be waiting for.
 	waiting wait
 }
@@ -37,7 +40,7 @@ func newService(t *term) *service {
 	canaries := &canaries{term: t, restingUntil: map[uint32]time.Duration{}}
 	return &service{
 		term: t, canaries: canaries, train: train{term: t, canaries: canaries}, rollbacks: rollbackTracker{term: t},
-		permits: permits{term: t, expiries: map[fleet.Scope]time.Duration{}}, silence: silenceTracker{term: t},
+		permits: permits{term: t, expiries: map[fleet.Scope]time.Duration{}}, silence: silenceTracker{term: t}, rejections: rejections{},
 	}
 }
 
@@ -65,6 +68,8 @@ func (w wait) until(at time.Duration) wait { return wait{w.what, at, w.needsFix}
 type Proposal struct {
 	Command *api.Command
 	slot    *proposalSlot // nil until it is proposed, and for an order that is committed at once
+	// decidedOn is the ChangedIndex of the service, if this is one of the leader's own commands about one. Otherwise it is zero.
+	decidedOn uint64
 }
 
 // A proposalSlot lets one proposal at a time be on its way to the log, so that each is decided on the result of the last.
@@ -112,6 +117,11 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 	s.canaries.observe(svc)
 	own := s.decide(svc)
 	forCanaries, work := s.canaries.decide(svc)
+	forCanaries = slices.DeleteFunc(forCanaries, func(cmd *api.Command) bool {
+		held := s.rejections.holdsBack(s.now(), svc, cmd)
+		own.wait = cmp.Or(held, own.wait)
+		return held.what != ""
+	})
 	s.waiting = own.wait
 	out.Challenges = slices.Concat(out.Challenges, own.challenges, work.challenges)
 	out.Analyses = slices.Concat(out.Analyses, own.analyses, work.analyses)
@@ -143,7 +153,7 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Command, forCanaries []*api.Command) ([]*Proposal, bool) {
 	switch {
 	case own.GetFail() != nil && s.now() >= state.GiveUpAt(svc.Running()):
-		return []*Proposal{{Command: own}}, true
+		return []*Proposal{{Command: own, decidedOn: svc.ChangedIndex}}, true
 	case len(s.orders) > 0 && s.orders[0].Command.GetStartRollout() != nil && !s.goalPublished(svc):
 		// Do not start a rollout until earlier entries are durable. Its rollback at the deadline would be shown without
 		// waiting for that, and would expose them.
@@ -159,7 +169,7 @@ func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Com
 	var proposals []*Proposal
 	for _, cmd := range append([]*api.Command{own}, forCanaries...) {
 		if cmd != nil {
-			proposals = append(proposals, &Proposal{Command: cmd})
+			proposals = append(proposals, &Proposal{Command: cmd, decidedOn: svc.ChangedIndex})
 		}
 	}
 	mayPropose := s.durability.mayDecide() && s.goalPublished(svc)
@@ -205,8 +215,13 @@ func (s *service) decide(svc *state.Service) (d decision) {
 	if ignore := s.silence.decide(svc); ignore != nil && (d.command == nil || d.command.GetSucceed() != nil) {
 		d.command = ignore
 	}
+	if held := s.rejections.holdsBack(s.now(), svc, d.command); held.what != "" {
+		d.command, d.wait = nil, held
+	}
 	if d.command == nil {
-		d.command = s.stores.nextUpdate(svc)
+		if update := s.stores.nextUpdate(svc); s.rejections.holdsBack(s.now(), svc, update).what == "" {
+			d.command = update
+		}
 	}
 	return d
 }

@@ -28,6 +28,9 @@ const (
 
 // whyBuildIsBad returns the reason for a verdict against the build, or is empty if there is none.
 func (p *progress) whyBuildIsBad() string {
+	if len(p.Waves) == 0 {
+		return "" // No host has been told to run it, whatever a relay says.
+	}
 	return cmp.Or(p.failedOnHosts(), p.worseThanControl(), p.silencedHosts())
 }
 
