@@ -586,7 +586,7 @@ type Signed struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Body      []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
 	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The fleet's root certificates, newest first, if it has more than one. Goals and grants omit them, because their
+	// The fleet's root certificates, newest first, if it has more than one. Goals, grants and marks omit them, because their
 	// receivers already have them from a member list.
 	Roots         [][]byte `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
 	unknownFields protoimpl.UnknownFields

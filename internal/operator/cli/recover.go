@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -19,6 +21,10 @@ import (
 func (a *app) backupCommand() *cobra.Command {
 	return command("backup FILE", "Save the controllers' state to a file",
 		a.connected(func(ctx context.Context, args []string) error {
+			file, err := backupTarget(args[0])
+			if err != nil {
+				return err
+			}
 			// A stream is not retried, so first find a controller that has a leader.
 			if err := a.client.RefreshMemberList(ctx); err != nil {
 				return err
@@ -34,13 +40,34 @@ func (a *app) backupCommand() *cobra.Command {
 			if err := errors.Join(in.Err(), in.Close()); err != nil {
 				return err
 			}
-			if err := atomicfile.WriteFile(args[0], backup, 0o600); err != nil {
+			if err := atomicfile.WriteFile(file, backup, 0o600); err != nil {
 				return err
 			}
 			return a.showf(map[string]any{"file": args[0], "bytes": len(backup)},
 				"Saved %s in %s. It has no keys: keep a copy of a controller's identity folder too.",
 				size(int64(len(backup))), args[0])
 		}))
+}
+
+// backupTarget returns the file that a backup is to replace. That is done by renaming, which would destroy a link or a
+// device in place of writing through it.
+func backupTarget(path string) (string, error) {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return path, nil
+	}
+	target, err := os.Stat(path)
+	if err != nil {
+		return "", fmt.Errorf("cannot follow %s to a file: %w", path, err)
+	}
+	if !target.Mode().IsRegular() {
+		return "", usageError("%s is not a regular file: save the backup in one, and copy it from there", path)
+	}
+	for _, stream := range []*os.File{os.Stdout, os.Stderr} {
+		if info, err := stream.Stat(); err == nil && os.SameFile(info, target) {
+			return "", usageError("%s is where this command prints: save the backup in another file", path)
+		}
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 func (a *app) restoreCommand() *cobra.Command {

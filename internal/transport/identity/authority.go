@@ -170,7 +170,7 @@ func (a *Authority) Sign(m proto.Message) *api.Signed {
 	body := must(proto.MarshalOptions{Deterministic: true}.Marshal(m))
 	signed := &api.Signed{Body: body, Signature: ed25519.Sign(a.key, signedText(m, body))}
 	switch m.(type) {
-	case *api.Goal, *api.Grant: // These go out often and always after the member list, so they need not carry the roots.
+	case *api.Goal, *api.Grant, *api.Mark: // These go out often and always after the member list, so they need not carry the roots.
 	default:
 		if a.Generation() > 0 {
 			signed.Roots = a.roots.newestFirst()

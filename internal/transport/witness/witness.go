@@ -14,8 +14,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -42,6 +44,8 @@ type Witness struct {
 	id   *identity.Identity
 	log  *slog.Logger
 	save func(*api.Testimony) error
+	// warnings spaces out the lines about a failure to save, which repeats with every mark.
+	warnings rate.Sometimes
 
 	mu    wait.Mutex     // guards kept and state
 	kept  *api.Testimony // the signed mark and fence, as saved on disk
@@ -101,7 +105,7 @@ func New(id *identity.Identity, log *slog.Logger, kept *api.Testimony, save func
 	}
 	state.Nonce = make([]byte, fleet.NonceBytes)
 	rand.Read(state.Nonce)
-	return &Witness{id: id, log: log, save: save, mu: wait.NewMutex(), kept: kept, state: state}
+	return &Witness{id: id, log: log, save: save, warnings: rate.Sometimes{Interval: time.Minute}, mu: wait.NewMutex(), kept: kept, state: state}
 }
 
 // Serve answers on a wire.Listener for wire.Guard until the context ends. The listener should admit controllers only.
@@ -150,6 +154,9 @@ func (w *Witness) record(signed *api.Signed, nonce []byte) error {
 		return nil
 	}
 	if err := w.save(kept); err != nil {
+		w.warnings.Do(func() {
+			w.log.Error("cannot save the leader's mark, so a bare majority cannot rely on this store", "err", err)
+		})
 		return fmt.Errorf("writing the witness's mark: %w", err)
 	}
 	if w.state.Mark == nil && state.Mark != nil {

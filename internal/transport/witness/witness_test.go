@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/checksum"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
@@ -77,6 +78,24 @@ func TestWitness(t *testing.T) {
 	expect("with one copy damaged", nil, nil, position{10, 3}, 10)
 	damage(slotBytes + 20)
 	expect("with both damaged", nil, nil, position{}, 0)
+}
+
+func TestAMarkAndAFenceFitAfterTheLastRotation(t *testing.T) {
+	founded := identitytest.NewFleet(t)
+	leader := founded.Identity(&api.Node{Name: "c0", Role: api.Role_ROLE_CONTROLLER})
+	id := founded.Identity(store)
+	for range fleet.MaxRoots - 1 {
+		keys := must(leader.Authority().Rotate([]*api.Node{leader.Node()}, leader.MemberList().Keys))
+		must(0, leader.IssueMemberList(&api.MemberList{Keys: keys}))
+	}
+	must(0, id.AdoptMemberList(leader.SignedMemberList()))
+
+	w := must(Open(id, t.TempDir(), quiet))
+	mark := leader.Authority().Sign(&api.Mark{Term: 2, Index: 5, Witnesses: []string{store.Name}})
+	reply, err := w.answer(t.Context(), &api.GuardCall{Mark: mark, Nonce: w.state.Nonce})
+	if err != nil || markOf(must(Verify(leader, reply.Testimony)).Mark) != (position{2, 5}) {
+		t.Errorf("the witness answered %v, %v", reply, err)
+	}
 }
 
 func FuzzTestimony(f *testing.F) {
