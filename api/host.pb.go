@@ -1311,7 +1311,9 @@ type HostMemory struct {
 	// The failed programs that the records already account for.
 	Judged []uint64 `protobuf:"varint,4,rep,packed,name=judged,proto3" json:"judged,omitempty"`
 	// The host has started a program for this service, and so has once had a permit.
-	HasStarted    bool `protobuf:"varint,5,opt,name=has_started,json=hasStarted,proto3" json:"has_started,omitempty"`
+	HasStarted bool `protobuf:"varint,5,opt,name=has_started,json=hasStarted,proto3" json:"has_started,omitempty"`
+	// Set on a memory that an agent has found at its start, and that may not survive a power cut. It is never written to the disk.
+	Unsaved       bool `protobuf:"varint,6,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1377,6 +1379,13 @@ func (x *HostMemory) GetJudged() []uint64 {
 func (x *HostMemory) GetHasStarted() bool {
 	if x != nil {
 		return x.HasStarted
+	}
+	return false
+}
+
+func (x *HostMemory) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
 	}
 	return false
 }
@@ -1640,7 +1649,7 @@ const file_host_proto_rawDesc = "" +
 	"\x11FAULT_NEVER_READY\x10\x02\x12\x13\n" +
 	"\x0fFAULT_UNHEALTHY\x10\x03\x12\x0e\n" +
 	"\n" +
-	"FAULT_HOST\x10\x04\"\xca\x01\n" +
+	"FAULT_HOST\x10\x04\"\xe4\x01\n" +
 	"\n" +
 	"HostMemory\x12(\n" +
 	"\x04goal\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04goal\x12)\n" +
@@ -1648,7 +1657,8 @@ const file_host_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x03(\v2\x14.fleetwave.v1.RecordR\arecords\x12\x16\n" +
 	"\x06judged\x18\x04 \x03(\x04R\x06judged\x12\x1f\n" +
 	"\vhas_started\x18\x05 \x01(\bR\n" +
-	"hasStarted\"\xe7\x03\n" +
+	"hasStarted\x12\x18\n" +
+	"\aunsaved\x18\x06 \x01(\bR\aunsaved\"\xe7\x03\n" +
 	"\x06Record\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x16\n" +

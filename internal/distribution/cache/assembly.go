@@ -25,7 +25,7 @@ func (c *Copy) newAssembly(root string) *assembly {
 	d, m := c.cache, c.manifest
 	a := &assembly{chunkSet: c.newChunkSet()}
 	a.tree = &tree{disk: d.disk, manifest: m, signature: c.signature, dir: filepath.Join(root, m.ID()), workers: d.workers}
-	a.writer = writer{disk: d.disk, dir: a.tree.dir, layout: a.tree, chunks: a.chunkSet}
+	a.writer = writer{disk: d.disk, dir: a.tree.dir, layout: a.tree, chunks: a.chunkSet, mayStayUnsynced: !d.options.Seed}
 	return a
 }
 
@@ -42,7 +42,7 @@ func (a *assembly) scan() {
 		}
 		return nil
 	})
-	_ = a.writer.syncIfDue()
+	a.writer.syncFound()
 }
 
 // write stores a verified chunk.

@@ -10,7 +10,7 @@
 //  1. A chunk is held only if this process has seen the durable form give bytes that match the manifest. Nothing on disk
 //     says which chunks are there, so nothing on disk can be wrong about it: after a restart they are hashed again.
 //  2. A copy is whole only when every chunk is held, every file and folder that it needs is synced, its bases' too, and no
-//     file is open for writing, so that it can be run.
+//     file is open for writing, so that it can be run. A host whose disk takes no writes still runs what it finds: see syncFound.
 //  3. Every read is checked. A chunk that has changed on disk is no longer held, and is fetched again.
 //  4. A link holds a chunk only while its base holds all that the chunk is decoded from. So damage travels up a chain.
 //  5. A build is not removed while another rests on it, and a chain's length is bounded (see chain.go).
@@ -143,7 +143,7 @@ func Open(dir string, o Options) (*Cache, error) {
 	if o.Private {
 		mode = 0o700
 	}
-	if err := errors.Join(atomicfile.MkdirAll(dir, mode), os.Chmod(dir, mode)); err != nil {
+	if err := atomicfile.EnsureDir(dir, mode); err != nil {
 		return nil, fmt.Errorf("opening the folder of builds: %w", err)
 	}
 	if o.MemoryDir != "" {

@@ -354,3 +354,27 @@ func TestALinkSurvivesAFailureToEndIt(t *testing.T) {
 	ct.whole = ct.builds[1:]
 	ct.powerCut(t, root, p)
 }
+
+func TestOnlyAHostUsesWhatItFindsOnADiskThatCannotSync(t *testing.T) {
+	readOnly := func() error { return syscall.EROFS }
+	hangs := func() error { <-t.Context().Done(); return syscall.EIO }
+	for name, c := range map[string]struct {
+		sync  func() error
+		store bool
+	}{"read-only host": {readOnly, false}, "hanging host": {hangs, false}, "read-only store": {readOnly, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir, s := t.TempDir(), sampleTree(t)
+			mustFetch(t, open(t, dir, Options{}), s)
+			found, _ := open(t, dir, Options{Seed: c.store, BeforeStep: func(step Step, _ string) error {
+				if step == StepRead {
+					return nil
+				}
+				return c.sync()
+			}}).Get(s.Manifest.ID())
+			if err := found.Verify(t.Context()); (err != nil) != c.store {
+				t.Fatalf("Verify returned %v", err)
+			}
+		})
+	}
+}

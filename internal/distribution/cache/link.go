@@ -56,7 +56,7 @@ type recipe struct {
 func (c *Copy) newLink(base *Copy) *link {
 	t := c.files.tree
 	l := &link{chunkSet: c.newChunkSet(), copy: c, tree: t, path: filepath.Join(t.dir, linkName), base: base, unwatch: func() {}}
-	l.writer = writer{disk: t.disk, dir: t.dir, layout: l, chunks: l.chunkSet}
+	l.writer = writer{disk: t.disk, dir: t.dir, layout: l, chunks: l.chunkSet, mayStayUnsynced: !c.cache.options.Seed}
 	l.recipes = make([]recipe, c.manifest.NumChunks())
 	l.head = make([]byte, headBytes(c.manifest))
 	l.end = int64(len(l.head))
@@ -302,7 +302,7 @@ func (l *link) scan(workers int, readBase readFunc, use func(i int, plain []byte
 		return err
 	}
 	_ = l.writer.layOut() // Whatever fails here will fail again in Begin, PutPiece or Scrub.
-	_ = l.writer.syncIfDue()
+	l.writer.syncFound()
 	l.scanned.Store(true)
 	return nil
 }

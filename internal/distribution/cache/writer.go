@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -23,6 +24,8 @@ const (
 	// syncAllFrom is the number of changed paths from which the whole file system is synced instead. That also waits for
 	// other programs' writes, but is one commit of the journal in place of thousands.
 	syncAllFrom = 256
+	// syncHangsAfter is how long the sync of one folder may take on a disk that works.
+	syncHangsAfter = 5 * time.Second
 )
 
 var errNotLaidOut = errors.New("the build's files are not all in place")
@@ -44,6 +47,8 @@ type writer struct {
 	dirty  dirtySet
 	// flushFirst, if set, syncs what the build rests on.
 	flushFirst func() error
+	// mayStayUnsynced is set on a host. What a store calls whole must survive a power cut.
+	mayStayUnsynced bool
 
 	queues [64]writeQueue // indexed by file
 
@@ -137,6 +142,28 @@ func (w *writer) syncIfDue() error {
 		}()
 	}
 	return nil
+}
+
+// syncFound is syncIfDue for a build that an earlier process left. A host must be able to run that even if its disk has become
+// read-only or hangs, and loses nothing by it: after a power cut the chunks are hashed again.
+func (w *writer) syncFound() {
+	if !w.mayStayUnsynced || !w.awaitsOnlySync() || w.diskSyncs() {
+		_ = w.syncIfDue()
+		return
+	}
+	w.chunks.setSynced(true)
+}
+
+// diskSyncs reports whether the disk is neither read-only nor hanging.
+func (w *writer) diskSyncs() bool {
+	done := make(chan error, 1)
+	go func() { done <- w.disk.sync(w.dir) }()
+	select {
+	case err := <-done:
+		return !errors.Is(err, unix.EROFS)
+	case <-time.After(syncHangsAfter):
+		return false
+	}
 }
 
 func (w *writer) awaitsOnlySync() bool {

@@ -210,7 +210,10 @@ func lockData(path string) (abs string, unlock func() error, err error) {
 		return "", nil, fmt.Errorf("making the data folder: %w", err)
 	}
 	// Whoever can open a file can lock it, so the lock is not on the folder itself.
-	lock, err := os.OpenFile(filepath.Join(abs, lockName), os.O_RDONLY|os.O_CREATE, 0o600)
+	lock, err := os.Open(filepath.Join(abs, lockName))
+	if os.IsNotExist(err) { // Asking to create a file waits for a frozen disk, even if the file is there.
+		lock, err = os.OpenFile(filepath.Join(abs, lockName), os.O_RDONLY|os.O_CREATE, 0o600)
+	}
 	if err != nil {
 		return "", nil, fmt.Errorf("opening the data folder: %w", err)
 	}

@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -306,5 +307,37 @@ func TestOnlyOperatorsReadAProgramsLog(t *testing.T) {
 	}
 	if _, err := read(api.Role_ROLE_ADMIN, "../web"); connect.CodeOf(err) != connect.CodeInvalidArgument {
 		t.Errorf("a path got %v", err)
+	}
+}
+
+func TestAHostWhoseDiskTakesNoWritesRollsBackAndRestartsItsProgram(t *testing.T) {
+	t.Parallel()
+	data := t.TempDir()
+	if err := syscall.Mount(data, data, "", syscall.MS_BIND, ""); err != nil {
+		t.Skip("making a folder read-only needs root:", err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(data, syscall.MNT_DETACH) })
+	r := newRigOn(t, data)
+	v1, v2 := r.serve("v1"), r.publish("v2")
+	r.assign(v1, v2)
+	r.await(api.Fact_KIND_HEALTHY, v2.Id)
+	check(syscall.Mount(data, data, "", syscall.MS_BIND, "")) // No file is open for writing through this second mount.
+	t.Cleanup(func() { _ = syscall.Unmount(data, syscall.MNT_DETACH) })
+	check(syscall.Mount("", data, "", syscall.MS_BIND|syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
+
+	r.assign(v1, nil)
+	serves := func() bool { return supervisortest.Get(r.address, "/") == "v1" }
+	supervisortest.Eventually(t, "the host goes back", serves)
+
+	r.stopAgent(syscall.SIGKILL)
+	r.startAgent()
+	crashed := r.programPID()
+	check(syscall.Kill(crashed, syscall.SIGKILL))
+	supervisortest.Eventually(t, "a new agent restarts the program", func() bool { return !supervisortest.Alive(crashed) && serves() })
+	r.stopAgent(syscall.SIGKILL)
+	memory := &diskMemory{dir: filepath.Join(data, servicesDir), log: slog.Default()}
+	defer os.Remove(memory.unsavedPath("web"))
+	if found := must(memory.Load()); len(found) != 1 || epochOf(found[0]) != r.epoch || !found[0].Unsaved {
+		t.Errorf("the next agent would not know of the rollback: it finds %v", found)
 	}
 }

@@ -1,12 +1,16 @@
 package agent
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -26,6 +30,9 @@ const (
 	memoryMark        = "fleetwave memory 1\n"
 	memoryHeaderBytes = len(memoryMark) + 8
 	memoryRoomBytes   = 64 << 10
+
+	// slowSave is less than the time after which a host acts without waiting for its disk.
+	slowSave = time.Second
 )
 
 // diskMemory is the Memory of a real host. Each service has a folder, which it shares with its supervisor.
@@ -41,22 +48,59 @@ func (d *diskMemory) Load() (memories []*api.HostMemory, err error) {
 	if err != nil && !os.IsNotExist(err) {
 		return nil, err
 	}
+	syncsEnd := time.Now().Add(slowSave)
 	for _, service := range services {
-		for _, name := range memoryFiles {
-			path := filepath.Join(d.dir, service.Name(), name)
-			memory, err := readMemory(path)
-			if err == nil {
-				// An agent that was killed may have left the file written but not synced.
-				err = syncFile(path)
-			}
-			if err == nil {
-				memories = append(memories, memory)
-				break
-			}
-			d.log.Warn("cannot use a copy of a service's memory", "file", path, "error", err)
+		memory := d.load(service.Name(), syncsEnd)
+		if unsaved, err := readMemory(d.unsavedPath(service.Name())); err == nil && epochOf(unsaved) >= epochOf(memory) {
+			memory, unsaved.Unsaved = unsaved, true
+		}
+		if memory != nil {
+			memories = append(memories, memory)
 		}
 	}
 	return memories, nil
+}
+
+// load returns what the disk has for a service, or nil.
+func (d *diskMemory) load(service string, syncsEnd time.Time) *api.HostMemory {
+	for _, name := range memoryFiles {
+		path := filepath.Join(d.dir, service, name)
+		memory, err := readMemory(path)
+		if err != nil {
+			d.log.Warn("cannot use a copy of a service's memory", "file", path, "error", err)
+			continue
+		}
+		// An agent that was killed may have left the file written but not synced.
+		synced := make(chan error, 1)
+		go func() { synced <- syncFile(path) }()
+		select {
+		case err := <-synced:
+			memory.Unsaved = err != nil
+		case <-time.After(time.Until(syncsEnd)):
+			memory.Unsaved = true
+		}
+		return memory
+	}
+	return nil
+}
+
+func epochOf(memory *api.HostMemory) uint64 {
+	goal := new(api.Goal)
+	_ = proto.Unmarshal(memory.GetGoal().GetBody(), goal)
+	return goal.Epoch
+}
+
+// runDir returns a folder in memory, to which only this user can write.
+func runDir() string {
+	if os.Geteuid() != 0 {
+		return fmt.Sprint("/run/user/", os.Geteuid())
+	}
+	return "/run"
+}
+
+// unsavedPath is where a memory is kept while the disk does not take it, so that the next agent knows what this one acted on.
+func (d *diskMemory) unsavedPath(service string) string {
+	return filepath.Join(runDir(), fmt.Sprintf("fleetwave-unsaved-%.8x", sha256.Sum256([]byte(filepath.Join(d.dir, service)))))
 }
 
 func readMemory(path string) (*api.HostMemory, error) {
@@ -100,6 +144,19 @@ func (d *diskMemory) Save(service string, memory *api.HostMemory) error {
 	if err != nil {
 		return err
 	}
+	keepUnsaved := sync.OnceFunc(func() { _ = atomicfile.WriteFile(d.unsavedPath(service), data, 0o600) })
+	slow := time.AfterFunc(slowSave, keepUnsaved)
+	err = d.write(service, data)
+	if wasSlow := !slow.Stop(); wasSlow || err != nil {
+		keepUnsaved() // This waits for the timer's call, if there is one.
+	}
+	if err == nil {
+		_ = os.Remove(d.unsavedPath(service))
+	}
+	return err
+}
+
+func (d *diskMemory) write(service string, data []byte) error {
 	dir := filepath.Join(d.dir, service)
 	files := memoryFiles
 	// If a crash has left the second file torn or behind, only the first has what was acted on. It must be touched last.

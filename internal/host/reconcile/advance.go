@@ -44,7 +44,7 @@ func (m *Machine) stopUnwanted() {
 		case p.Phase == api.Program_PHASE_SERVING || p.Phase == api.Program_PHASE_DRAINING:
 		case faulty(p):
 			// The supervisor forgets a program that is stopped, so its failure must be saved first.
-			if !m.uncounted(p) && !m.disk.saving {
+			if !m.uncounted(p) && !m.awaitsSave() {
 				m.stop(p, "it "+p.Why)
 			}
 		case !runs(p, m.want):
@@ -62,7 +62,7 @@ func (m *Machine) stop(p *api.Program, why string) {
 // shutDown stops the serving program, and then the supervisor.
 func (m *Machine) shutDown() {
 	switch p := m.serving(); {
-	case !m.goalIsDurable():
+	case m.awaitsSave():
 	case p != nil:
 		m.stop(p, "the goal assigns nothing to this host")
 	case m.supervisorInUse && len(m.supervisor.Programs) == 0:
@@ -98,7 +98,7 @@ func (m *Machine) start() {
 		}
 		return
 	}
-	if !permitted || !m.goalIsDurable() {
+	if !permitted || !m.diskAllows(r) {
 		return
 	}
 	if m.hasUncountedFailure(r) {
@@ -126,7 +126,7 @@ func (m *Machine) renewPermit(p *api.Program) {
 	if !p.AwaitsPermit {
 		return
 	}
-	if ends, permitted := m.mayActivate(m.want); permitted && m.goalIsDurable() {
+	if ends, permitted := m.mayActivate(m.want); permitted && m.diskAllows(m.want) {
 		m.order("go on starting "+name(m.want)+": it is prepared, and "+m.reason(), &api.SupervisorOrder{
 			Order: &api.SupervisorOrder_Renew{Renew: &api.RenewPermit{Program: p.Id, ByNs: int64(ends)}},
 		})
@@ -137,7 +137,7 @@ func (m *Machine) switchTo(p *api.Program) {
 	if !m.reached(time.Duration(p.ReadyNs) + m.probation(m.want)) {
 		return
 	}
-	if ends, permitted := m.mayActivate(m.want); permitted && m.goalIsDurable() {
+	if ends, permitted := m.mayActivate(m.want); permitted && m.diskAllows(m.want) {
 		m.order("switch to "+name(m.want)+": it is ready, and "+m.reason(), &api.SupervisorOrder{
 			Order: &api.SupervisorOrder_Switch{Switch: &api.SwitchProgram{Program: p.Id, ByNs: int64(ends)}},
 		})

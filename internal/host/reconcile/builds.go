@@ -155,8 +155,14 @@ func (m *Machine) stage(r *api.Release) *api.Stage {
 // Keeps returns the builds that must stay on disk, in order. If ok is false it is too early to say, and nothing may be
 // removed.
 func (m *Machine) Keeps() (builds []string, ok bool) {
-	if m.goal == nil || m.supervisor == nil || m.disk.epoch != m.goal.Epoch {
+	if m.goal == nil || m.supervisor == nil {
 		return nil, false
+	}
+	// A power cut would bring back the saved goal. The host could then need its good builds, but must not start a withdrawn one.
+	for _, r := range m.disk.saved.memory.GetGood() {
+		if !m.goalIsSaved() && !slices.Contains(m.goal.Withdrawn, r.Build) {
+			builds = append(builds, r.Build)
+		}
 	}
 	for _, s := range m.Wants() {
 		builds = append(builds, s.Build)

@@ -53,10 +53,13 @@ func (m *Machine) standIn(r *api.Release) *api.Release {
 }
 
 // target returns the release that the goal assigns, or the fallback if the host has given up on that release, cannot
-// start it, or has a rollback to finish.
+// start it, cannot save it, or has a rollback to finish.
 func (m *Machine) target() *api.Release {
 	release, fallback := m.assigned.Release, m.assigned.Fallback
 	if m.finishingRollback() || m.onTemporaryFallback() {
+		return fallback
+	}
+	if m.isUnsavedCandidate(release) && fallback != nil && !(m.served() && runs(m.serving(), release)) {
 		return fallback
 	}
 	if !m.gaveUp(release) || fallback == nil {

@@ -54,7 +54,7 @@ func (m *Machine) cannotCheckFallback() bool {
 	c := m.verificationOf(fallback.Build)
 	unreadable := c != nil && c.err != nil && !c.running && c.began >= m.failedAt[m.assigned.Release.Rollout]
 	staysAlone := old == m.liveProgram(fallback) && exclusive(old.Release, fallback)
-	return m.lacks(fallback) || unreadable || staysAlone || m.cannotSaveGoal()
+	return m.lacks(fallback) || unreadable || staysAlone
 }
 
 // needsSpare reports whether the check needs a second program of the fallback. Canaries start none, because a trial does that job.

@@ -4,7 +4,8 @@
 //
 // The invariants:
 //
-//  1. A goal is on disk before a program is started or switched for it, and a lower epoch is never taken.
+//  1. A goal is on disk before a program is started or switched for it, and a lower epoch is never taken. A host whose disk
+//     takes no writes still runs the goal's good releases: see disk.go.
 //  2. A program is started only after its build was verified, once for each start. See verify.go for how long before.
 //  3. A start or a switch carries the end of a permit for this very goal. The one exception is the last good build, on a
 //     host that has had a permit before, has nothing healthy, and can get no permit from any region.
@@ -82,17 +83,7 @@ type Machine struct {
 	goal     *api.Goal
 	assigned *api.Assignment // what the goal asks of this host; never nil
 	memory   *api.HostMemory // what the host keeps on disk about the service
-	disk     struct {
-		// saved is the memory that is durable, and pending is the one in the Save that is under way.
-		saved, pending *api.HostMemory
-
-		dirty       bool   // memory has changed since the last Save began
-		saving      bool   // a Save is under way
-		epoch       uint64 // of the goal that is durable
-		savingEpoch uint64 // of the goal in that Save
-		err         error
-		retryAt     time.Duration
-	}
+	disk     disk
 
 	supervisor      *api.SupervisorState // nil until the first state arrives
 	lastStarted     string               // the build of the last order to start one
@@ -128,8 +119,11 @@ func New(now time.Duration, config Config, memory *api.HostMemory, goal *api.Goa
 	m := &Machine{Config: config, startedAt: now, now: now, memory: &api.HostMemory{}, failedAt: map[string]time.Duration{}}
 	m.assigned = fleet.Assign(goal, config.Host)
 	if goal != nil {
-		m.memory, m.disk.saved = proto.CloneOf(memory), memory
-		m.goal, m.disk.epoch = goal, goal.Epoch
+		m.goal, m.memory = goal, proto.CloneOf(memory)
+		m.disk.dirty, m.memory.Unsaved = memory.Unsaved, false
+		if !memory.Unsaved {
+			m.disk.saved = m.snapshot()
+		}
 	}
 	return m
 }
@@ -164,16 +158,6 @@ func (m *Machine) Supervisor(state *api.SupervisorState) {
 	}
 }
 
-// Saved takes the result of a Save.
-func (m *Machine) Saved(now time.Duration, err error) {
-	m.disk.saving, m.disk.err = false, err
-	if err != nil {
-		m.disk.dirty, m.disk.retryAt = true, now+diskRetry
-		return
-	}
-	m.disk.epoch, m.disk.saved = m.disk.savingEpoch, m.disk.pending
-}
-
 // Step returns what is to be done now, and when to step again if nothing happens first. Zero means never.
 func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration) {
 	m.now, m.wake, m.actions = now, 0, nil
@@ -203,19 +187,6 @@ func (m *Machine) supervisorIsCurrent() bool {
 	s := m.supervisor
 	return s != nil && !s.Unresponsive && s.Version <= supervisorVersion && s.Done >= m.awaited
 }
-
-func (m *Machine) save() {
-	if !m.disk.dirty || m.disk.saving || !m.reached(m.disk.retryAt) {
-		return
-	}
-	m.disk.dirty, m.disk.saving = false, true
-	m.disk.savingEpoch, m.disk.pending = m.goal.Epoch, proto.CloneOf(m.memory)
-	m.act(Action{Save: m.disk.pending, Why: "the goal or the record has changed"})
-}
-
-// goalIsDurable reports whether the machine may act on its goal: the goal is on disk, and no save is under way. A failed save
-// of the failure records does not stop it, because a full disk would then keep a crashed program down.
-func (m *Machine) goalIsDurable() bool { return m.disk.epoch == m.goal.Epoch && !m.disk.saving }
 
 func (m *Machine) act(a Action) { m.actions = append(m.actions, a) }
 

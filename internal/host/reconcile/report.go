@@ -14,7 +14,7 @@ func (m *Machine) Report() *api.ServiceReport {
 	if !fleet.Member(m.goal, m.Host) && (m.goal == nil || len(m.supervisor.GetPrograms()) == 0) {
 		return nil
 	}
-	report := &api.ServiceReport{Service: m.goal.Service, Epoch: m.disk.epoch}
+	report := &api.ServiceReport{Service: m.goal.Service, Epoch: m.disk.saved.epoch}
 	addFact := func(holds bool, kind api.Fact_Kind, subject string) {
 		if holds {
 			report.Facts = append(report.Facts, &api.Fact{Kind: kind, Subject: subject})
@@ -52,7 +52,7 @@ func (m *Machine) durable(record *api.Record) *api.Record {
 	if m.disk.err != nil {
 		return record
 	}
-	for _, saved := range m.disk.saved.GetRecords() {
+	for _, saved := range m.disk.saved.memory.GetRecords() {
 		if saved.Rollout == record.Rollout {
 			return saved
 		}
@@ -66,17 +66,15 @@ func (m *Machine) blocked() bool {
 		return false
 	}
 	held := m.Holding(m.want.Build)
-	return m.blockedStarts >= MaxTries || m.cannotSaveGoal() || !held.Whole && held.Trouble != nil
+	return m.blockedStarts >= MaxTries || m.isUnsavedCandidate(m.want) || !held.Whole && held.Trouble != nil
 }
-
-func (m *Machine) cannotSaveGoal() bool { return m.disk.err != nil && m.disk.epoch != m.goal.Epoch }
 
 // trouble says why the host is not healthy on its goal, or recently was not. It gives the most important reason.
 func (m *Machine) trouble() string {
 	release, serving := m.assigned.Release, m.serving()
 	switch {
 	case m.cannotSaveGoal():
-		return "cannot save the goal, and so cannot act on it: " + m.disk.err.Error()
+		return "cannot save the goal, and so starts no new candidate: " + m.disk.err.Error()
 	case m.supervisor.GetVersion() > supervisorVersion:
 		return "the supervisor is newer than this agent: upgrade the agent"
 	case m.supervisor.GetUnresponsive():

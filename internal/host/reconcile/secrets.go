@@ -29,7 +29,7 @@ func (w SecretWants) Equal(other SecretWants) bool {
 
 // SecretWants returns the secrets that the host should hold now.
 func (m *Machine) SecretWants() SecretWants {
-	wants := SecretWants{Complete: m.goal != nil && m.disk.epoch == m.goal.Epoch}
+	wants := SecretWants{Complete: m.goalIsSaved()}
 	if !fleet.Member(m.goal, m.Host) {
 		return wants
 	}

@@ -1,12 +1,14 @@
 package supervisor
 
 import (
+	"bytes"
 	"cmp"
 	"io"
 	"os"
 	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -15,14 +17,18 @@ const (
 	// MaxLogBytes is the size at which a service's log is rotated. One older file is kept.
 	MaxLogBytes = 4 << 20
 	olderSuffix = ".1"
+	// Once a write has taken logHangsAfter, output is dropped until that write ends.
+	logHangsAfter = 2 * time.Second
 )
 
-// A logFile takes the output of all of a service's programs. It drops what it cannot write: a full disk must not stop
-// a program that would otherwise serve.
+// A logFile takes the output of all of a service's programs. It drops what it cannot write: a disk that is full or hangs
+// must not stop a program that would otherwise serve.
 type logFile struct {
 	path string
 
-	mu   sync.Mutex
+	mu sync.Mutex
+	// idle is closed when the last write has ended. The fields below belong to that write until then.
+	idle chan struct{}
 	file *os.File
 	size int64
 }
@@ -32,6 +38,27 @@ func openLog(dir string) *logFile { return &logFile{path: filepath.Join(dir, log
 func (l *logFile) Write(text []byte) (int, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.idle != nil {
+		select {
+		case <-l.idle:
+		default:
+			return len(text), nil
+		}
+	}
+	idle, own := make(chan struct{}), bytes.Clone(text)
+	l.idle = idle
+	go func() {
+		defer close(idle)
+		l.write(own)
+	}()
+	select {
+	case <-idle:
+	case <-time.After(logHangsAfter):
+	}
+	return len(text), nil
+}
+
+func (l *logFile) write(text []byte) {
 	if l.file != nil && l.size >= MaxLogBytes {
 		l.file.Close()
 		l.file = nil
@@ -42,14 +69,13 @@ func (l *logFile) Write(text []byte) (int, error) {
 	if l.file == nil {
 		file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		if err != nil {
-			return len(text), nil
+			return
 		}
 		l.file = file
 		l.size, _ = file.Seek(0, io.SeekEnd)
 	}
 	written, _ := l.file.Write(text)
 	l.size += int64(written)
-	return len(text), nil
 }
 
 // ReadLog returns the end of the log in a supervisor's folder, whether or not the supervisor is running.

@@ -42,7 +42,7 @@ func (s *spec) chooseUser(order *api.StartProgram, env map[string]string) error 
 // host, and on one that has lost these records. Ids are never given to another service, since files may still have them.
 func claimIDs(order *api.StartProgram) (uint32, error) {
 	dir, service := order.GetUsersDir(), order.GetEnv()["FLEETWAVE_SERVICE"]
-	if err := errors.Join(atomicfile.MkdirAll(dir, 0o711), os.Chmod(dir, 0o711)); err != nil {
+	if err := atomicfile.EnsureDir(dir, 0o711); err != nil {
 		return 0, err
 	}
 	hash := sha256.Sum256([]byte(service))
@@ -50,6 +50,11 @@ func claimIDs(order *api.StartProgram) (uint32, error) {
 	for i := range uint32(ownIDBlocks) {
 		id := firstOwnID + (start+i)%ownIDBlocks*idsPerService
 		claim := filepath.Join(dir, fmt.Sprint(id))
+		if owner, err := os.Readlink(claim); err == nil && owner == service {
+			return id, nil
+		} else if err == nil {
+			continue
+		}
 		err := os.Symlink(service, claim)
 		if err == nil {
 			return id, atomicfile.SyncDir(dir)
@@ -73,8 +78,11 @@ func (s *spec) runAsOwnUser(order *api.StartProgram, env map[string]string) erro
 		return err
 	}
 	home := filepath.Join(order.GetUsersDir(), fmt.Sprint(id, ".home"))
-	if err := errors.Join(os.MkdirAll(home, 0o700), os.Lchown(home, int(id), int(id))); err != nil {
-		return err
+	// A start writes nothing that is already so, since the disk may have become read-only.
+	if info, err := os.Lstat(home); err != nil || !info.IsDir() || ownerOf(info) != id {
+		if err := errors.Join(os.MkdirAll(home, 0o700), os.Lchown(home, int(id), int(id))); err != nil {
+			return err
+		}
 	}
 	env["HOME"], env["USER"] = home, "fleetwave-"+order.GetEnv()["FLEETWAVE_SERVICE"]
 	s.User = &syscall.Credential{Uid: id, Gid: id}

@@ -55,3 +55,12 @@ func MkdirAll(dir string, perm fs.FileMode) error {
 	}
 	return SyncDir(parent)
 }
+
+// EnsureDir makes a folder with exactly these permissions. If that is there already it writes nothing, and so works on a disk that
+// is read-only or hangs.
+func EnsureDir(dir string, perm fs.FileMode) error {
+	if info, err := os.Stat(dir); err == nil && info.IsDir() && info.Mode().Perm() == perm {
+		return nil
+	}
+	return errors.Join(MkdirAll(dir, perm), os.Chmod(dir, perm))
+}
