@@ -1,72 +1,34 @@
 package servicefile
 
 import (
-	"errors"
 	"fmt"
-	"time"
-
-	"github.com/goccy/go-yaml"
-	"github.com/goccy/go-yaml/parser"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// accessFile is the YAML that docs/ACCESS.md describes.
-type accessFile struct {
-	Providers []struct {
-		Name        string        `yaml:"name"`
-		Issuer      string        `yaml:"issuer"`
-		ClientID    string        `yaml:"client_id"`
-		Audience    string        `yaml:"audience"`
-		Scopes      []string      `yaml:"scopes"`
-		UserClaim   string        `yaml:"user_claim"`
-		GroupsClaim string        `yaml:"groups_claim"`
-		Session     time.Duration `yaml:"session"`
-		CA          string        `yaml:"ca"`
-	} `yaml:"providers"`
-	Grants []struct {
-		Provider string            `yaml:"provider"`
-		Users    []string          `yaml:"users"`
-		Groups   []string          `yaml:"groups"`
-		Claims   map[string]string `yaml:"claims"`
-		Role     string            `yaml:"role"`
-		Services *[]string         `yaml:"services"`
-	} `yaml:"grants"`
-}
-
-// ParseAccess reads an access file, which says who may sign in. Each error names its line.
-func ParseAccess(name string, text []byte) (*api.Access, error) {
-	var file accessFile
-	if err := yaml.UnmarshalWithOptions(text, &file, yaml.Strict()); err != nil {
-		if located, ok := errors.AsType[yaml.Error](err); ok {
-			return nil, fmt.Errorf("%s:%d: %s", name, located.GetToken().Position.Line, located.GetMessage())
-		}
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-
-	var problems []error
-	note := func(list string, index int, err error) {
-		if err != nil {
-			problems = append(problems, fmt.Errorf("%s:%d: %w", name, lineOfEntry(text, list, index), err))
-		}
-	}
+// ParseAccess reads an access file, which says who may sign in. docs/ACCESS.md is the reference. Each error names its line.
+//
+// A grant that lacks a key is wider than one that has it. So a key with nothing under it is refused, and never taken to be missing.
+func ParseAccess(filename string, text []byte) (*api.Access, error) {
+	r := &reader{lines: map[string]int{}}
 	access := &api.Access{}
-	for _, p := range file.Providers {
-		access.Providers = append(access.Providers, &api.Provider{
-			Name: p.Name, Issuer: p.Issuer, ClientId: p.ClientID, Audience: p.Audience, Scopes: p.Scopes,
-			UserClaim: p.UserClaim, GroupsClaim: p.GroupsClaim, SessionMs: p.Session.Milliseconds(), Ca: p.CA,
+	if documents := r.parse(text); len(documents) > 1 {
+		r.problems = append(r.problems, problem{1, "the file must be one YAML document: remove the line with ---"})
+	} else if len(documents) == 1 {
+		documents[0].fields(fields{
+			"providers": unlessEmpty(sections(&access.Providers, providerFields)),
+			"grants":    unlessEmpty(sections(&access.Grants, grantFields)),
 		})
 	}
-	for i, g := range file.Grants {
-		role, _ := fleet.ParseRole(g.Role) // CheckGrant reports a wrong one.
-		grant := &api.RoleGrant{Provider: g.Provider, Users: g.Users, Groups: g.Groups, Claims: g.Claims, Role: role}
-		if g.Services != nil {
-			if grant.Services = *g.Services; len(grant.Services) == 0 {
-				note("grants", i, errors.New("services is empty: name some, or leave the key out to mean every service"))
-			}
+	if len(r.problems) > 0 {
+		return nil, r.errorIn(filename)
+	}
+
+	note := func(list string, index int, err error) {
+		if err != nil {
+			r.problems = append(r.problems, problem{r.lines[fmt.Sprintf("%s[%d]", list, index)], err.Error()})
 		}
-		access.Grants = append(access.Grants, grant)
 	}
 	fleet.FillAccessDefaults(access)
 	for i := range access.Providers {
@@ -75,17 +37,47 @@ func ParseAccess(name string, text []byte) (*api.Access, error) {
 	for i, grant := range access.Grants {
 		note("grants", i, fleet.CheckGrant(access, grant))
 	}
-	return access, errors.Join(problems...)
+	return access, r.errorIn(filename)
 }
 
-func lineOfEntry(text []byte, list string, index int) int {
-	file, err := parser.ParseBytes(text, 0)
-	if err != nil {
-		return 1
+func providerFields(p *api.Provider) fields {
+	return fields{
+		"name":         text(&p.Name),
+		"issuer":       text(&p.Issuer),
+		"client_id":    text(&p.ClientId),
+		"audience":     text(&p.Audience),
+		"scopes":       func(v value) { p.Scopes = v.texts() },
+		"user_claim":   text(&p.UserClaim),
+		"groups_claim": text(&p.GroupsClaim),
+		"session":      positiveMillis(&p.SessionMs),
+		"ca":           text(&p.Ca),
 	}
-	entry, err := new(yaml.PathBuilder).Root().Child(list).Index(uint(index)).Build().FilterFile(file)
-	if err != nil {
-		return 1
+}
+
+func grantFields(g *api.RoleGrant) fields {
+	return fields{
+		"provider": text(&g.Provider),
+		"users":    func(v value) { g.Users = v.texts() },
+		"groups":   func(v value) { g.Groups = v.texts() },
+		"services": func(v value) { g.Services = v.texts() },
+		"role":     func(v value) { g.Role, _ = fleet.ParseRole(v.text()) }, // CheckGrant reports a wrong one.
+		"claims": func(v value) {
+			if v.isEmpty() {
+				v.complain("is empty: name a claim, or leave it out")
+			}
+			g.Claims = map[string]string{}
+			for claim, entry := range v.entries() {
+				g.Claims[claim] = entry.text()
+			}
+		},
 	}
-	return entry.GetToken().Position.Line
+}
+
+// unlessEmpty is for a list that gives nothing when it is empty.
+func unlessEmpty(read func(value)) func(value) {
+	return func(v value) {
+		if !v.isEmpty() {
+			read(v)
+		}
+	}
 }

@@ -279,7 +279,11 @@ func secretRef(v value) *api.SecretRef {
 	return &api.SecretRef{Name: name, AsFile: asFile != ""}
 }
 
+// selector reads labels. A selector with none matches every host, so it must be written {}, and cannot be left by deleting a line.
 func selector(v value) *api.Selector {
+	if v.isEmpty() && !v.isSection() {
+		v.complain("has nothing under it: name a label, or write {} for every host")
+	}
 	s := &api.Selector{Labels: map[string]*api.Values{}}
 	for label, entry := range v.entries() {
 		s.Labels[label] = &api.Values{AnyOf: entry.texts()}

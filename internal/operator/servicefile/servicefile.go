@@ -14,7 +14,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -58,8 +57,10 @@ func Parse(filename string, text []byte) (*api.Service, error) {
 	}
 	r := &reader{lines: map[string]int{}}
 	s := &api.Service{}
-	if root, ok := r.parse(text); ok {
-		root.fields(serviceFields(s))
+	if documents := r.parse(text); len(documents) == 1 {
+		documents[0].fields(serviceFields(s))
+	} else if len(r.problems) == 0 {
+		r.problems = append(r.problems, problem{1, "the file must describe one service: `fleetwave init` writes one to start from"})
 	}
 	// Check the rules only if every value could be read: an unreadable one would be reported a second time, as missing.
 	if len(r.problems) == 0 {
@@ -75,12 +76,7 @@ func Parse(filename string, text []byte) (*api.Service, error) {
 	if len(r.problems) == 0 {
 		return s, nil
 	}
-	slices.SortStableFunc(r.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
-	var errs []error
-	for _, p := range r.problems {
-		errs = append(errs, fmt.Errorf("%s:%d: %s", filename, p.line, p.message))
-	}
-	return nil, errors.Join(errs...)
+	return nil, r.errorIn(filename)
 }
 
 // ChangedSections returns the top-level keys of the service file under which two services differ.

@@ -1,6 +1,7 @@
 package servicefile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -31,13 +32,14 @@ type reader struct {
 	problems []problem
 }
 
-func (r *reader) parse(text []byte) (root value, ok bool) {
+// parse returns the file's documents, of which there may be none.
+func (r *reader) parse(text []byte) (documents []value) {
 	fail := func(line int, format string, args ...any) {
 		r.problems = append(r.problems, problem{line, fmt.Sprintf(format, args...)})
 	}
 	if !utf8.Valid(text) {
 		fail(1, "this is not a text file")
-		return value{}, false
+		return nil
 	}
 	file, err := parser.ParseBytes(text, 0)
 	if syntax, isSyntax := errors.AsType[yaml.Error](err); isSyntax && syntax.GetToken() != nil {
@@ -48,12 +50,24 @@ func (r *reader) parse(text []byte) (root value, ok bool) {
 		fail(syntax.GetToken().Position.Line, "this is not YAML: %s", why)
 	} else if err != nil {
 		fail(1, "this is not YAML: %v", err)
-	} else if docs := slices.DeleteFunc(file.Docs, func(d *ast.DocumentNode) bool { return d.Body == nil }); len(docs) != 1 {
-		fail(1, "the file must describe one service: `fleetwave init` writes one to start from")
 	} else {
-		return value{reader: r, node: docs[0].Body, line: 1}, true
+		for _, document := range file.Docs {
+			if document.Body != nil {
+				documents = append(documents, value{reader: r, node: document.Body, line: 1})
+			}
+		}
 	}
-	return value{}, false
+	return documents
+}
+
+// errorIn returns the problems in the order of their lines, or nil if there are none.
+func (r *reader) errorIn(filename string) error {
+	slices.SortStableFunc(r.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
+	var errs []error
+	for _, p := range r.problems {
+		errs = append(errs, fmt.Errorf("%s:%d: %s", filename, p.line, p.message))
+	}
+	return errors.Join(errs...)
 }
 
 // keyPath matches a message's first word, and any path in it, such as rollout.compare[1].query.
@@ -138,6 +152,17 @@ func (v value) fields(known fields) {
 func (v value) isList() bool { return v.node != nil && v.node.Type() == ast.SequenceType }
 
 func (v value) isSection() bool { return v.node != nil && v.node.Type() == ast.MappingType }
+
+// isEmpty reports whether a key has no value, or a list or a section with nothing in it.
+func (v value) isEmpty() bool {
+	switch node := v.node.(type) {
+	case *ast.SequenceNode:
+		return len(node.Values) == 0
+	case *ast.MappingNode:
+		return len(node.Values) == 0
+	}
+	return v.node.Type() == ast.NullType
+}
 
 // items returns the elements of a list. A single value counts as a list of one.
 func (v value) items() []value {
