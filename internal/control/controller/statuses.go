@@ -85,7 +85,11 @@ func (all *statuses) refresh(current *state.State, leader *rollout.Leader) (chan
 	}
 
 	var stale []*state.Service
-	gap := max(minStatusGap, statusGapPerHost*time.Duration(leader.Present().GetCardinality()))
+	var present uint64 // Only hosts that exist are counted, so that a relay cannot slow statuses down by making some up.
+	for _, region := range current.Regions() {
+		present += region.Hosts.AndCardinality(leader.Present())
+	}
+	gap := max(minStatusGap, statusGapPerHost*time.Duration(present))
 	for _, svc := range current.Services() {
 		switch s := all.byService[svc.Name()]; {
 		case !leader.MayShow(svc):

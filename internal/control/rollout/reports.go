@@ -25,6 +25,12 @@ const (
 	// maxAggregateEntries is the most facts, the most flows and the most host errors that one aggregate may have.
 	maxAggregateEntries = 1024
 
+	// maxCachedBytes limits the memory that one relay's facts may take once they are cut down to its present hosts. A range of
+	// hosts has a tiny encoding, and what is left of it may not.
+	maxCachedBytes = 48 << 20
+	// containerBytes is about what a set needs for each range of 65,536 numbers that it has a host in, besides their encoding.
+	containerBytes = 96
+
 	// aboutHosts takes the place of a service's name for the facts about hosts themselves, such as their versions.
 	aboutHosts = ""
 )
@@ -50,11 +56,14 @@ type reports struct {
 
 // A relayReport is the latest that one relay has said.
 type relayReport struct {
-	name       string
-	present    *roaring.Bitmap
+	name string
+	// claimed is the hosts that the relay says are present. Those whose numbers are up to numberLimit can exist, and are in present.
+	claimed, present *roaring.Bitmap
+	numberLimit      uint32
+
 	aggregates map[string]*aggregate        // by service
 	traffic    map[string][]*api.TrafficSum // by rollout or canary run
-	// bytes is the encoded size of all the aggregates. An honest relay's fit in one message, because its first summary
+	// bytes is the size of all the aggregates. An honest relay's fit in one message, because its first summary
 	// carries them all.
 	bytes int
 }
@@ -63,13 +72,15 @@ type aggregate struct {
 	facts      map[fact]*factHosts
 	hostErrors map[uint32]string
 	flows      []*api.Flow
-	bytes      int // its encoded size
+	bytes      int // its encoded size, and what decoding adds
 }
 
 // factHosts is the hosts of which one relay says that a fact is true.
 type factHosts struct {
 	encoded []byte
 	hosts   *roaring.Bitmap
+	// How many hosts the set has, and in how many containers.
+	count, containers uint64
 	// present caches the intersection of hosts with presentAtRelay. It is valid while that is the relay's present set.
 	present, presentAtRelay *roaring.Bitmap
 }
@@ -92,16 +103,20 @@ func (r *reports) Summary(relay string, s *api.Summary) error {
 	i, known := slices.BinarySearchFunc(r.relays, relay,
 		func(v *relayReport, name string) int { return cmp.Compare(v.name, name) })
 	if !known {
-		r.relays = slices.Insert(r.relays, i, &relayReport{name: relay, present: roaring.New(), aggregates: map[string]*aggregate{}})
+		r.relays = slices.Insert(r.relays, i, &relayReport{name: relay, claimed: roaring.New(), present: roaring.New(), aggregates: map[string]*aggregate{}})
 	}
 	report := r.relays[i]
 
 	if s.PresentHosts != nil {
-		present, err := fleet.DecodeHosts(s.PresentHosts)
+		claimed, err := fleet.DecodeHosts(s.PresentHosts)
 		if err != nil {
 			return err
 		}
-		report.present = present
+		report.claimed = claimed
+	}
+	if limit := r.known.MemberList().GetHostNumberLimit(); s.PresentHosts != nil || limit != report.numberLimit {
+		report.present, report.numberLimit = report.claimed.Clone(), limit
+		report.present.RemoveRange(uint64(limit)+1, fleet.MaxHostNumber+1)
 		r.presenceChanged()
 	}
 	if s.Traffic != nil {
@@ -125,7 +140,21 @@ func (r *reports) Summary(relay string, s *api.Summary) error {
 		maps.DeleteFunc(r.merged[t.Service], func(f fact, _ *roaring.Bitmap) bool { return parsed.facts[f] != old.facts[f] })
 		r.versions[t.Service]++
 	}
+	if report.mostCachedBytes() > maxCachedBytes {
+		return fmt.Errorf("its sets of hosts would take more than %d bytes", maxCachedBytes)
+	}
 	return nil
+}
+
+// mostCachedBytes is the most memory that hostsWith can come to keep.
+func (r *relayReport) mostCachedBytes() (total uint64) {
+	presentBytes := r.present.GetSizeInBytes()
+	for _, t := range r.aggregates {
+		for _, set := range t.facts {
+			total += min(2*set.count, presentBytes)
+		}
+	}
+	return total
 }
 
 // parseAggregate decodes an aggregate. It reuses the sets of the old one that have not changed, because in a large
@@ -148,7 +177,10 @@ func parseAggregate(t *api.Aggregate, old *aggregate) (*aggregate, error) {
 		if err != nil {
 			return nil, err
 		}
-		parsed.facts[f] = &factHosts{encoded: set.Hosts, hosts: hosts}
+		parsed.facts[f] = &factHosts{encoded: set.Hosts, hosts: hosts, count: hosts.GetCardinality(), containers: hosts.Stats().Containers}
+	}
+	for _, set := range parsed.facts {
+		parsed.bytes += int(set.containers) * containerBytes
 	}
 	return parsed, nil
 }
@@ -209,7 +241,7 @@ func (r *reports) CountHosts(kind api.Fact_Kind) map[string]uint32 {
 	for _, report := range r.relays {
 		for f := range cmp.Or(report.aggregates[aboutHosts], &aggregate{}).facts {
 			if f.kind == kind {
-				counts[f.subject] = uint32(count(r.merge(aboutHosts, f)))
+				counts[fleet.Line(f.subject, fleet.MaxTroubleBytes)] = uint32(count(r.merge(aboutHosts, f)))
 			}
 		}
 	}

@@ -60,3 +60,22 @@ func BenchmarkSummaryAndStep(b *testing.B) {
 		step()
 	}
 }
+
+func TestARelayIsRefusedIfItsFactsWouldTakeFarMoreMemoryThanTheirEncoding(t *testing.T) {
+	log := statetest.New(t, 3, nil)
+	many := &api.MemberList{HostNumberLimit: 1_000_000}
+	log.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true, MemberList: many}}})
+	leader := rollout.NewLeader(log.State, log.Stamp(), rollout.Config{Begin: &api.BeginTerm{}})
+	some, all := roaring.New(), roaring.New()
+	for number := uint32(1); number < many.HostNumberLimit; number += 15 {
+		some.Add(number)
+	}
+	all.AddRange(1, uint64(many.HostNumberLimit))
+	aggregate := &api.Aggregate{Service: service}
+	for i := range 1000 {
+		aggregate.Facts = append(aggregate.Facts, &api.FactSet{Fact: &api.Fact{Subject: fmt.Sprint(i)}, Hosts: fleet.EncodeHosts(all)})
+	}
+	if leader.Summary("relay", &api.Summary{PresentHosts: fleet.EncodeHosts(some), Aggregates: []*api.Aggregate{aggregate}}) == nil {
+		t.Error("130 MB of sets were accepted")
+	}
+}

@@ -9,12 +9,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -101,6 +103,34 @@ func TestStalledCallsCostLittleMemoryAndKeepNobodyOut(t *testing.T) {
 			f.ship("v1")
 		})
 	}
+}
+
+// A range of 16 million host numbers is encoded in 3.6 kB. Every fifteenth of them takes 2 MB.
+func TestAStolenRelayCannotMakeUpMillionsOfHosts(t *testing.T) {
+	f := newTarget(t)
+	f.Halt(f.Of(relay)[0])
+	conn, _ := f.linkToLeader(f.steal(relay))
+	before := f.residentBytes()
+	some, all := roaring.New(), roaring.New()
+	for number := uint32(1); number < fleet.MaxHostNumber; number += 15 {
+		some.Add(number)
+	}
+	all.AddRange(1, fleet.MaxHostNumber)
+	versions := &api.Aggregate{}
+	for i := range 400 {
+		fact := &api.Fact{Kind: api.Fact_KIND_AGENT_VERSION, Subject: fmt.Sprint("made-up-", i)}
+		versions.Facts = append(versions.Facts, &api.FactSet{Fact: fact, Hosts: fleet.EncodeHosts(all)})
+	}
+	lie := &api.Summary{PresentHosts: fleet.EncodeHosts(some), Aggregates: []*api.Aggregate{versions}}
+	if err := conn.Send(&api.ToLeader{Summary: lie}); err != nil {
+		t.Fatal(err)
+	}
+	leader := client.Pinned(f.steal(view), f.leader())
+	f.eventually("the leader to count the hosts by version", func() bool {
+		described, _ := leader.Describe(t.Context(), &api.DescribeRequest{})
+		return strings.Contains(described.String(), "made-up-399")
+	})
+	f.wantLittleGrowthSince(before)
 }
 
 func TestAStolenRelayCannotFillTheLeadersMemory(t *testing.T) {
