@@ -78,7 +78,8 @@ type Command struct {
 	At    *Stamp                 `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	// Who ordered it. Empty for the leader's own decisions.
 	By string `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
-	// A second command with the same `by` and key changes nothing, and gets the first one's answer.
+	// A second command with the same `by` and key changes nothing. It gets the first one's answer if it is a repeat, and is
+	// rejected otherwise.
 	Key     string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Service string `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`
 	// When the leader decided on the command or received the order. It may then have waited for permits to run out.
@@ -2327,6 +2328,8 @@ type ServiceRecord struct {
 	FrozenBecause string `protobuf:"bytes,5,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
 	// Oldest first. Only the last can be running.
 	Rollouts []*Rollout `protobuf:"bytes,6,rep,name=rollouts,proto3" json:"rollouts,omitempty"`
+	// The newest rollout's policy with the logins of its comparisons, if it has any. Rollouts are shown to many, so theirs are hidden.
+	PolicyWithLogins *Policy `protobuf:"bytes,18,opt,name=policy_with_logins,json=policyWithLogins,proto3" json:"policy_with_logins,omitempty"`
 	// The hosts of the running rollout's early waves.
 	WaveHosts []byte   `protobuf:"bytes,7,opt,name=wave_hosts,json=waveHosts,proto3" json:"wave_hosts,omitempty"`
 	Withdrawn []string `protobuf:"bytes,9,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
@@ -2449,6 +2452,13 @@ func (x *ServiceRecord) GetFrozenBecause() string {
 func (x *ServiceRecord) GetRollouts() []*Rollout {
 	if x != nil {
 		return x.Rollouts
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetPolicyWithLogins() *Policy {
+	if x != nil {
+		return x.PolicyWithLogins
 	}
 	return nil
 }
@@ -3330,6 +3340,9 @@ type OrderReceipt struct {
 	Rollout       string                 `protobuf:"bytes,3,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	RejectionKind uint32                 `protobuf:"varint,4,opt,name=rejection_kind,json=rejectionKind,proto3" json:"rejection_kind,omitempty"`
 	Rejection     string                 `protobuf:"bytes,5,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// What the order was, in a few words and as a digest of what it asked for.
+	Order         string `protobuf:"bytes,6,opt,name=order,proto3" json:"order,omitempty"`
+	Digest        []byte `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3397,6 +3410,20 @@ func (x *OrderReceipt) GetRejection() string {
 		return x.Rejection
 	}
 	return ""
+}
+
+func (x *OrderReceipt) GetOrder() string {
+	if x != nil {
+		return x.Order
+	}
+	return ""
+}
+
+func (x *OrderReceipt) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 type StartCanaryRound_Side struct {
@@ -3819,8 +3846,7 @@ const file_log_proto_rawDesc = "" +
 	"\asecrets\x18Z \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\x12,\n" +
 	"\x06access\x18\x0e \x01(\v2\x14.fleetwave.v1.AccessR\x06access\x12,\n" +
 	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\x12'\n" +
-	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\"\xbc\n" +
-	"\n" +
+	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\"\x80\v\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -3829,7 +3855,8 @@ const file_log_proto_rawDesc = "" +
 	"endedIndex\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12%\n" +
 	"\x0efrozen_because\x18\x05 \x01(\tR\rfrozenBecause\x121\n" +
-	"\brollouts\x18\x06 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\x12\x1d\n" +
+	"\brollouts\x18\x06 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\x12B\n" +
+	"\x12policy_with_logins\x18\x12 \x01(\v2\x14.fleetwave.v1.PolicyR\x10policyWithLogins\x12\x1d\n" +
 	"\n" +
 	"wave_hosts\x18\a \x01(\fR\twaveHosts\x12\x1c\n" +
 	"\twithdrawn\x18\t \x03(\tR\twithdrawn\x12+\n" +
@@ -3923,13 +3950,15 @@ const file_log_proto_rawDesc = "" +
 	"\x05stage\x18\v \x01(\rR\x05stage\x12\x1c\n" +
 	"\tconvicted\x18d \x01(\tR\tconvicted\x12\x1b\n" +
 	"\tproved_by\x18e \x03(\tR\bprovedBy\x12\x1d\n" +
-	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\x8f\x01\n" +
+	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xbd\x01\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\arollout\x18\x03 \x01(\tR\arollout\x12%\n" +
 	"\x0erejection_kind\x18\x04 \x01(\rR\rrejectionKind\x12\x1c\n" +
-	"\trejection\x18\x05 \x01(\tR\trejectionB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\trejection\x18\x05 \x01(\tR\trejection\x12\x14\n" +
+	"\x05order\x18\x06 \x01(\tR\x05order\x12\x16\n" +
+	"\x06digest\x18\a \x01(\fR\x06digestB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -4016,13 +4045,14 @@ var file_log_proto_goTypes = []any{
 	(*Access)(nil),                  // 67: fleetwave.v1.Access
 	(*Goal)(nil),                    // 68: fleetwave.v1.Goal
 	(*Rollout)(nil),                 // 69: fleetwave.v1.Rollout
-	(*Build)(nil),                   // 70: fleetwave.v1.Build
-	(*Commit)(nil),                  // 71: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 72: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 73: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 74: fleetwave.v1.Proposal
-	(*Release)(nil),                 // 75: fleetwave.v1.Release
-	(CanaryRun_Result)(0),           // 76: fleetwave.v1.CanaryRun.Result
+	(*Policy)(nil),                  // 70: fleetwave.v1.Policy
+	(*Build)(nil),                   // 71: fleetwave.v1.Build
+	(*Commit)(nil),                  // 72: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 73: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 74: fleetwave.v1.Incident
+	(*Proposal)(nil),                // 75: fleetwave.v1.Proposal
+	(*Release)(nil),                 // 76: fleetwave.v1.Release
+	(CanaryRun_Result)(0),           // 77: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
 	35,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -4103,39 +4133,40 @@ var file_log_proto_depIdxs = []int32{
 	44,  // 75: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
 	68,  // 76: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
 	69,  // 77: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	70,  // 78: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	28,  // 79: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	71,  // 80: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	7,   // 81: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	27,  // 82: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	17,  // 83: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	26,  // 84: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	16,  // 85: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	72,  // 86: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	15,  // 87: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	73,  // 88: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	25,  // 89: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	22,  // 90: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	20,  // 91: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	74,  // 92: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	34,  // 93: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	74,  // 94: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	75,  // 95: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	23,  // 96: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	75,  // 97: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	35,  // 98: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	72,  // 99: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	73,  // 100: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	63,  // 101: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	35,  // 102: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	76,  // 103: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	72,  // 104: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	75,  // 105: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	106, // [106:106] is the sub-list for method output_type
-	106, // [106:106] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	70,  // 78: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	71,  // 79: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	28,  // 80: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	72,  // 81: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	7,   // 82: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	27,  // 83: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	17,  // 84: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	26,  // 85: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	16,  // 86: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	73,  // 87: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	15,  // 88: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	74,  // 89: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	25,  // 90: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	22,  // 91: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	20,  // 92: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	75,  // 93: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	34,  // 94: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	75,  // 95: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	76,  // 96: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	23,  // 97: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	76,  // 98: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	35,  // 99: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	73,  // 100: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	74,  // 101: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	63,  // 102: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	35,  // 103: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	77,  // 104: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	73,  // 105: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	76,  // 106: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	107, // [107:107] is the sub-list for method output_type
+	107, // [107:107] is the sub-list for method input_type
+	107, // [107:107] is the sub-list for extension type_name
+	107, // [107:107] is the sub-list for extension extendee
+	0,   // [0:107] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func askPrometheus(ctx context.Context, q *rollout.Analysis) rollout.Finding {
@@ -51,7 +52,7 @@ func query(ctx context.Context, q *rollout.Analysis, of rollout.Cohort) (float64
 	}
 	answer, _, _, err := v1.NewAPI(client).Query(ctx, fillIn(q, of), asOf)
 	if err != nil {
-		return 0, fmt.Errorf("asking Prometheus: %w", err)
+		return 0, fmt.Errorf("asking Prometheus: %w", fleet.WithoutURL(err))
 	}
 
 	var value model.SampleValue

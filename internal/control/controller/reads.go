@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"context"
-	"regexp"
 	"slices"
 	"time"
 
@@ -69,23 +68,12 @@ func servicesNamed(ctx context.Context, t *term, name string) ([]*state.Service,
 	return []*state.Service{svc}, nil
 }
 
-// loginInURL matches the user and the password in an HTTP or FTP address. The user is often a token.
-var loginInURL = regexp.MustCompile(`(?i)^((?:http|ftp)s?://)[^/]*@`)
-
 // visibleSpec returns a service's file as the caller may see it. Only admins and builders see the logins in its addresses.
 func visibleSpec(ctx context.Context, spec *api.Service) *api.Service {
 	if slices.Contains(trusted, caller(ctx).GetRole()) {
 		return spec
 	}
-	spec = proto.CloneOf(spec)
-	hideLogin := func(address *string) { *address = loginInURL.ReplaceAllString(*address, "$1***@") }
-	if spec.GetSource() != nil {
-		hideLogin(&spec.Source.Repository)
-	}
-	for i := range spec.GetNotify() {
-		hideLogin(&spec.Notify[i])
-	}
-	return spec
+	return fleet.SpecWithoutLogins(spec)
 }
 
 func describeService(ctx context.Context, t *term, svc *state.Service) *api.GetServiceResponse {

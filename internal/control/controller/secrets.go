@@ -2,8 +2,12 @@ package controller
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
 	"fmt"
 	"slices"
 	"unicode/utf8"
@@ -23,7 +27,7 @@ func (c control) SetSecret(ctx context.Context, req *api.SetSecretRequest) (*api
 			fmt.Errorf("a secret's value must have between 1 and %d bytes", fleet.MaxSecretBytes))
 	}
 	secret := &api.Secret{
-		Service: req.Service, Name: req.Name, Id: rand.Text(), Binary: !utf8.Valid(req.Value) || bytes.ContainsRune(req.Value, 0),
+		Service: req.Service, Name: req.Name, Id: c.secretID(ctx, req), Binary: !utf8.Valid(req.Value) || bytes.ContainsRune(req.Value, 0),
 	}
 	c.Identity.Authority().EncryptSecret(secret, req.Value)
 	cmd := &api.Command{Key: req.Key, RollOut: req.RollOut, Kind: &api.Command_SetSecret{SetSecret: secret}}
@@ -35,6 +39,14 @@ func (c control) SetSecret(ctx context.Context, req *api.SetSecretRequest) (*api
 		}
 		return answer, 0, nil
 	})
+}
+
+// secretID names a new version of a secret. An order that is repeated gets the same id only if it has the same value, so the
+// state can tell a repeat from another order without being able to read either.
+func (c control) secretID(ctx context.Context, req *api.SetSecretRequest) string {
+	mac := hmac.New(sha256.New, c.Identity.Authority().Secret())
+	fmt.Fprintf(mac, "secret %q %q %q %q %q", caller(ctx).GetName(), cmp.Or(req.Key, rand.Text()), req.Service, req.Name, req.Value)
+	return base32.StdEncoding.EncodeToString(mac.Sum(nil))[:26]
 }
 
 func (control) DeleteSecret(ctx context.Context, req *api.DeleteSecretRequest) (*api.Done, error) {

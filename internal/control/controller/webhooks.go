@@ -15,6 +15,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -135,7 +136,7 @@ func (t *term) post(notice *api.Notice, body []byte) error {
 	request.Header.Set("Webhook-Signature", signatures)
 	response, err := webhookClient.Do(request)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", request.URL.Host, fleet.WithoutURL(err))
 	}
 	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {

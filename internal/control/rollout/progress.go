@@ -53,9 +53,9 @@ type progress struct {
 	refused *api.Command
 }
 
-func newProgress(t *term, r *api.Rollout) *progress {
+func newProgress(t *term, svc *state.Service, r *api.Rollout) *progress {
 	return &progress{
-		bake: newBake(t, r.Service, r.Release, r.Policy), Rollout: r, tried: roaring.New(), evidence: newEvidence(),
+		bake: newBake(t, r.Service, r.Release, cmp.Or(svc.PolicyWithLogins, r.Policy)), Rollout: r, tried: roaring.New(), evidence: newEvidence(),
 		firstHost: firstHost{startedAt: map[uint32]time.Duration{}},
 	}
 }

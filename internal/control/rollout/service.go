@@ -229,7 +229,7 @@ func (s *service) decide(svc *state.Service) (d decision) {
 func (s *service) observeRollout(svc *state.Service) {
 	r := svc.Running()
 	if s.progress == nil || s.progress.Id != r.Id {
-		s.progress = newProgress(s.term, r)
+		s.progress = newProgress(s.term, svc, r)
 		s.train.arrivedSeq = 0
 	}
 	wasFetched := s.progress.fetched

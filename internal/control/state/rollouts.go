@@ -191,10 +191,26 @@ func (s *State) newRollout(svc *Service, stage int, by string, release *api.Rele
 // accept starts a rollout in the first stage, which carries these changes to the settings.
 func (svc *Service) accept(r *api.Rollout, changes []*api.SettingsChange) {
 	r.SettingsRevision, r.SettingsWithheld = svc.SettingsRevision, len(fleet.ChangedSettings(svc.next, svc.Spec.Run)) > 0
-	svc.Rollouts, svc.Next, svc.LastSequence = append(svc.Rollouts, r), nil, r.Release.Sequence
+	svc.addRollout(r)
+	svc.Next, svc.LastSequence = nil, r.Release.Sequence
 	for _, change := range changes {
 		change.Rollout, change.Sequence = r.Id, r.Release.Sequence
 	}
+}
+
+func (svc *Service) addRollout(r *api.Rollout) {
+	svc.Rollouts, svc.PolicyWithLogins = append(svc.Rollouts, r), nil
+	svc.hideLogins(r)
+}
+
+// hideLogins takes the logins out of a rollout's record, which viewers, relays and webhooks see. The leader needs them only
+// while the rollout runs.
+func (svc *Service) hideLogins(r *api.Rollout) {
+	hidden := fleet.PolicyWithoutLogins(r.Policy)
+	if hidden != r.Policy && r == svc.Latest() {
+		svc.PolicyWithLogins = r.Policy
+	}
+	r.Policy = hidden
 }
 
 // running returns the running rollout, or an error if that does not have this id.

@@ -37,6 +37,9 @@ type Service struct {
 
 func newService(record *api.ServiceRecord) *Service {
 	svc := &Service{ServiceRecord: record}
+	for _, r := range record.Rollouts {
+		svc.hideLogins(r) // Version 0.1.0 did not.
+	}
 	svc.forgetMembers()
 	svc.setCanaryRuns(record.CanaryRuns)
 	svc.indexBars()

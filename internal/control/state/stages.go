@@ -284,7 +284,7 @@ func (s *State) enterStage(svc *Service, enter *api.EnterStage) (*api.Rollout, e
 	}
 	r.ApprovedBy = w.ApprovedBy
 	r.ChosenBecause = "it succeeded in stage " + svc.Spec.Stages[stage-1].Name + suffix(", and was approved by ", w.ApprovedBy)
-	svc.Rollouts = append(svc.Rollouts, r)
+	svc.addRollout(r)
 	return r, nil
 }
 

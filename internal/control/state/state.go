@@ -36,7 +36,6 @@ const (
 	// format is the version of the snapshot's layout.
 	format = 2
 
-	keptReceipts     = 10_000
 	keptAuditRecords = 10_000
 	// maxSentenceBytes limits the text of a receipt or an audit record, since both quote what an operator sent.
 	maxSentenceBytes = 2000
@@ -57,8 +56,6 @@ type State struct {
 	services map[string]*Service
 	receipts map[receiptKey]*api.OrderReceipt
 }
-
-type receiptKey struct{ by, key string }
 
 // A Result is the answer to a command.
 type Result struct {
@@ -142,8 +139,9 @@ func (s *State) Apply(index uint64, cmd *api.Command) Result {
 	}
 	s.data.DecidedIndex = index
 	s.data.Serial++
+	receipt := newReceipt(cmd)
 	result := s.carryOut(cmd)
-	s.keepReceipt(cmd, result)
+	s.keepReceipt(receipt, result)
 	return result
 }
 
@@ -340,38 +338,6 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 		}
 		svc.Goal = nil
 		s.refresh(svc)
-	}
-}
-
-// Answered returns the stored result if an order with the same author and key has been applied before.
-func (s *State) Answered(cmd *api.Command) (Result, bool) {
-	r, ok := s.receipts[receiptKey{cmd.By, cmd.Key}]
-	switch {
-	case !ok:
-		return Result{}, false
-	case r.Rejection != "":
-		err := reject(RejectionKind(r.RejectionKind), "%s (this key's first answer: a new try needs a new key)", r.Rejection)
-		return Result{Err: err}, true
-	}
-	return Result{Rollout: r.Rollout}, true
-}
-
-// keepReceipt stores an order's result under its key. Rejections are stored too, so that a delayed copy of a rejected
-// order cannot succeed.
-func (s *State) keepReceipt(cmd *api.Command, result Result) {
-	if cmd.Key == "" {
-		return
-	}
-	r := &api.OrderReceipt{By: cmd.By, Key: cmd.Key, Rollout: result.Rollout}
-	if rejection, ok := result.Err.(*Rejection); ok {
-		r.RejectionKind, r.Rejection = uint32(rejection.Kind), rejection.Message
-	}
-	s.receipts[receiptKey{r.By, r.Key}] = r
-	s.data.Receipts = append(s.data.Receipts, r)
-	if len(s.data.Receipts) > keptReceipts {
-		oldest := s.data.Receipts[0]
-		delete(s.receipts, receiptKey{oldest.By, oldest.Key})
-		s.data.Receipts = s.data.Receipts[1:]
 	}
 }
 

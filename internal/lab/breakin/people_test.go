@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"fmt"
+	"io"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
@@ -130,6 +133,38 @@ func TestOnlyAdminsAndBuildersReadTheLoginsInAServiceFile(t *testing.T) {
 			if strings.Contains(answer, "hunter2") != (role == "admin") || !strings.Contains(answer, "127.0.0.1:1/vault.git") {
 				t.Errorf("a %s reads %s", role, answer)
 			}
+		}
+	}
+}
+
+func TestTheLoginOfAComparisonReachesOnlyItsPrometheus(t *testing.T) {
+	f := newTarget(t)
+	hooks := make(chan string, 100)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); r.URL.Path == "/hook" {
+			hooks <- string(body)
+		} else if _, password, _ := r.BasicAuth(); password == "hunter2" {
+			fmt.Fprint(w, `{"status": "success", "data": {"resultType": "scalar", "result": [1, "0"]}}`)
+		}
+	}))
+	defer server.Close()
+	errors := &api.Comparison{Name: "errors", Prometheus: strings.Replace(server.URL, "//", "//me:hunter2@", 1), Query: `e{b="$build"}`, Max: new(1.0)}
+	must(f.admin.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: &api.Service{
+		Name: service, Run: &api.Run{Command: []string{"./run"}, User: devtest.Me(t)}, Notify: []string{server.URL + "/hook"},
+		Policy: &api.Policy{BakeMs: 1000, Comparisons: []*api.Comparison{errors}},
+	}}))(t)
+	f.ship("v1") // It succeeds only if the login is used.
+
+	viewer := client.New(f.steal(view))
+	f.Halt(f.Of(relay)[0])
+	_, toRelay := f.linkToLeader(f.steal(relay))
+	for _, shown := range []string{
+		must(viewer.GetService(t.Context(), &api.GetServiceRequest{Service: service}))(t).String(),
+		must(viewer.ListRollouts(t.Context(), &api.ListRolloutsRequest{Service: service}))(t).String(),
+		toRelay.String(), <-hooks,
+	} {
+		if strings.Contains(shown, "hunter2") {
+			t.Errorf("the password is in %s", shown)
 		}
 	}
 }

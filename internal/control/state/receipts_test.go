@@ -1,0 +1,63 @@
+package state_test
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/fleetwave/fleetwave/api"
+	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+)
+
+// keyedOrder parses a command in protobuf's text format, and gives it the key that all these tests share.
+func keyedOrder(t *testing.T, text string) *api.Command {
+	cmd := &api.Command{}
+	if err := prototext.Unmarshal([]byte(`by: "ann" key: "k" `+text), cmd); err != nil {
+		t.Fatal(err)
+	}
+	return cmd
+}
+
+func TestAKeyIsRefusedForADifferentOrder(t *testing.T) {
+	for first, second := range map[string]string{
+		`freeze {}`:                                   `thaw {}`,
+		`start_rollout {commit: "c1"}`:                `start_rollout {commit: "c2"}`,
+		`start_rollout {}`:                            `rollback {}`,
+		`rollback {stage: "test"}`:                    `rollback {stage: "prod"}`,
+		`steer {action: ACTION_PAUSE}`:                `steer {action: ACTION_RESUME}`,
+		`steer {action: ACTION_ABORT rollout: "r1"}`:  `steer {action: ACTION_ABORT rollout: "r2"}`,
+		`publish {commit: "c1" build: "b"}`:           `publish {commit: "c2" build: "b"}`,
+		`publish {commit: "c1" failure: "no disk"}`:   `publish {commit: "c1" build: "b"}`,
+		`apply_service {name: "a"}`:                   `apply_service {name: "a" run {command: "x"}}`,
+		`set_secret {service: "a" name: "x"}`:         `set_secret {service: "a" name: "y"}`,
+		`set_secret {service: "a" name: "x" id: "1"}`: `set_secret {service: "a" name: "x" id: "2"}`,
+		`change_node {name: "h1"}`:                    `change_node {name: "h2"}`,
+		`create_token {role: ROLE_ADMIN}`:             `create_token {role: ROLE_HOST}`,
+	} {
+		l := New(t, 3, nil)
+		l.Do(keyedOrder(t, first))
+		rejected(l, keyedOrder(t, second), "belongs to a different order")
+	}
+}
+
+func TestAKeyIsRefusedForAnotherService(t *testing.T) {
+	l := New(t, 3, nil)
+	l.Must(keyedOrder(t, `freeze {reason: "r"}`))
+	if result := l.Apply(l.Index()+1, keyedOrder(t, `service: "other" freeze {reason: "r"}`)); result.Err == nil {
+		t.Error("the order was reported as done")
+	}
+}
+
+func TestARepeatMayDifferInWhatItBuiltAndWhy(t *testing.T) {
+	l := New(t, 3, nil)
+	ship := func(word string) string {
+		return l.Must(keyedOrder(t, `start_rollout {build: "`+l.Publish(word)+`"}`)).Rollout
+	}
+	if first, again := ship("v1"), ship("v1, built again"); first != again {
+		t.Errorf("the repeat started rollout %s beside %s", again, first)
+	}
+
+	l = New(t, 3, nil)
+	l.Must(keyedOrder(t, `freeze {reason: "at noon"}`))
+	l.Must(keyedOrder(t, `freeze {reason: "at one"}`))
+}

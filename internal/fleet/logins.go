@@ -1,0 +1,54 @@
+package fleet
+
+import (
+	"errors"
+	"net/url"
+	"regexp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// loginInURL matches the user and the password in an HTTP or FTP address. The user is often a token, and a password may have
+// a slash that nobody escaped.
+var loginInURL = regexp.MustCompile(`(?is)^(\s*(?:http|ftp)s?://)(?:[^/]*[:@].*|[^/]*)@`)
+
+func hideLogin(address string) string { return loginInURL.ReplaceAllString(address, "$1***@") }
+
+// SpecWithoutLogins returns a copy of a service's file in which the login of every address is hidden.
+func SpecWithoutLogins(spec *api.Service) *api.Service {
+	spec = proto.CloneOf(spec)
+	if spec.GetSource() != nil {
+		spec.Source.Repository = hideLogin(spec.Source.Repository)
+	}
+	for i, address := range spec.GetNotify() {
+		spec.Notify[i] = hideLogin(address)
+	}
+	if spec.GetPolicy() != nil {
+		spec.Policy = PolicyWithoutLogins(spec.Policy)
+	}
+	return spec
+}
+
+// PolicyWithoutLogins hides the logins of a policy's comparisons, in a copy. If there are none, it returns the policy itself.
+func PolicyWithoutLogins(policy *api.Policy) *api.Policy {
+	hasLogin := func(c *api.Comparison) bool { return hideLogin(c.Prometheus) != c.Prometheus }
+	if !slices.ContainsFunc(policy.GetComparisons(), hasLogin) {
+		return policy
+	}
+	policy = proto.CloneOf(policy)
+	for _, c := range policy.Comparisons {
+		c.Prometheus = hideLogin(c.Prometheus)
+	}
+	return policy
+}
+
+// WithoutURL returns why an HTTP request has failed. Go's own error quotes the address, with its user and its path.
+func WithoutURL(err error) error {
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		return failed.Err
+	}
+	return err
+}
