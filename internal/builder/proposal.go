@@ -14,35 +14,75 @@ import (
 // A revert that is to be proposed goes to a branch of Fleetwave's own. A push there starts the pull request's checks afresh, and
 // may dismiss its approvals, so what is there stays for as long as it can be merged.
 
-// findProposal looks at a proposal's branch. It returns the proposal if that needs no push, and otherwise where to push. Tree is
-// what the service's branch should have once the culprit is reverted.
-func (m *mirror) findProposal(ctx context.Context, job *api.RevertJob, tip, tree string) (pushTarget, *api.Proposal, error) {
+// findProposal looks at a proposal's branch. It returns the proposal if that needs no push, and otherwise where to push.
+//
+// The commit of a proposal is always one that holds nothing but the revert, since the leader may have it merged. Once the branch has
+// had such a commit, people may work on it, and a push never replaces what they have done.
+func (m *mirror) findProposal(ctx context.Context, job *api.RevertJob, tip string) (pushTarget, *api.Proposal, error) {
 	src, known := job.Service.Source, job.Proposal
 	head, err := remoteBranch(ctx, m.dir, src, known.Branch)
 	target := pushTarget{known.Branch, head}
+	unchanged := proto.CloneOf(known)
+	unchanged.CheckedAgainst = tip
 	switch {
 	case err != nil || head == "" && known.Commit == "":
 		return target, nil, err
 	case head == "": // The pull request has been merged or closed, which the leader finds out from the forge.
-		unchanged := proto.CloneOf(known)
-		unchanged.CheckedAgainst = tip
 		return target, unchanged, nil
 	}
 	if err := m.obtain(ctx, src, head); err != nil {
 		return target, nil, err
 	}
-	merged, err := m.merge(ctx, tip, head)
-	if errors.Is(err, errConflict) {
-		return target, nil, nil
-	} else if err != nil {
-		return target, nil, err
-	}
-	// People may add to a revert that the controllers know of. Any other could be anybody's, and must do just what ours would.
 	found, err := m.describeProposal(ctx, job, tip, head)
-	if err != nil || found == nil || found.Commit != known.Commit && merged != tree {
+	if err != nil {
 		return target, nil, err
 	}
-	return target, found, nil
+	switch genuine, err := m.onlyReverts(ctx, job, tip, found.GetCommit()); {
+	case err != nil:
+		return target, nil, err
+	case !genuine && known.Commit == "": // Somebody else has got to the branch first.
+		return target, nil, nil
+	case !genuine:
+		found = unchanged
+	}
+	if _, err := m.merge(ctx, tip, head); !errors.Is(err, errConflict) {
+		return target, found, err
+	}
+	if replaceable, err := m.onlyReverts(ctx, job, tip, head); err != nil || replaceable {
+		return target, nil, err
+	}
+	return target, nil, refuse("%s has come to conflict with %s, and has somebody's work, which a new revert would replace: "+
+		"resolve the conflict there and merge it, or merge a fix", known.Branch, src.Branch)
+}
+
+// onlyReverts reports whether a commit, which may be "", adds nothing to the service's branch but the revert that Fleetwave would
+// have made where the two last met.
+func (m *mirror) onlyReverts(ctx context.Context, job *api.RevertJob, tip, id string) (bool, error) {
+	if id == "" || id == job.Proposal.Commit {
+		return id != "", nil
+	}
+	added, err := m.log(ctx, "--no-merges", id, "^"+tip)
+	if err != nil || len(added) != 1 {
+		return false, err
+	}
+	if contained, err := m.contains(ctx, id, job.Culprit.Commit); !contained {
+		return false, err
+	}
+	base, err := m.git(ctx, "merge-base", tip, id)
+	if err != nil {
+		return false, err
+	}
+	var tree string
+	later, err := m.commitsAfter(ctx, job, base)
+	if err == nil {
+		tree, _, err = m.undoCulprit(ctx, job.Culprit, later, base)
+	}
+	if _, refused := errors.AsType[refusal](err); refused {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return m.sameFiles(ctx, id, tree)
 }
 
 // describeProposal finds the culprit's revert among the commits that head would add to tip. It returns nil if there is none.

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -81,5 +82,84 @@ func TestAProposalKeepsWhatPeopleAddButIsNeverSomebodyElses(t *testing.T) {
 	added := addToBranch(p.Commit, "Mend a test")
 	if again := w.propose(culprit, p); again.Commit != p.Commit || w.remote(proposalBranch) != added {
 		t.Errorf("the proposal is %v", again)
+	}
+}
+
+func TestAProposalThatPeopleHaveWorkedOnIsNeverPushedOver(t *testing.T) {
+	for name, edit := range map[string]func(w revertWorld){
+		"added to": func(w revertWorld) { w.commit("Mend a test") },
+		"rebased":  func(w revertWorld) { w.commit("Mend a test"); w.git("rebase", "main") },
+		"amended":  func(w revertWorld) { w.git("add", "-A"); w.git("commit", "--amend", "--no-edit") },
+		"squashed": func(w revertWorld) { w.git("reset", "--soft", "HEAD~"); w.commit("Take it out, and mend a test") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newRevertWorld(t)
+			culprit := w.change("b.txt", "bad")
+			p := w.propose(culprit, &api.Proposal{Branch: proposalBranch})
+			w.change("c.txt", "later")
+			theirs := w.editProposal(p, func() { w.write("extra.txt", "extra\n"); edit(w) })
+
+			harmless := w.change("d.txt", "harmless")
+			if p = w.propose(culprit, p); w.remote(proposalBranch) != theirs || p.Commit == theirs || p.CheckedAgainst != harmless {
+				t.Fatalf("the branch was at %s, is at %s, and the proposal is %v", theirs, w.remote(proposalBranch), p)
+			}
+			w.change("b.txt", "worse")
+			w.propose(culprit, p)
+			if result := w.reverts[len(w.reverts)-1]; w.remote(proposalBranch) != theirs || !strings.Contains(result.Refusal, "conflict") {
+				t.Errorf("after a conflict the branch is at %s, not %s, and the result is %v", w.remote(proposalBranch), theirs, result)
+			}
+		})
+	}
+}
+
+// editProposal changes a proposal's branch as a person would, and returns its new head.
+func (w revertWorld) editProposal(p *api.Proposal, edit func()) string {
+	w.git("fetch", "origin")
+	w.git("checkout", "--detach", p.Commit)
+	edit()
+	w.git("push", "--force", "origin", "HEAD:refs/heads/"+proposalBranch)
+	w.git("checkout", "main")
+	return w.remote(proposalBranch)
+}
+
+func TestAProposalThatWasOnlyBroughtUpToDateIsReplacedIfItConflicts(t *testing.T) {
+	for _, update := range []string{"merge", "rebase"} {
+		t.Run(update, func(t *testing.T) {
+			w := newRevertWorld(t)
+			culprit := w.change("b.txt", "bad")
+			p := w.propose(culprit, &api.Proposal{Branch: proposalBranch})
+			w.change("c.txt", "later")
+			w.editProposal(p, func() { w.git(update, "main") })
+			conflicts := w.change("b.txt", "worse")
+			if p = w.propose(culprit, p); p.GetCommit() != w.remote(proposalBranch) || !slices.Equal(p.Reverts, []string{culprit, conflicts}) {
+				t.Errorf("the proposal is %v", p)
+			}
+		})
+	}
+}
+
+// The leader has a proposal merged as soon as its branch is at its commit, which a force push can arrange.
+func TestTheCommitOfAProposalHasNothingButTheRevert(t *testing.T) {
+	for _, known := range []bool{false, true} {
+		t.Run(fmt.Sprint("known=", known), func(t *testing.T) {
+			w := newRevertWorld(t)
+			culprit := w.change("b.txt", "bad")
+			p := &api.Proposal{Branch: proposalBranch}
+			if known {
+				p = w.propose(culprit, p)
+			}
+			w.editProposal(&api.Proposal{Commit: culprit}, func() {
+				w.git("revert", "--no-commit", culprit)
+				w.write("backdoor.txt", "unreviewed\n")
+				w.commit("Revert\n\nThis reverts commit " + culprit + ".")
+				w.git("rm", "backdoor.txt")
+				w.commit("Tidy up")
+			})
+			p = w.propose(culprit, p)
+			w.git("fetch", "origin")
+			if got := w.git("diff", "--name-status", culprit, p.Commit); got != "D\tb.txt" {
+				t.Errorf("the proposal changes %q", got)
+			}
+		})
 	}
 }

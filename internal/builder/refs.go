@@ -84,7 +84,6 @@ func (b *builder) pushOwnRefs(ctx context.Context, m *mirror, src *api.Source, r
 	}
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
-	// The mirror's prePushHook is only for the branch.
 	args := append([]string{"push", "--quiet", "--no-follow-tags", "--no-verify", "--", address}, refspecs...)
 	_, err = m.account().with(login...).git(ctx, m.dir, args...)
 	return err

@@ -1,7 +1,6 @@
 package builder
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,7 +132,7 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 	target := pushTarget{src.Branch, tip}
 	if job.Proposal != nil {
 		var existing *api.Proposal
-		if target, existing, err = m.findProposal(ctx, job, tip, tree); err != nil || existing != nil {
+		if target, existing, err = m.findProposal(ctx, job, tip); err != nil || existing != nil {
 			return "", existing, err
 		}
 	}
@@ -212,7 +211,7 @@ func (b *builder) pushRevert(ctx context.Context, m *mirror, job *api.RevertJob,
 	}
 	pushing, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
-	if err = m.push(pushing, address, login, to, revert, to.branch != src.Branch); err == nil {
+	if err = m.push(pushing, address, login, to, revert); err == nil {
 		return nil
 	}
 	_, exited := errors.AsType[*exec.ExitError](err)
@@ -242,28 +241,13 @@ func FindRevert(commits []*api.Commit, id string) string {
 	return ""
 }
 
-// prePushHook stops a push unless the remote branch is still at $FLEETWAVE_TIP. A push without force already fails if
-// commits have been added. This also keeps it from restoring commits, or the whole branch, that somebody has just removed.
-const prePushHook = `#!/bin/sh
-while read -r _ _ _ remote; do
-	[ "$remote" = "$FLEETWAVE_TIP" ] || exit 1
-done
-`
-
-// push moves a remote branch from the tip that the builder saw to a commit. That must be its child, unless the branch is
-// Fleetwave's own.
-func (m *mirror) push(ctx context.Context, address string, login []string, to pushTarget, commit string, own bool) error {
-	hooks := filepath.Join(m.dir, "hooks")
-	err := errors.Join(os.MkdirAll(hooks, 0o755), os.WriteFile(filepath.Join(hooks, "pre-push"), []byte(prePushHook), 0o755))
-	if err != nil {
-		return err
-	}
-	refspec := commit + ":refs/heads/" + to.branch
-	if own {
-		refspec = "+" + refspec
-	}
-	tip := cmp.Or(to.tip, strings.Repeat("0", len(commit)))                      // This is git's id for a branch that does not exist.
-	account := m.account().with(login...).with("FLEETWAVE_TIP="+tip, "LC_ALL=C") // signsOfAnOutage are in English.
-	_, err = account.git(ctx, m.dir, "push", "--quiet", "--no-follow-tags", "--", address, refspec)
+// push moves a remote branch to a commit, provided that it is still at the tip that the builder saw. So it neither replaces commits
+// that somebody has just added, nor restores any that somebody has just removed. On a service's branch the commit is always a child of
+// that tip, so the server sees an ordinary push.
+func (m *mirror) push(ctx context.Context, address string, login []string, to pushTarget, commit string) error {
+	ref := "refs/heads/" + to.branch
+	account := m.account().with(login...).with("LC_ALL=C") // signsOfAnOutage are in English.
+	_, err := account.git(ctx, m.dir,
+		"push", "--quiet", "--no-follow-tags", "--no-verify", "--force-with-lease="+ref+":"+to.tip, "--", address, commit+":"+ref)
 	return err
 }

@@ -133,6 +133,21 @@ func TestARevertNeverOverridesANewerPush(t *testing.T) {
 		w.revert(culprit)
 		w.expectBranch("sound newer", culprit)
 	})
+	t.Run("that removes a commit, where git's hooks are turned off", func(t *testing.T) {
+		w := newRevertWorld(t)
+		culprit := w.change("b.txt", "bad")
+		w.change("c.txt", "secret")
+		b := w.builder(Config{})
+		w.onExtend = func() {
+			w.git("-C", b.workspaces["web"].mirror.dir, "config", "core.hooksPath", "/dev/null")
+			w.git("reset", "--hard", culprit)
+			w.git("push", "--force", "origin", "main")
+		}
+		if err := b.runRevert(t.Context(), w.job(culprit)); err != nil {
+			t.Fatal(err)
+		}
+		w.expectBranch("sound", culprit)
+	})
 	t.Run("that removes a commit", func(t *testing.T) {
 		w := newRevertWorld(t)
 		culprit := w.change("b.txt", "bad")

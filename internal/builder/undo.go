@@ -64,12 +64,17 @@ func (m *mirror) undoCulprit(ctx context.Context, culprit *api.Change, later []c
 	// on another that does.
 	tree, before := culprit.Before+"^{tree}", culprit.Commit
 	for _, c := range later {
-		switch next, err := m.applyChange(ctx, tree, before, c.Id); {
-		case err == nil:
-			tree = next
-		case !errors.Is(err, errConflict):
+		next, err := m.applyChange(ctx, tree, before, c.Id)
+		conflicts, gone := errors.Is(err, errConflict), false
+		if conflicts {
+			gone, err = m.whollyReverted(ctx, later, before, c.Id)
+		}
+		switch {
+		case err != nil:
 			return "", nil, err
-		case FindRevert(records(later), c.Id) != "": // It is gone already.
+		case !conflicts:
+			tree = next
+		case gone:
 		case c.revertedFor() != "":
 			return "", nil, refuse("it conflicts with %s, which reverts another culprit: revert it by hand", fleet.Short(c.Id))
 		default:
@@ -78,6 +83,31 @@ func (m *mirror) undoCulprit(ctx context.Context, culprit *api.Change, later []c
 		before = c.Id
 	}
 	return tree, undone, nil
+}
+
+// whollyReverted reports whether one of some commits says that it reverts a change, and has indeed nothing of it left to undo.
+func (m *mirror) whollyReverted(ctx context.Context, later []commit, before, id string) (bool, error) {
+	for _, revert := range later {
+		if !slices.Contains(revert.Reverts, id) {
+			continue
+		}
+		tree, err := m.applyChange(ctx, revert.Id, id, before)
+		if errors.Is(err, errConflict) {
+			continue
+		} else if err != nil {
+			return false, err
+		}
+		if same, err := m.sameFiles(ctx, revert.Id, tree); same || err != nil {
+			return same, err
+		}
+	}
+	return false, nil
+}
+
+// sameFiles reports whether two commits or trees have the same files.
+func (m *mirror) sameFiles(ctx context.Context, a, b string) (bool, error) {
+	changed, err := m.changedFiles(ctx, nil, a, b)
+	return err == nil && len(changed) == 0, err
 }
 
 func records(commits []commit) (all []*api.Commit) {

@@ -150,6 +150,22 @@ func TestARevertThatHasBeenRevertedIsNoObstacle(t *testing.T) {
 	w.expectBranch("sound", culprit, landedAgain)
 }
 
+func TestARevertNamesACommitOfWhichAnythingIsLeft(t *testing.T) {
+	for name, kept := range map[string][]string{"a part": {"b.txt", "feature.txt"}, "all": {"."}} {
+		t.Run(name, func(t *testing.T) {
+			w := newRevertWorld(t)
+			culprit := w.change("b.txt", "bad")
+			feature := w.commitAs("Bob", "feature", "b.txt", "feature.txt", "banner.txt")
+			w.git("revert", "--no-commit", feature)
+			w.git(append([]string{"checkout", "HEAD", "--"}, kept...)...)
+			w.git("commit", "--no-edit", "--allow-empty")
+			w.git("push", "origin", "main")
+			w.revert(culprit)
+			w.expectBranch("sound", culprit, feature)
+		})
+	}
+}
+
 // The commits before the revert are built without the culprit, so the revert must be built for them to ship.
 func TestAnEmptyRevertSaysSoAndIsBuilt(t *testing.T) {
 	w := newRevertWorld(t)

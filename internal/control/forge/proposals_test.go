@@ -100,7 +100,9 @@ func TestAPullRequestFollowsItsRevertAndIsClosedOnceThatIsNotWanted(t *testing.T
 	onEachForge(t, func(t *testing.T, w *world) {
 		s, p := proposing(w, "")
 		s.elect()
-		s.after(time.Hour, func(*forgetest.PullRequest) { p.Commit, p.Message = "another", "Bo must land it again." })
+		s.after(time.Hour, func(*forgetest.PullRequest) {
+			p.Commit, p.Message, w.branches[ownBranch] = "another", "Bo must land it again.", "another"
+		})
 		s.after(time.Hour, func(pr *forgetest.PullRequest) {
 			if !strings.Contains(pr.Body, "Bo must") {
 				t.Errorf("the body is %s", pr.Body)
@@ -144,5 +146,18 @@ func TestNothingIsProposedWhileFrozenOrOnceUnwanted(t *testing.T) {
 		if len(w.PullRequests) > 0 || len(w.branches) > 0 || p.State != api.Proposal_STATE_WITHDRAWN {
 			t.Errorf("the proposal is %v, with %d pull requests and the branches %v", p, len(w.PullRequests), w.branches)
 		}
+	})
+}
+
+func TestABranchWithSomebodysCommitsOutlivesItsPullRequest(t *testing.T) {
+	onEachForge(t, func(t *testing.T, w *world) {
+		s, p := proposing(w, "")
+		s.elect()
+		s.after(time.Hour, func(*forgetest.PullRequest) { w.branches[ownBranch], p.ObsoleteBecause = "somebody's", "it is fixed" })
+		s.after(time.Hour, func(pr *forgetest.PullRequest) {
+			if !pr.Closed || p.State != api.Proposal_STATE_WITHDRAWN || len(w.branches) == 0 {
+				t.Errorf("the proposal is %v, the pull request is %+v, and the branches are %v", p, pr, w.branches)
+			}
+		})
 	})
 }
