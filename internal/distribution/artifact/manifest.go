@@ -180,3 +180,9 @@ func (r *reader) bytes(limit int64) []byte {
 	r.rest = r.rest[n:]
 	return b
 }
+
+// IsID reports whether a name has the form of a build's id, which is the SHA-256 of its manifest in lower-case hex.
+func IsID(name string) bool {
+	hash, err := hex.DecodeString(name)
+	return err == nil && len(hash) == sha256.Size && hex.EncodeToString(hash) == name
+}

@@ -37,9 +37,9 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -80,6 +80,9 @@ const (
 	trashPrefix = "trash-"
 )
 
+// trashName matches trashPrefix followed by the result of rand.Text.
+var trashName = regexp.MustCompile(`^` + trashPrefix + `[A-Z2-7]{26,}$`)
+
 // Options configure a cache. The zero value suits a host.
 type Options struct {
 	// Seed is set by a store. The cache then uses all cores, keeps builds as links, and spends memory on the indexes that
@@ -96,11 +99,13 @@ type Options struct {
 	WriteProtect bool
 	// Private closes the cache to other users. It is for a host that can show each program its own build in a mount namespace.
 	Private bool
+	// KeepMode leaves the permissions of an existing folder as they are. It is for a cache from which no program is run.
+	KeepMode bool
 	// BeforeStep, if set, is called before each step on the disk, and fails that step by returning an error.
 	BeforeStep func(step Step, path string) error
 }
 
-// Cache holds the builds in one folder, which it owns. It is safe for concurrent use, and keeps no file open.
+// Cache holds the builds in one folder, in which it deletes nothing that it did not make. It is safe for concurrent use, and keeps no file open.
 type Cache struct {
 	dir     string
 	disk    disk
@@ -143,7 +148,11 @@ func Open(dir string, o Options) (*Cache, error) {
 	if o.Private {
 		mode = 0o700
 	}
-	if err := atomicfile.EnsureDir(dir, mode); err != nil {
+	makeDir := atomicfile.EnsureDir
+	if o.KeepMode {
+		makeDir = atomicfile.MkdirAll
+	}
+	if err := makeDir(dir, mode); err != nil {
 		return nil, fmt.Errorf("opening the folder of builds: %w", err)
 	}
 	if o.MemoryDir != "" {
@@ -285,6 +294,14 @@ func (d *Cache) Get(id string) (*Copy, bool) {
 	return c, true
 }
 
+// Signature returns the signed api.BuildSignature of a build, or nil. Unlike Get, it never reads the build.
+func (d *Cache) Signature(id string) *api.Signed {
+	if c := d.peek(id); c != nil {
+		return c.signature
+	}
+	return nil
+}
+
 func (d *Cache) peek(id string) *Copy {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -298,8 +315,7 @@ func (d *Cache) List() []string {
 	return slices.Sorted(maps.Keys(d.copies))
 }
 
-// Keep removes every build but these and those that they rest on, and anything else in the cache's folder. Only these keep
-// their files in memory.
+// Keep removes every build but these and those that they rest on. Only these keep their files in memory.
 func (d *Cache) Keep(ids []string) error {
 	return errors.Join(d.TrashAllBut(ids), d.EmptyTrash())
 }
@@ -336,7 +352,8 @@ func (d *Cache) HasReleased() bool { return d.released.Swap(false) }
 
 func (d *Cache) trashAllIn(dir string, kept map[string]bool) error {
 	return eachEntryOf(dir, func(name, path string) error {
-		if kept[name] || strings.HasPrefix(name, trashPrefix) || d.disk.rename(path, filepath.Join(dir, trashPrefix+rand.Text())) == nil {
+		ours := dir == d.options.MemoryDir && !trashName.MatchString(name) || isBuildFolder(path)
+		if kept[name] || !ours || d.disk.rename(path, filepath.Join(dir, trashPrefix+rand.Text())) == nil {
 			return nil
 		}
 		// A full disk may have no room for the new name. What a crash leaves of a build is treated as a damaged copy.
@@ -344,12 +361,31 @@ func (d *Cache) trashAllIn(dir string, kept map[string]bool) error {
 	})
 }
 
+// isBuildFolder reports whether a cache made this folder. Its name is not enough, since other tools name folders after hashes too.
+func isBuildFolder(path string) bool {
+	if !artifact.IsID(filepath.Base(path)) {
+		return false
+	}
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return false
+	}
+	foreign := func(e os.DirEntry) bool {
+		return !slices.Contains([]string{recordName, treeName, linkName, piecesName, spareName}, e.Name())
+	}
+	if !slices.ContainsFunc(entries, foreign) {
+		return true
+	}
+	_, _, err = readRecord(filepath.Join(path, recordName))
+	return err == nil
+}
+
 // EmptyTrash deletes what TrashAllBut has set aside, in this process or an earlier one.
 func (d *Cache) EmptyTrash() error {
 	d.emptying.Lock()
 	defer d.emptying.Unlock()
 	remove := func(name, path string) error {
-		if !strings.HasPrefix(name, trashPrefix) {
+		if !trashName.MatchString(name) {
 			return nil
 		}
 		return d.disk.remove(path)

@@ -240,7 +240,7 @@ func TestKeepRemovesTheRest(t *testing.T) {
 	dir := t.TempDir()
 	d, old := open(t, dir, Options{}), sampleTree(t)
 	kept, gone := mustFetch(t, d, program(t, text(99))), mustFetch(t, d, old)
-	check(t, os.Mkdir(dir+"/debris", 0o755))
+	check(t, os.MkdirAll(filepath.Join(dir, strings.Repeat("0", 64), treeName), 0o755)) // A crash left this before it had a record.
 	check(t, d.Keep([]string{kept.Manifest().ID()}))
 
 	wantError(t, put(gone, old, 3), ErrCollected)
@@ -250,6 +250,21 @@ func TestKeepRemovesTheRest(t *testing.T) {
 	}
 	wantWhole(t, kept)
 	mustFetch(t, d, old)
+}
+
+func TestKeepLeavesWhatTheCacheDidNotMake(t *testing.T) {
+	dir := t.TempDir()
+	others := []string{"notes", "release-1.0/app.tar", "trash-old/app.tar", strings.Repeat("a", 64), strings.Repeat("b", 64) + "/app.tar"}
+	for _, name := range others {
+		check(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o755))
+		check(t, os.WriteFile(filepath.Join(dir, name), nil, 0o644))
+	}
+	check(t, open(t, dir, Options{}).Keep(nil))
+	for _, name := range others {
+		if _, err := os.Stat(filepath.Join(dir, name)); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestEverythingAtOnce(t *testing.T) {

@@ -1,7 +1,9 @@
 package cache
 
 import (
+	"crypto/rand"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 )
@@ -76,7 +78,7 @@ func (s *scratch) open(d *Cache, size int64) error {
 		dir = d.options.MemoryDir
 	}
 	for len(s.files) < scratchFiles {
-		f, err := os.CreateTemp(dir, trashPrefix)
+		f, err := os.OpenFile(filepath.Join(dir, trashPrefix+rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return err
 		}

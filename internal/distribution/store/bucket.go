@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -33,6 +35,7 @@ const (
 type remoteBucket struct {
 	bucket   *blob.Bucket
 	requests chan struct{} // a semaphore
+	claimed  chan struct{} // closed once the bucket is known to be this store's
 }
 
 var errNoObject = errors.New("not in the bucket")
@@ -110,15 +113,23 @@ func (r *remoteBucket) list(ctx context.Context, prefix string) (names []string,
 
 // builds names every build of which the bucket has any part.
 func (r *remoteBucket) builds(ctx context.Context) ([]string, error) {
-	return r.list(ctx, buildsPrefix)
+	names, err := r.list(ctx, buildsPrefix)
+	return slices.DeleteFunc(names, func(name string) bool { return !artifact.IsID(name) }), err
 }
 
+// remove deletes a build, unless there is anything beside it that a store would not have written. Other tools name
+// folders after hashes too.
 func (r *remoteBucket) remove(ctx context.Context, build string) error {
-	if err := r.delete(ctx, key(build, manifestName)); err != nil {
-		return err
-	}
 	names, err := r.list(ctx, key(build, ""))
 	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if _, err := strconv.ParseUint(name, 10, 32); err != nil && name != manifestName {
+			return nil
+		}
+	}
+	if err := r.delete(ctx, key(build, manifestName)); err != nil {
 		return err
 	}
 	return each(ctx, r, names, func(ctx context.Context, name string) error { return r.delete(ctx, key(build, name)) })

@@ -93,7 +93,7 @@ func TestS3(t *testing.T) {
 	t.Log("an unlisted build leaves the bucket")
 	r.list()
 	await(t, "the bucket to empty", func() bool {
-		objects, _, err := bucket.ListPage(ctx, blob.FirstPageToken, 1, nil)
+		objects, _, err := bucket.ListPage(ctx, blob.FirstPageToken, 1, &blob.ListOptions{Prefix: buildsPrefix})
 		return err == nil && len(objects) == 0
 	})
 }

@@ -11,6 +11,7 @@
 //  2. In a remote bucket a build's chunks are written before its manifest, and removed after it.
 //  3. A build is removed only while a live leader keeps leaving it out of the catalogue (see retention). The cache
 //     keeps it longer if another build rests on it.
+//  4. A bucket belongs to one store (see owner.go), which removes nothing from it but builds.
 //
 // A store also keeps build logs, and is a witness for the controllers.
 package store
@@ -50,8 +51,8 @@ type Config struct {
 	DataDir  string
 	// Listen defaults to the port in the certificate.
 	Listen string
-	// Bucket is a folder, or a URL such as s3://name?region=eu-west-1. It defaults to DataDir. No other store may use
-	// it.
+	// Bucket is a folder, or a URL such as s3://name?region=eu-west-1. It defaults to DataDir. The store refuses one that
+	// another store has used.
 	Bucket  string
 	Log     *slog.Logger
 	Metrics *metrics.Registry // may be nil
@@ -110,10 +111,9 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 	if remote != nil {
 		defer remote.bucket.Close()
 	}
-	options := cache.Options{Seed: true, BeforeStep: testOptions.beforeStep}
-	s.cache, err = cache.Open(filepath.Join(folder, "builds"), options)
-	if err != nil {
-		return err
+	options := cache.Options{Seed: true, KeepMode: true, BeforeStep: testOptions.beforeStep}
+	if s.cache, err = openFolder(s.id, folder, options); err != nil {
+		return fmt.Errorf("cannot keep builds in %s: %w", folder, err)
 	}
 	defer s.cache.Close()
 	for _, build := range s.cache.List() {
@@ -139,7 +139,11 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 	ctx, stop := context.WithCancelCause(ctx)
 	s.adopt(ctx, s.cache.List())
 	s.running.Go(s.emptyTrash)
-	s.running.Go(func() { s.findRemoteBuilds(ctx) })
+	s.running.Go(func() {
+		if err := s.openRemote(ctx); err != nil {
+			stop(fmt.Errorf("cannot keep builds in the bucket: %w", err))
+		}
+	})
 	s.running.Go(func() { stop(s.swarm.Run(ctx)) })
 	s.running.Go(func() { marks.Serve(ctx, server.Stream(wire.Guard, api.Role_ROLE_CONTROLLER)) })
 	s.running.Go(func() { s.watchSwarm(ctx) })
@@ -252,17 +256,24 @@ func (s *store) adopt(ctx context.Context, builds []string) {
 	}
 }
 
-func (s *store) findRemoteBuilds(ctx context.Context) {
+// openRemote claims the remote bucket, if there is one, and adopts the builds in it. It waits for a bucket that is out of reach.
+func (s *store) openRemote(ctx context.Context) error {
 	for s.remote != nil {
-		builds, err := s.remote.builds(ctx)
+		var builds []string
+		err := s.remote.claim(ctx, s.id)
+		if err == nil {
+			builds, err = s.remote.builds(ctx)
+		}
 		if err == nil {
 			s.adopt(ctx, builds)
-			return
+			close(s.remote.claimed)
+			return nil
 		}
-		if !s.waitToRetry(ctx, "cannot list the bucket", err) {
-			return
+		if errors.Is(err, errNotOurs) || !s.waitToRetry(ctx, "cannot open the bucket", err) {
+			return cmp.Or(ctx.Err(), err)
 		}
 	}
+	return nil
 }
 
 // watchSwarm passes the operator's bandwidth limits to the swarm, and wakes the workers when the swarm has made

@@ -45,11 +45,11 @@ func (s *store) startWorker(ctx context.Context, build string) {
 		if previous != nil {
 			<-previous.done
 		}
-		s.maintain(working, build)
+		if s.remote == nil || wait.For(ctx, s.remote.claimed) {
+			s.maintain(working, build)
+		}
 		if s.remote != nil && context.Cause(working) == errExpired {
-			if err := s.remote.remove(ctx, build); err != nil {
-				s.log.Error("cannot remove a build from the bucket; the next start will", "build", fleet.Short(build), "err", err)
-			}
+			s.removeRemote(ctx, build)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -57,6 +57,25 @@ func (s *store) startWorker(ctx context.Context, build string) {
 			delete(s.workers, build)
 		}
 	})
+}
+
+// removeRemote removes a build from the remote bucket, provided that the bucket is still this store's.
+func (s *store) removeRemote(ctx context.Context, build string) {
+	for {
+		err := s.remote.claim(ctx, s.id)
+		if err == nil {
+			err = s.remote.remove(ctx, build)
+		}
+		if err == nil || !s.waitToRetry(ctx, "cannot remove a build from the bucket", err, "build", fleet.Short(build)) {
+			return
+		}
+		s.mu.Lock()
+		wantedAgain := !s.workers[build].stopped
+		s.mu.Unlock()
+		if wantedAgain {
+			return
+		}
+	}
 }
 
 // stopWorker stops a build's worker, which then removes the build from the remote bucket. The caller holds mu.
