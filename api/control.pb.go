@@ -1630,8 +1630,10 @@ func (x *RegisterBuildResponse) GetBase() string {
 
 // Once signed by the fleet, this certifies that a manifest came from a builder, or from an operator who may deploy.
 type BuildSignature struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Build string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	// The service that it was registered for. Version 0.1.0 did not say.
+	Service       string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1669,6 +1671,13 @@ func (*BuildSignature) Descriptor() ([]byte, []int) {
 func (x *BuildSignature) GetBuild() string {
 	if x != nil {
 		return x.Build
+	}
+	return ""
+}
+
+func (x *BuildSignature) GetService() string {
+	if x != nil {
+		return x.Service
 	}
 	return ""
 }
@@ -6577,9 +6586,10 @@ const file_control_proto_rawDesc = "" +
 	"\x15RegisterBuildResponse\x12-\n" +
 	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
 	"\x06stores\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\x06stores\x12\x12\n" +
-	"\x04base\x18\x03 \x01(\tR\x04base\"&\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\"@\n" +
 	"\x0eBuildSignature\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\"'\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\"'\n" +
 	"\x0fGetBuildRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"\xaf\x01\n" +
 	"\x13StartRolloutRequest\x12\x10\n" +

@@ -3184,7 +3184,9 @@ type Build struct {
 	Stores  []string `protobuf:"bytes,6,rep,name=stores,proto3" json:"stores,omitempty"`
 	Service string   `protobuf:"bytes,7,opt,name=service,proto3" json:"service,omitempty"`
 	// The build against which the publisher made its deltas, if any. The other stores fetch the same deltas.
-	UploadBase    string `protobuf:"bytes,15,opt,name=upload_base,json=uploadBase,proto3" json:"upload_base,omitempty"`
+	UploadBase string `protobuf:"bytes,15,opt,name=upload_base,json=uploadBase,proto3" json:"upload_base,omitempty"`
+	// Set if the controllers had forgotten the build, as in a restore: when they learnt of it again from a store.
+	Recovered     *Stamp `protobuf:"bytes,16,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3273,6 +3275,13 @@ func (x *Build) GetUploadBase() string {
 		return x.UploadBase
 	}
 	return ""
+}
+
+func (x *Build) GetRecovered() *Stamp {
+	if x != nil {
+		return x.Recovered
+	}
+	return nil
 }
 
 // A build and the way to run it. This is what a host activates.
@@ -5587,7 +5596,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0fpass_if_missing\x18\t \x01(\bR\rpassIfMissingB\x06\n" +
 	"\x04_maxB\f\n" +
 	"\n" +
-	"_max_ratio\"\x8e\x02\n" +
+	"_max_ratio\"\xc1\x02\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -5600,7 +5609,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06stores\x18\x06 \x03(\tR\x06stores\x12\x18\n" +
 	"\aservice\x18\a \x01(\tR\aservice\x12\x1f\n" +
 	"\vupload_base\x18\x0f \x01(\tR\n" +
-	"uploadBase\"\xa8\x02\n" +
+	"uploadBase\x121\n" +
+	"\trecovered\x18\x10 \x01(\v2\x13.fleetwave.v1.StampR\trecovered\"\xa8\x02\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +
@@ -5978,67 +5988,68 @@ var file_fleet_proto_depIdxs = []int32{
 	7,   // 45: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
 	11,  // 46: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
 	11,  // 47: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	25,  // 48: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	31,  // 49: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	45,  // 50: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	42,  // 51: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	42,  // 52: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	67,  // 53: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	43,  // 54: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	25,  // 55: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	38,  // 56: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	42,  // 57: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	42,  // 58: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	43,  // 59: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	46,  // 60: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	42,  // 61: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	42,  // 62: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	42,  // 63: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	42,  // 64: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	33,  // 65: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	11,  // 66: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	49,  // 67: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	50,  // 68: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	54,  // 69: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	11,  // 70: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	11,  // 71: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 72: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 73: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	11,  // 74: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	11,  // 75: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	53,  // 76: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	8,   // 77: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	11,  // 78: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	11,  // 79: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	48,  // 80: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	37,  // 81: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	58,  // 82: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	58,  // 83: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	51,  // 84: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	11,  // 85: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	11,  // 86: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	11,  // 87: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	56,  // 88: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	9,   // 89: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	11,  // 90: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	11,  // 91: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	11,  // 92: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	11,  // 93: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	55,  // 94: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	57,  // 95: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	58,  // 96: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	11,  // 97: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	37,  // 98: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	0,   // 99: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	29,  // 100: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	26,  // 101: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	29,  // 102: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	32,  // 103: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	11,  // 48: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	25,  // 49: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	31,  // 50: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	45,  // 51: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	42,  // 52: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	42,  // 53: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	67,  // 54: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	43,  // 55: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	25,  // 56: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	38,  // 57: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	42,  // 58: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	42,  // 59: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	43,  // 60: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	46,  // 61: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	42,  // 62: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	42,  // 63: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	42,  // 64: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	42,  // 65: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	33,  // 66: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	11,  // 67: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	49,  // 68: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	50,  // 69: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	54,  // 70: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	11,  // 71: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	11,  // 72: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 73: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 74: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	11,  // 75: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	11,  // 76: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	53,  // 77: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	8,   // 78: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	11,  // 79: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	11,  // 80: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	48,  // 81: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	37,  // 82: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	58,  // 83: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	58,  // 84: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	51,  // 85: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	11,  // 86: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	11,  // 87: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	11,  // 88: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	56,  // 89: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	9,   // 90: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	11,  // 91: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	11,  // 92: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	11,  // 93: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	11,  // 94: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	55,  // 95: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	57,  // 96: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	58,  // 97: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	11,  // 98: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	37,  // 99: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	0,   // 100: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	29,  // 101: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	26,  // 102: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	29,  // 103: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	32,  // 104: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }

@@ -1808,9 +1808,11 @@ func (x *ProofBatch) GetMacs() [][]byte {
 
 // Every build that stores must keep, most urgent first. A store fetches those that it lacks and may drop others.
 type Catalogue struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Builds        []*CatalogueEntry      `protobuf:"bytes,2,rep,name=builds,proto3" json:"builds,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Builds  []*CatalogueEntry      `protobuf:"bytes,2,rep,name=builds,proto3" json:"builds,omitempty"`
+	// See Snapshot.history. A catalogue says nothing about the builds of another history.
+	History       string `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1857,6 +1859,13 @@ func (x *Catalogue) GetBuilds() []*CatalogueEntry {
 		return x.Builds
 	}
 	return nil
+}
+
+func (x *Catalogue) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
 }
 
 type CatalogueEntry struct {
@@ -1931,8 +1940,10 @@ func (x *CatalogueEntry) GetBase() bool {
 
 // Every build that a store holds whole, verified and synced.
 type Inventory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Builds        []string               `protobuf:"bytes,1,rep,name=builds,proto3" json:"builds,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Builds []string               `protobuf:"bytes,1,rep,name=builds,proto3" json:"builds,omitempty"`
+	// Those of the builds that the controllers have forgotten, as in a restore. Each has its id, size and service.
+	Forgotten     []*Build `protobuf:"bytes,2,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1970,6 +1981,13 @@ func (*Inventory) Descriptor() ([]byte, []int) {
 func (x *Inventory) GetBuilds() []string {
 	if x != nil {
 		return x.Builds
+	}
+	return nil
+}
+
+func (x *Inventory) GetForgotten() []*Build {
+	if x != nil {
+		return x.Forgotten
 	}
 	return nil
 }
@@ -2139,17 +2157,19 @@ const file_link_proto_rawDesc = "" +
 	"ProofBatch\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\rR\x05hosts\x12\x12\n" +
-	"\x04macs\x18\x03 \x03(\fR\x04macs\"[\n" +
+	"\x04macs\x18\x03 \x03(\fR\x04macs\"u\n" +
 	"\tCatalogue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
-	"\x06builds\x18\x02 \x03(\v2\x1c.fleetwave.v1.CatalogueEntryR\x06builds\"\x87\x01\n" +
+	"\x06builds\x18\x02 \x03(\v2\x1c.fleetwave.v1.CatalogueEntryR\x06builds\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\tR\ahistory\"\x87\x01\n" +
 	"\x0eCatalogueEntry\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12)\n" +
 	"\x05stage\x18\x02 \x01(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\tcontender\x18\x03 \x01(\bR\tcontender\x12\x12\n" +
-	"\x04base\x18\x04 \x01(\bR\x04base\"#\n" +
+	"\x04base\x18\x04 \x01(\bR\x04base\"V\n" +
 	"\tInventory\x12\x16\n" +
-	"\x06builds\x18\x01 \x03(\tR\x06buildsB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\x06builds\x18\x01 \x03(\tR\x06builds\x121\n" +
+	"\tforgotten\x18\x02 \x03(\v2\x13.fleetwave.v1.BuildR\tforgottenB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once
@@ -2202,6 +2222,7 @@ var file_link_proto_goTypes = []any{
 	(*Node)(nil),           // 33: fleetwave.v1.Node
 	(*ServiceStatus)(nil),  // 34: fleetwave.v1.ServiceStatus
 	(*Stage)(nil),          // 35: fleetwave.v1.Stage
+	(*Build)(nil),          // 36: fleetwave.v1.Build
 }
 var file_link_proto_depIdxs = []int32{
 	4,  // 0: fleetwave.v1.HostToRelay.report:type_name -> fleetwave.v1.Report
@@ -2249,11 +2270,12 @@ var file_link_proto_depIdxs = []int32{
 	30, // 42: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
 	26, // 43: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
 	35, // 44: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	36, // 45: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }

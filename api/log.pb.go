@@ -119,6 +119,7 @@ type Command struct {
 	//	*Command_RollOutSettings
 	//	*Command_RegisterBuild
 	//	*Command_BuildStored
+	//	*Command_RecoverBuild
 	//	*Command_ObserveCommits
 	//	*Command_FinishCommit
 	//	*Command_PrefetchNext
@@ -455,6 +456,15 @@ func (x *Command) GetBuildStored() *BuildStored {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_BuildStored); ok {
 			return x.BuildStored
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecoverBuild() *Build {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RecoverBuild); ok {
+			return x.RecoverBuild
 		}
 	}
 	return nil
@@ -821,6 +831,11 @@ type Command_BuildStored struct {
 	BuildStored *BuildStored `protobuf:"bytes,31,opt,name=build_stored,json=buildStored,proto3,oneof"`
 }
 
+type Command_RecoverBuild struct {
+	// One of Inventory.forgotten.
+	RecoverBuild *Build `protobuf:"bytes,37,opt,name=recover_build,json=recoverBuild,proto3,oneof"`
+}
+
 type Command_ObserveCommits struct {
 	ObserveCommits *ObserveCommitsRequest `protobuf:"bytes,32,opt,name=observe_commits,json=observeCommits,proto3,oneof"`
 }
@@ -990,6 +1005,8 @@ func (*Command_RollOutSettings) isCommand_Kind() {}
 func (*Command_RegisterBuild) isCommand_Kind() {}
 
 func (*Command_BuildStored) isCommand_Kind() {}
+
+func (*Command_RecoverBuild) isCommand_Kind() {}
 
 func (*Command_ObserveCommits) isCommand_Kind() {}
 
@@ -2170,8 +2187,11 @@ type Snapshot struct {
 	SpentHostNumbers uint32 `protobuf:"varint,13,opt,name=spent_host_numbers,json=spentHostNumbers,proto3" json:"spent_host_numbers,omitempty"`
 	// Extended permits may be granted. While this is false, none is alive.
 	ExtendsPermits bool `protobuf:"varint,15,opt,name=extends_permits,json=extendsPermits,proto3" json:"extends_permits,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Names the unbroken run of the log that this state belongs to. It is chosen anew when the fleet is founded, and whenever
+	// entries may have been lost. It is empty if neither has happened since version 0.1.0.
+	History       string `protobuf:"bytes,30,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -2314,6 +2334,13 @@ func (x *Snapshot) GetExtendsPermits() bool {
 		return x.ExtendsPermits
 	}
 	return false
+}
+
+func (x *Snapshot) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
 }
 
 type ServiceRecord struct {
@@ -3646,7 +3673,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xf6\x19\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xb2\x1a\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -3687,7 +3714,8 @@ const file_log_proto_rawDesc = "" +
 	"\rdelete_secret\x18\\ \x01(\v2!.fleetwave.v1.DeleteSecretRequestH\x00R\fdeleteSecret\x12,\n" +
 	"\x11roll_out_settings\x18] \x01(\rH\x00R\x0frollOutSettings\x12K\n" +
 	"\x0eregister_build\x18\x1e \x01(\v2\".fleetwave.v1.RegisterBuildRequestH\x00R\rregisterBuild\x12>\n" +
-	"\fbuild_stored\x18\x1f \x01(\v2\x19.fleetwave.v1.BuildStoredH\x00R\vbuildStored\x12N\n" +
+	"\fbuild_stored\x18\x1f \x01(\v2\x19.fleetwave.v1.BuildStoredH\x00R\vbuildStored\x12:\n" +
+	"\rrecover_build\x18% \x01(\v2\x13.fleetwave.v1.BuildH\x00R\frecoverBuild\x12N\n" +
 	"\x0fobserve_commits\x18  \x01(\v2#.fleetwave.v1.ObserveCommitsRequestH\x00R\x0eobserveCommits\x12H\n" +
 	"\rfinish_commit\x18! \x01(\v2!.fleetwave.v1.FinishCommitRequestH\x00R\ffinishCommit\x129\n" +
 	"\rprefetch_next\x18\" \x01(\v2\x12.fleetwave.v1.PickH\x00R\fprefetchNext\x12,\n" +
@@ -3827,7 +3855,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\xa2\x05\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\xbc\x05\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
@@ -3846,7 +3874,8 @@ const file_log_proto_rawDesc = "" +
 	"\asecrets\x18Z \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\x12,\n" +
 	"\x06access\x18\x0e \x01(\v2\x14.fleetwave.v1.AccessR\x06access\x12,\n" +
 	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\x12'\n" +
-	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\"\x80\v\n" +
+	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\x12\x18\n" +
+	"\ahistory\x18\x1e \x01(\tR\ahistory\"\x80\v\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -4024,29 +4053,29 @@ var file_log_proto_goTypes = []any{
 	(*Secret)(nil),                  // 46: fleetwave.v1.Secret
 	(*DeleteSecretRequest)(nil),     // 47: fleetwave.v1.DeleteSecretRequest
 	(*RegisterBuildRequest)(nil),    // 48: fleetwave.v1.RegisterBuildRequest
-	(*ObserveCommitsRequest)(nil),   // 49: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 50: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 51: fleetwave.v1.RebuildRequest
-	(*PublishRequest)(nil),          // 52: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 53: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 54: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 55: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 56: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 57: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 58: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 59: fleetwave.v1.Done
-	(*MemberList)(nil),              // 60: fleetwave.v1.MemberList
-	(Role)(0),                       // 61: fleetwave.v1.Role
-	(*Selector)(nil),                // 62: fleetwave.v1.Selector
-	(Cause)(0),                      // 63: fleetwave.v1.Cause
-	(*Run)(nil),                     // 64: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 65: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 66: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 67: fleetwave.v1.Access
-	(*Goal)(nil),                    // 68: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 69: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 70: fleetwave.v1.Policy
-	(*Build)(nil),                   // 71: fleetwave.v1.Build
+	(*Build)(nil),                   // 49: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 50: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 51: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 52: fleetwave.v1.RebuildRequest
+	(*PublishRequest)(nil),          // 53: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 54: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 55: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 56: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 57: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 58: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 59: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 60: fleetwave.v1.Done
+	(*MemberList)(nil),              // 61: fleetwave.v1.MemberList
+	(Role)(0),                       // 62: fleetwave.v1.Role
+	(*Selector)(nil),                // 63: fleetwave.v1.Selector
+	(Cause)(0),                      // 64: fleetwave.v1.Cause
+	(*Run)(nil),                     // 65: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 66: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 67: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 68: fleetwave.v1.Access
+	(*Goal)(nil),                    // 69: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 70: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 71: fleetwave.v1.Policy
 	(*Commit)(nil),                  // 72: fleetwave.v1.Commit
 	(*CanaryRun)(nil),               // 73: fleetwave.v1.CanaryRun
 	(*Incident)(nil),                // 74: fleetwave.v1.Incident
@@ -4078,95 +4107,96 @@ var file_log_proto_depIdxs = []int32{
 	47,  // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
 	48,  // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 22: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	49,  // 23: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	50,  // 24: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	7,   // 25: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
-	7,   // 26: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	51,  // 27: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	52,  // 28: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	11,  // 29: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	53,  // 30: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	21,  // 31: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	54,  // 32: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	8,   // 33: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	9,   // 34: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	10,  // 35: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	11,  // 36: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	55,  // 37: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	56,  // 38: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	57,  // 39: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	12,  // 40: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	13,  // 41: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	14,  // 42: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	37,  // 43: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	58,  // 44: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	24,  // 45: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	59,  // 46: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	37,  // 47: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	60,  // 48: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 49: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	37,  // 50: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	61,  // 51: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	35,  // 52: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	62,  // 53: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	35,  // 54: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	30,  // 55: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	63,  // 56: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	31,  // 57: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	32,  // 58: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	13,  // 59: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	33,  // 60: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	35,  // 61: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	35,  // 62: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	64,  // 63: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	65,  // 64: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 65: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	35,  // 66: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	37,  // 67: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 68: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	60,  // 69: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	19,  // 70: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	29,  // 71: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	66,  // 72: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	46,  // 73: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	67,  // 74: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	44,  // 75: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	68,  // 76: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	69,  // 77: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	70,  // 78: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	71,  // 79: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	28,  // 80: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	72,  // 81: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	7,   // 82: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	27,  // 83: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	17,  // 84: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	26,  // 85: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	16,  // 86: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	73,  // 87: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	15,  // 88: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	74,  // 89: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	25,  // 90: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	22,  // 91: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	20,  // 92: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	75,  // 93: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	34,  // 94: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	75,  // 95: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	76,  // 96: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	23,  // 97: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	76,  // 98: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	35,  // 99: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	73,  // 100: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	74,  // 101: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	63,  // 102: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	35,  // 103: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	77,  // 104: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	73,  // 105: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	76,  // 106: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	107, // [107:107] is the sub-list for method output_type
-	107, // [107:107] is the sub-list for method input_type
-	107, // [107:107] is the sub-list for extension type_name
-	107, // [107:107] is the sub-list for extension extendee
-	0,   // [0:107] is the sub-list for field type_name
+	49,  // 23: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	50,  // 24: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	51,  // 25: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	7,   // 26: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
+	7,   // 27: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	52,  // 28: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	53,  // 29: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	11,  // 30: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	54,  // 31: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	21,  // 32: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	55,  // 33: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	8,   // 34: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	9,   // 35: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	10,  // 36: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	11,  // 37: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	56,  // 38: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	57,  // 39: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	58,  // 40: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	12,  // 41: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	13,  // 42: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	14,  // 43: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	37,  // 44: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	59,  // 45: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	24,  // 46: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	60,  // 47: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	37,  // 48: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	61,  // 49: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 50: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	37,  // 51: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	62,  // 52: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	35,  // 53: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	63,  // 54: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	35,  // 55: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	30,  // 56: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	64,  // 57: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	31,  // 58: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	32,  // 59: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	13,  // 60: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	33,  // 61: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	35,  // 62: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	35,  // 63: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	65,  // 64: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	66,  // 65: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 66: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	35,  // 67: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	37,  // 68: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 69: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	61,  // 70: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	19,  // 71: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	29,  // 72: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	67,  // 73: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	46,  // 74: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	68,  // 75: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	44,  // 76: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	69,  // 77: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	70,  // 78: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	71,  // 79: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	49,  // 80: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	28,  // 81: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	72,  // 82: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	7,   // 83: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	27,  // 84: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	17,  // 85: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	26,  // 86: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	16,  // 87: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	73,  // 88: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	15,  // 89: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	74,  // 90: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	25,  // 91: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	22,  // 92: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	20,  // 93: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	75,  // 94: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	34,  // 95: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	75,  // 96: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	76,  // 97: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	23,  // 98: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	76,  // 99: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	35,  // 100: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	73,  // 101: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	74,  // 102: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	64,  // 103: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	35,  // 104: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	77,  // 105: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	73,  // 106: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	76,  // 107: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -4201,6 +4231,7 @@ func file_log_proto_init() {
 		(*Command_RollOutSettings)(nil),
 		(*Command_RegisterBuild)(nil),
 		(*Command_BuildStored)(nil),
+		(*Command_RecoverBuild)(nil),
 		(*Command_ObserveCommits)(nil),
 		(*Command_FinishCommit)(nil),
 		(*Command_PrefetchNext)(nil),

@@ -111,7 +111,7 @@ func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildReques
 			return nil, 0, err
 		}
 		return &api.RegisterBuildResponse{
-			Signature: c.Identity.Authority().Sign(&api.BuildSignature{Build: req.Build}),
+			Signature: c.Identity.Authority().Sign(&api.BuildSignature{Build: req.Build, Service: req.Service}),
 			Stores:    c.Identity.Servers(api.Role_ROLE_STORE), Base: svc.StoreBase(req.Build),
 		}, 0, nil
 	})

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -10,6 +11,8 @@ import (
 // stores holds the inventory of each connected store, and brings the replicated state up to date with them.
 type stores struct {
 	inventories map[string]map[string]bool // by store, then by build
+	// forgotten has, by store, the builds that it keeps although the controllers have forgotten them.
+	forgotten map[string][]*api.Build
 	// received counts the inventories that have come in.
 	received uint64
 	// upToDate has, for each service, the moment at which its builds were last found to need no update.
@@ -19,7 +22,7 @@ type stores struct {
 type storesVersion struct{ inventoriesReceived, serviceIndex uint64 }
 
 func newStores() *stores {
-	return &stores{inventories: map[string]map[string]bool{}, upToDate: map[string]storesVersion{}}
+	return &stores{inventories: map[string]map[string]bool{}, forgotten: map[string][]*api.Build{}, upToDate: map[string]storesVersion{}}
 }
 
 // Inventory takes a store's list of the builds that it holds whole, verified and synced.
@@ -28,12 +31,15 @@ func (s *stores) Inventory(store string, inventory *api.Inventory) {
 	for _, build := range inventory.GetBuilds() {
 		builds[build] = true
 	}
-	s.inventories[store] = builds
+	s.inventories[store], s.forgotten[store] = builds, inventory.GetForgotten()
 	s.received++
 }
 
 // StoreLost says that a store has disconnected. Its copies still count, until it reports otherwise or is retired.
-func (s *stores) StoreLost(store string) { delete(s.inventories, store) }
+func (s *stores) StoreLost(store string) {
+	delete(s.inventories, store)
+	delete(s.forgotten, store)
+}
 
 func (s *stores) anyConnected() bool { return len(s.inventories) > 0 }
 
@@ -47,7 +53,8 @@ func (s *stores) missing(build string) bool {
 	return s.anyConnected()
 }
 
-// nextUpdate returns a command for the newest build whose recorded stores differ from the inventories, or nil.
+// nextUpdate returns a command for the newest build whose recorded stores differ from the inventories, or else for a
+// build that the service has forgotten, or nil.
 func (s *stores) nextUpdate(svc *state.Service) *api.Command {
 	version := storesVersion{s.received, svc.ChangedIndex}
 	if s.upToDate[svc.Name()] == version {
@@ -63,6 +70,13 @@ func (s *stores) nextUpdate(svc *state.Service) *api.Command {
 		slices.Sort(holders)
 		if !slices.Equal(holders, b.Stores) {
 			return &api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: b.Id, Stores: holders}}}
+		}
+	}
+	for _, store := range slices.Sorted(maps.Keys(s.forgotten)) {
+		for _, b := range s.forgotten[store] {
+			if b.Service == svc.Name() && svc.MayRecover(b) {
+				return &api.Command{Kind: &api.Command_RecoverBuild{RecoverBuild: &api.Build{Id: b.Id, SizeBytes: b.SizeBytes}}}
+			}
 		}
 	}
 	s.upToDate[svc.Name()] = version

@@ -38,12 +38,19 @@ func FindBuild(prefix string, services ...*Service) (*api.Build, error) {
 	return search.result()
 }
 
-func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildRequest) error {
-	if id, err := hex.DecodeString(req.Build); err != nil || len(id) != sha256.Size || hex.EncodeToString(id) != req.Build {
-		return reject(Invalid, "%q is not a build's id, which is the SHA-256 of its manifest in lower-case hex", req.Build)
+func checkBuild(build string, size int64) error {
+	if id, err := hex.DecodeString(build); err != nil || len(id) != sha256.Size || hex.EncodeToString(id) != build {
+		return reject(Invalid, "%q is not a build's id, which is the SHA-256 of its manifest in lower-case hex", build)
 	}
-	if req.SizeBytes < 0 {
+	if size < 0 {
 		return reject(Invalid, "a build's size cannot be negative")
+	}
+	return nil
+}
+
+func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildRequest) error {
+	if err := checkBuild(req.Build, req.SizeBytes); err != nil {
+		return err
 	}
 	if req.Commit != "" && (svc.BuildsElsewhere() || req.Attempt == 0) {
 		if _, err := s.commitToPublish(svc, req.Commit, req.Build); err != nil {
@@ -62,6 +69,30 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 		c.Storing = b.Id
 	}
 	svc.Builds = append(slices.DeleteFunc(svc.Builds, func(old *api.Build) bool { return old == b }), b)
+	return nil
+}
+
+// MayRecover reports whether the service lacks a build that a store has kept for it, and has room for it.
+func (svc *Service) MayRecover(b *api.Build) bool {
+	recovered := 0
+	for _, known := range svc.Builds {
+		if known.Id == b.Id {
+			return false
+		} else if known.Recovered != nil {
+			recovered++
+		}
+	}
+	return !svc.Deleted && recovered < keptRecoveredBuilds && checkBuild(b.Id, b.SizeBytes) == nil
+}
+
+// recoverBuild takes back a build whose registration was lost, so that an operator can ship it. It counts as the oldest.
+func (s *State) recoverBuild(svc *Service, b *api.Build) error {
+	if !svc.MayRecover(b) {
+		return reject(Conflict, "build %s cannot be recovered", fleet.Short(b.Id))
+	}
+	svc.Builds = slices.Insert(svc.Builds, 0, &api.Build{
+		Id: b.Id, SizeBytes: b.SizeBytes, Service: svc.Name(), Registered: s.data.Now, Recovered: s.data.Now,
+	})
 	return nil
 }
 
@@ -149,5 +180,5 @@ func (s *State) Catalogue() *api.Catalogue {
 			}
 		}
 	}
-	return &api.Catalogue{Version: s.data.Serial, Builds: append(needed, rest...)}
+	return &api.Catalogue{Version: s.data.Serial, History: s.data.History, Builds: append(needed, rest...)}
 }

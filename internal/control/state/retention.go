@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -32,6 +33,9 @@ const (
 	// keptUploads limits the builds that are kept because they are still being published: no store has them yet, or
 	// their builder has not finished the commit. Each is kept for as long as a rollout could wait for it.
 	keptUploads = 100
+	// Builds that were recovered from the stores are kept for a while, since nothing says any more which of them the hosts run.
+	keptRecoveredBuilds = 500
+	keptRecoveredFor    = 7 * 24 * time.Hour
 
 	// maxQueuedCommits limits the queue. Further commits stay in git, and are queued once some have shipped.
 	maxQueuedCommits = 50_000
@@ -100,7 +104,8 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 			needed[b.Id] = true
 			uploads++
 		}
-		if i >= len(svc.Builds)-keptSpareBuilds {
+		recovered := b.Recovered != nil && s.now() < fleet.Millis(b.Recovered.FleetMs)+keptRecoveredFor
+		if recovered || i >= len(svc.Builds)-keptSpareBuilds {
 			needed[b.Id] = true
 		}
 	}

@@ -233,6 +233,8 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, s.registerBuild(svc, cmd.By, kind.RegisterBuild)
 	case *api.Command_BuildStored:
 		return nil, s.buildStored(svc, kind.BuildStored)
+	case *api.Command_RecoverBuild:
+		return nil, s.recoverBuild(svc, kind.RecoverBuild)
 	case *api.Command_ObserveCommits:
 		return nil, s.observeCommits(svc, kind.ObserveCommits)
 	case *api.Command_FinishCommit:
@@ -309,6 +311,9 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 // time (see Clock) cannot rule that out, because the entries that advanced it may be lost too. So a running rollout is
 // rolled back if the wall clock says that its deadline has passed, or is too far behind the fleet's time to be trusted.
 func (s *State) beginTerm(begin *api.BeginTerm) {
+	if len(s.data.MemberList.Servers) == 0 || begin.GetLostEntries() {
+		s.data.History = fmt.Sprintf("%d-%d", s.data.Now.WallUnixMs, s.data.Serial)
+	}
 	if len(s.data.MemberList.Servers) == 0 {
 		for _, founder := range begin.GetFounders() {
 			s.introduce(founder)

@@ -13,23 +13,41 @@ import (
 //
 // Removing a build cannot be undone, so it needs fresh evidence. For the whole grace period the store must have been in
 // unbroken contact with one leader, the build must have been absent from the catalogue, and nobody may have uploaded
-// it. The catalogue must also be the newest that this store has seen. So a store that is cut off removes nothing,
-// however long that lasts.
+// it. So a store that is cut off removes nothing, however long that lasts.
+//
+// Absence is evidence only if the controllers once knew the build. A catalogue that is of another history than the last, or
+// is behind it, comes from controllers that have lost their log or part of it. The builds that it lacks are forgotten, and
+// not unwanted. The store offers them to the leader, and keeps them until they are listed again, or for keepForgottenFor.
 type retention struct {
 	grace     time.Duration
 	term      uint64 // of the leader that sent catalogue
 	catalogue *api.Catalogue
-	newest    uint64 // the highest catalogue version seen, in any term
+	seen      seen // its Forgotten is as an earlier process left it
+	broken    bool // the controllers have lost their log since that process ended
 	// The store has been in unbroken contact with this leader from contactSince until lastContact.
 	contactSince, lastContact time.Duration
 	builds                    map[string]*need
 }
 
+// keepForgottenFor bounds the keeping of a build that the controllers do not take back, as when its service is gone. It starts
+// again with each process.
+const keepForgottenFor = 30 * 24 * time.Hour
+
+// seen is the part of a retention that outlives the process. An old or missing copy of it can only make a store keep more,
+// unless the controllers have gone back to a moment after it was saved without noticing.
+type seen struct {
+	History   string   `json:"history"`
+	Version   uint64   `json:"version"`
+	Forgotten []string `json:"forgotten"`
+}
+
 // A need says why a build is kept.
 type need struct {
-	listed  bool          // it is in the catalogue
-	uploads int           // the uploads in progress
-	last    time.Duration // when it was last listed, uploaded or found
+	dropped   bool          // it was in a catalogue, and a later one of the same history has left it out
+	forgotten bool          // the controllers may never have known it
+	listed    bool          // it is in the catalogue
+	uploads   int           // the uploads in progress
+	last      time.Duration // when it was last listed, uploaded or found
 }
 
 func (r *retention) need(build string, now time.Duration) *need {
@@ -44,7 +62,11 @@ func (r *retention) need(build string, now time.Duration) *need {
 }
 
 // found notes a build that was in the bucket when the store started.
-func (r *retention) found(build string, now time.Duration) { r.need(build, now) }
+func (r *retention) found(build string, now time.Duration) {
+	if r.builds[build] == nil {
+		r.need(build, now).forgotten = r.broken || slices.Contains(r.seen.Forgotten, build)
+	}
+}
 
 func (r *retention) uploadBegan(build string, now time.Duration) { r.need(build, now).uploads++ }
 
@@ -63,26 +85,32 @@ func (r *retention) onMessage(term uint64, c *api.Catalogue, now time.Duration) 
 	if c == nil || term == r.term && c.Version < r.catalogue.GetVersion() {
 		return false
 	}
-	r.term, r.catalogue = term, c
-	r.newest = max(r.newest, c.Version)
+	broken := c.History != r.seen.History || c.Version < r.seen.Version
+	r.term, r.catalogue, r.broken = term, c, r.broken || broken
+	r.seen.History, r.seen.Version = c.History, c.Version
 	for _, n := range r.builds {
 		if n.listed {
-			n.listed, n.last = false, now
+			n.listed, n.dropped, n.last = false, !broken, now
 		}
+		n.forgotten = n.forgotten || broken && !n.dropped
 	}
 	for _, entry := range c.Builds {
-		r.need(entry.GetStage().GetBuild(), now).listed = true
+		n := r.need(entry.GetStage().GetBuild(), now)
+		n.listed, n.forgotten = true, false
 	}
 	return true
 }
 
 // expire forgets the builds that nothing needs any more, and returns them.
 func (r *retention) expire() []string {
-	if r.catalogue == nil || r.catalogue.Version < r.newest {
+	if r.catalogue == nil {
 		return nil
 	}
 	var expired []string
 	for build, n := range r.builds {
+		if n.forgotten && r.lastContact-n.last < keepForgottenFor {
+			continue
+		}
 		if !n.listed && n.uploads == 0 && r.lastContact-max(r.contactSince, n.last) >= r.grace {
 			expired = append(expired, build)
 			delete(r.builds, build)
@@ -94,3 +122,15 @@ func (r *retention) expire() []string {
 
 // kept names every build that has not expired.
 func (r *retention) kept() []string { return slices.Sorted(maps.Keys(r.builds)) }
+
+// toSave returns what the next process must know. Every build in the bucket must have been found first.
+func (r *retention) toSave() seen {
+	s := seen{History: r.seen.History, Version: r.seen.Version}
+	for build, n := range r.builds {
+		if n.forgotten {
+			s.Forgotten = append(s.Forgotten, build)
+		}
+	}
+	slices.Sort(s.Forgotten)
+	return s
+}

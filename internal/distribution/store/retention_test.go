@@ -1,6 +1,7 @@
 package store
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -21,6 +22,11 @@ func catalogue(version uint64, builds ...string) *api.Catalogue {
 	for _, build := range builds {
 		c.Builds = append(c.Builds, &api.CatalogueEntry{Service: "search", Stage: &api.Stage{Build: build}})
 	}
+	return c
+}
+
+func restored(c *api.Catalogue) *api.Catalogue {
+	c.History = "restored"
 	return c
 }
 
@@ -57,11 +63,32 @@ func TestRetention(t *testing.T) {
 			s.leads(1, catalogue(9, "a", "b"), short)
 			s.leads(2, catalogue(5), long)
 		}, nil},
-		"until that leader has caught up": {func(s *retentionRun) {
+		"even when that leader has overtaken the last": {func(s *retentionRun) {
 			s.leads(1, catalogue(9, "a", "b"), short)
 			s.leads(2, catalogue(5), short)
 			s.leads(2, catalogue(10, "b"), long)
+		}, nil},
+		"until it has listed the build itself": {func(s *retentionRun) {
+			s.leads(1, catalogue(9, "a", "b"), short)
+			s.leads(2, catalogue(5), short)
+			s.leads(2, catalogue(6, "a"), short)
+			s.leads(2, catalogue(7, "b"), long)
 		}, []string{"a"}},
+		"a restore deletes only what was dropped before it": {func(s *retentionRun) {
+			s.leads(1, catalogue(8, "a", "b"), short)
+			s.leads(1, catalogue(9, "a"), short)
+			s.leads(2, restored(catalogue(1000)), long)
+		}, []string{"b"}},
+		"a build that is found after a restore stays too": {func(s *retentionRun) {
+			s.leads(2, restored(catalogue(1000)), short)
+			s.found("c", s.now)
+			s.leads(2, nil, long)
+		}, nil},
+		"what the controllers never take back goes in the end": {func(s *retentionRun) {
+			s.leads(2, restored(catalogue(1000, "a")), short)
+			s.now += keepForgottenFor
+			s.leads(2, nil, long)
+		}, []string{"b"}},
 		"time spent frozen or cut off does not count": {func(s *retentionRun) {
 			s.leads(1, catalogue(5), short)
 			s.now += time.Hour
@@ -89,5 +116,31 @@ func TestRetention(t *testing.T) {
 		if test.play(s); !slices.Equal(s.dropped, test.dropped) {
 			t.Errorf("%s: dropped %v, want %v", name, s.dropped, test.dropped)
 		}
+	}
+}
+
+func TestAStoreKeepsWhatTheControllersLostWhileItWasDown(t *testing.T) {
+	for name, lost := range map[string]*api.Catalogue{"a restore": restored(catalogue(1000)), "an empty log": catalogue(0)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, running := newRig(t), newBuild(t, random(1000))
+			east := r.store("east", func(s *rigStore) { s.testOptions.grace = time.Second })
+			r.publish(running)
+			await(t, "the catalogue to be noted", func() bool { return loadSeen(filepath.Join(east.cfg.DataDir, seenName)).Version > 0 })
+			east.stop()
+			r.mu.Lock()
+			r.catalogue = lost
+			r.mu.Unlock()
+			for range 2 {
+				east.start()
+				passing := newBuild(t, random(1000))
+				r.publish(passing)
+				east.awaitStored(passing)
+				r.list()
+				await(t, "a later build to be removed", func() bool { return !east.lists(passing.id) })
+				east.awaitStored(running)
+				east.stop()
+			}
+		})
 	}
 }

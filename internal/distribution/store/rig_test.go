@@ -136,7 +136,9 @@ func (r *rig) countLinks(store string, change int) int {
 func (r *rig) list(builds ...string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	history := r.catalogue.History
 	r.catalogue = catalogue(r.catalogue.Version+1, builds...)
+	r.catalogue.History = history
 	for _, entry := range r.catalogue.Builds {
 		entry.Stage.Base, entry.Base = r.baseOf[entry.Stage.Build], entry.Stage.Build == r.nextBase
 	}

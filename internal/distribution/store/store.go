@@ -9,8 +9,8 @@
 //  1. A build is in the inventory only while it is whole, verified and synced in the bucket. The controllers know
 //     nothing else of a store, and call a build ready when it is in the inventories of two regions (P7).
 //  2. In a remote bucket a build's chunks are written before its manifest, and removed after it.
-//  3. A build is removed only while a live leader keeps leaving it out of the catalogue (see retention). The cache
-//     keeps it longer if another build rests on it.
+//  3. A build is removed only while a live leader that once knew it keeps leaving it out of the catalogue (see
+//     retention). The cache keeps it longer if another build rests on it.
 //  4. A bucket belongs to one store (see owner.go), which removes nothing from it but builds.
 //
 // A store also keeps build logs, and is a witness for the controllers.
@@ -29,6 +29,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
@@ -59,17 +60,18 @@ type Config struct {
 }
 
 type store struct {
-	id        *identity.Identity
-	log       *slog.Logger
-	cache     *cache.Cache
-	remote    *remoteBucket // nil if the bucket is a folder
-	swarm     *transfer.Node
-	inventory inventory
-	scrubs    scrubPacer
-	leftover  map[string]bool // the builds that an earlier process left in the cache
-	scanSlots chan struct{}   // a semaphore that limits how many leftover builds are hashed at once
-	begun     wait.Signal     // fires when the cache may have a new copy
-	running   sync.WaitGroup
+	id         *identity.Identity
+	log        *slog.Logger
+	cache      *cache.Cache
+	remote     *remoteBucket // nil if the bucket is a folder
+	swarm      *transfer.Node
+	inventory  inventory
+	scrubs     scrubPacer
+	leftover   map[string]bool // the builds that an earlier process left in the cache
+	scanSlots  chan struct{}   // a semaphore that limits how many leftover builds are hashed at once
+	begun      wait.Signal     // fires when the cache may have a new copy
+	catalogued wait.Signal     // fires when a catalogue has been adopted
+	running    sync.WaitGroup
 
 	leaders           atomic.Int32  // the open sessions with a leader
 	damaged, failures atomic.Uint64 // for metrics
@@ -98,10 +100,11 @@ type testOptions struct {
 
 func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions testOptions) error {
 	defer server.Close()
+	seenPath := filepath.Join(cfg.DataDir, seenName)
 	s := &store{
 		id: cfg.Identity, log: cmp.Or(cfg.Log, slog.Default()),
 		leftover: map[string]bool{}, scanSlots: make(chan struct{}, maxScans), workers: map[string]*worker{},
-		scrubs: scrubPacer{gap: testOptions.scrubGap}, retention: retention{grace: testOptions.grace},
+		scrubs: scrubPacer{gap: testOptions.scrubGap}, retention: retention{grace: testOptions.grace, seen: loadSeen(seenPath)},
 	}
 	folder, remote, err := openBackend(ctx, cfg.Bucket, cfg.DataDir)
 	if err != nil {
@@ -142,7 +145,9 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 	s.running.Go(func() {
 		if err := s.openRemote(ctx); err != nil {
 			stop(fmt.Errorf("cannot keep builds in the bucket: %w", err))
+			return
 		}
+		s.saveSeen(ctx, seenPath)
 	})
 	s.running.Go(func() { stop(s.swarm.Run(ctx)) })
 	s.running.Go(func() { marks.Serve(ctx, server.Stream(wire.Guard, api.Role_ROLE_CONTROLLER)) })
@@ -182,10 +187,20 @@ func (s *store) follow(ctx context.Context, session *uplink.Session) error {
 	following, stop := context.WithCancel(context.Background())
 	defer stop()
 	s.running.Go(func() {
-		for {
+		for sent := (*api.Inventory)(nil); ; {
+			catalogued := s.catalogued.Next()
 			builds, changed := s.inventory.list()
-			if session.Send(&api.ToLeader{Inventory: &api.Inventory{Builds: builds}}) != nil || !wait.For(following, changed) {
+			if inventory := (&api.Inventory{Builds: builds, Forgotten: s.forgotten(builds)}); !proto.Equal(inventory, sent) {
+				if session.Send(&api.ToLeader{Inventory: inventory}) != nil {
+					return
+				}
+				sent = inventory
+			}
+			select {
+			case <-following.Done():
 				return
+			case <-changed:
+			case <-catalogued:
 			}
 		}
 	})
@@ -201,6 +216,7 @@ func (s *store) onLeaderMessage(ctx context.Context, term uint64, catalogue *api
 	defer s.mu.Unlock()
 	if s.retention.onMessage(term, catalogue, clock.Boot()) {
 		s.fetch(ctx, catalogue)
+		s.catalogued.Fire()
 	}
 	expired := s.retention.expire()
 	if len(expired) == 0 && !s.cache.HasReleased() {
