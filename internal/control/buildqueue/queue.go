@@ -200,7 +200,7 @@ func (q *Queue) needsBuilding(now time.Duration, svc *state.Service, e *state.En
 	}
 	built := fleet.Millis(e.Built.GetFleetMs())
 	switch failingFor := built - fleet.Millis(e.FirstFailed.GetFleetMs()); {
-	case e.Status == state.Unbuilt:
+	case e.Status == state.Unbuilt || e.Status != state.BuildFailed && svc.Build(e.Build) == nil:
 		return true
 	case e.Status != state.BuildFailed:
 		return now > max(built, q.termBegan)+LostAfter && q.missing(e.Build)

@@ -1,6 +1,7 @@
 package buildqueue
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -85,5 +86,39 @@ func TestAServiceWhoseBuildsHangMakesRoomForAnother(t *testing.T) {
 	}
 	if _, next := q.Claim(l.Stamp(), "builder of c2"); !slices.Equal(goesOn, []bool{true, true, false}) || next.GetId() != "w1" {
 		t.Errorf("of the oldest, the newest and the one between, these go on: %v; and the free builder gets %q", goesOn, next.GetId())
+	}
+}
+
+// Every idle builder asks ten times a second, under the lock that all services share.
+func TestAskingForWorkCostsNoMoreThanApplyingAnEntryHoweverManyCommitsWait(t *testing.T) {
+	l := statetest.New(t, 3, nil)
+	var ids []string
+	for i := range 15_000 {
+		ids = append(ids, fmt.Sprintf("%040x", i))
+	}
+	l.Merge(ids...)
+	for _, c := range l.Svc().Commits { // This stands for a builder's report on each commit.
+		c.Results = []*api.BuildResult{{Builder: "builder", Ended: l.Stamp(), Build: statetest.BuildID(c.Id)}}
+	}
+	// The least of several tries leaves out whatever else the machine was doing.
+	least := func(do func()) time.Duration {
+		took := time.Hour
+		for range 5 {
+			began := time.Now()
+			do()
+			took = min(took, time.Since(began))
+		}
+		return took
+	}
+	l.Publish(ids[len(ids)-1])
+	entry := least(func() { l.Register(ids[len(ids)-1]) })
+	q := New(l.State, 0, func(string) bool { return false })
+	asking := least(func() {
+		if _, c := q.Claim(l.Stamp(), "idle"); c != nil {
+			t.Fatalf("commit %d needs no builder", c.Seq)
+		}
+	})
+	if asking > 5*entry {
+		t.Errorf("an entry takes %v, and asking for work takes %v", entry, asking)
 	}
 }

@@ -438,3 +438,27 @@ func TestALoneCanaryNamesACulpritThoughItsParentKeepsPassing(t *testing.T) {
 		r.untilShipped("fix")
 	}
 }
+
+// Only the newest 200 waiting commits keep their builds.
+func TestTheSearchHasTheBuildsThatItNeedsMadeAgain(t *testing.T) {
+	for name, canaries := range map[string]bool{"with canaries": true, "without": false} {
+		t.Run(name, func(t *testing.T) {
+			var r *rig
+			if canaries {
+				r = newCanaryRig(t, 8, 2)
+			} else {
+				r = newRig(t, 4, &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000})
+				r.land("base")
+				r.untilShipped("base")
+			}
+			r.crashes = is(commits(9, 260)...)
+			r.land(commits(1, 260)...)
+			r.runUntil("the culprit", func() bool {
+				if _, c := r.leader.Claim(r.Stamp(), "builder"); c != nil {
+					r.Built(c.Id)
+				}
+				return slices.Contains(r.Culprits(), "c9")
+			})
+		})
+	}
+}

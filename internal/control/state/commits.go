@@ -243,23 +243,11 @@ func (svc *Service) MayBuild(c *api.Commit) bool {
 	case e.Status == BuildFailed:
 		// One failure may be an accident, which would hide the fix if the commit is one.
 		return e.Suspect || len(e.attempts.failures) == 1 && e.Urgency < Spare && !e.Fixed || svc.WorthRetrying(e)
-	case e.Status == Untried || e.Status == Passed:
-		return svc.Build(c.Build).GetReady() == nil && svc.awaited(e)
+	case e.Status == Untried || e.Status == Passed || e.Status == Failed:
+		return e.needed && svc.Build(e.Build).GetReady() == nil
 	default:
 		return e.Status == Unbuilt
 	}
-}
-
-// awaited reports whether an entry is the parent of a suspect, or the newest that could ship.
-func (svc *Service) awaited(e *Entry) bool {
-	newest := e.Seq > svc.ShippedSeq && !e.Ahead
-	for _, later := range svc.line {
-		if later.Parent == e && later.Suspect && later.Status == Failed {
-			return true
-		}
-		newest = newest && (later.Seq <= e.Seq || later.Failing() || later.Ahead)
-	}
-	return newest
 }
 
 // WorthRetrying reports whether a failing entry that can have no trial should be tried again from time to time. If the newest

@@ -73,7 +73,7 @@ func (s *State) publish(svc *Service, by string, req *api.PublishRequest) error 
 // skipUnbuilt gives an entry the nearest earlier one with a build as its parent.
 func (e *Entry) skipUnbuilt() {
 	if p := e.Parent; p != nil && p.Status < Untried {
-		e.Parent, e.Skips = p.Parent, append(slices.Clip(p.Skips), p.Id)
+		e.Parent, e.Skips = p.Parent, append(p.Skips, p.Id) // An entry has one child, so they can all share an array.
 	}
 }
 

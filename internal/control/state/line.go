@@ -71,6 +71,8 @@ type Entry struct {
 	// Ahead means that it leaves out a suspect or a culprit that has yet to be reverted, and so cannot ship yet.
 	Ahead bool
 
+	// needed means that the train or the search cannot go on without its build, which is therefore kept, or else made again.
+	needed bool
 	// skipped means that it is built ahead without having been tried as it is.
 	skipped  bool
 	without  []string
@@ -168,6 +170,7 @@ func (svc *Service) deriveLine() {
 		svc.line = (&walk{svc: svc, earlier: svc.line}).along()
 	}
 	svc.agenda = svc.line.order(svc.ShippedSeq)
+	svc.markNeeded()
 }
 
 func (w *walk) along() (line Line) {
@@ -390,6 +393,29 @@ func (l Line) order(shippedSeq uint64) []*Entry {
 	slices.Reverse(rest)
 	slices.SortStableFunc(rest, func(a, b *Entry) int { return cmp.Compare(a.Urgency, b.Urgency) })
 	return append(blocking, rest...)
+}
+
+// markNeeded says which builds the train and the search are waiting for.
+func (svc *Service) markNeeded() {
+	newest := true
+	for _, e := range slices.Backward(svc.line) {
+		couldShip := e.Seq > svc.ShippedSeq && !e.Ahead && !e.Failing()
+		e.needed = e.needed || e.Urgency == Blocking || newest && couldShip || svc.WorthRetrying(e)
+		newest = newest && !couldShip
+		switch {
+		case e.Suspect && e.Status == Failed:
+			e.Parent.needed = true
+		case e.Status == Barred && e.Fault == nil && !e.Convicted:
+			// It has failed in a rollout, so the train halves the commits before it.
+			var gap []*Entry
+			for p := e.Parent; p != nil && p.Status == Untried && p.Seq > svc.ShippedSeq; p = p.Parent {
+				gap = append(gap, p)
+			}
+			if len(gap) > 0 {
+				gap[len(gap)/2].needed = true
+			}
+		}
+	}
 }
 
 // suspicion returns the entries whose results would show where a failing entry's fault began. That is the entry itself if it is

@@ -91,7 +91,7 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 		}
 	}
 	for i, e := range svc.line {
-		if i >= len(svc.line)-keptQueuedBuilds || e.Urgency == Blocking {
+		if i >= len(svc.line)-keptQueuedBuilds || e.needed {
 			for _, build := range svc.mayYetRun(e) {
 				needed[build] = true
 			}
@@ -117,12 +117,13 @@ func (svc *Service) mayYetRun(e *Entry) (builds []string) {
 	doomed := e.Fault != nil && e.Fault.Convicted && e != svc.line.Head()
 	toBeTried := len(svc.CanaryGroups) > 0 && (e.Status == Untried || e.Suspect)
 	// A build that fails without the culprit has a fault of its own, and may need a trial once that is reverted.
-	if e.Seq > svc.ShippedSeq && !(doomed && e.Failing() && !e.Ahead) && !e.Convicted || toBeTried {
+	if e.Seq > svc.ShippedSeq && !(doomed && e.Failing() && !e.Ahead) && !e.Convicted || toBeTried || e.needed && !e.Failing() {
 		builds = append(builds, e.Build)
 	}
-	if e.Ahead && !doomed {
-		for _, r := range e.Results {
-			builds = append(builds, r.Build) // The suspect may yet be cleared.
+	for _, r := range e.Results {
+		// The suspect may yet be cleared, or reverted.
+		if e.Ahead && !doomed || e.Seq > svc.ShippedSeq && e.Fault != nil && len(r.Without) > 0 {
+			builds = append(builds, r.Build)
 		}
 	}
 	if len(svc.CanaryGroups) > 0 && e == svc.line.Head() {

@@ -530,3 +530,21 @@ func TestACulpritStaysOutUntilItsRevertWhenAForcePushIsUndone(t *testing.T) {
 		t.Errorf("the commit between the culprit and its revert is built without %v", next.Without)
 	}
 }
+
+// On a busy branch a commit is built both as it is and without a suspect. Once that is reverted, the search needs the second build.
+func TestABuildWithoutASuspectIsKeptForTheSearchAfterItsRevert(t *testing.T) {
+	l := suspected(t)
+	l.Merge("second", "third", "head")
+	l.Built("second")
+	l.Must(&api.Command{By: "builder", Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{
+		Commit: "second", Without: []string{"suspect"}, Build: l.Publish("second without"), BuiltFrom: "ref",
+	}}})
+	for i := range 10 {
+		l.Publish(fmt.Sprint("another-", i))
+	}
+	trial(l, "suspect", fails, outlasts, fails, outlasts)
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"suspect"}})
+	if second := l.Svc().CommitByID("second"); l.Svc().Build(second.Build) == nil {
+		t.Errorf("the build is gone: %v", second)
+	}
+}
