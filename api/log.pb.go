@@ -94,6 +94,9 @@ type Command struct {
 	LiftBars []string `protobuf:"bytes,82,rep,name=lift_bars,json=liftBars,proto3" json:"lift_bars,omitempty"`
 	// With apply_service and set_secret: the new settings are to roll out by themselves.
 	RollOut bool `protobuf:"varint,90,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
+	// The version of the rules by which the entry is to be applied: state.Rules of the leader that wrote it. Version 0.1.0 wrote none.
+	// It stops at an entry that has this field, and so cannot come to disagree with a newer controller.
+	Rules uint32 `protobuf:"varint,8,opt,name=rules,proto3" json:"rules,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
@@ -245,6 +248,13 @@ func (x *Command) GetRollOut() bool {
 		return x.RollOut
 	}
 	return false
+}
+
+func (x *Command) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2165,6 +2175,8 @@ func (x *SettingsChange) GetAlone() bool {
 type Snapshot struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	// The newest rules by which an entry has been applied, as in Command.
+	Rules uint32 `protobuf:"varint,40,opt,name=rules,proto3" json:"rules,omitempty"`
 	// The last entry applied, and the last that did more than carry the clock.
 	Index        uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	DecidedIndex uint64 `protobuf:"varint,3,opt,name=decided_index,json=decidedIndex,proto3" json:"decided_index,omitempty"`
@@ -2227,6 +2239,13 @@ func (*Snapshot) Descriptor() ([]byte, []int) {
 func (x *Snapshot) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
+	}
+	return 0
+}
+
+func (x *Snapshot) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
 	}
 	return 0
 }
@@ -3673,7 +3692,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xb2\x1a\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xc8\x1a\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -3683,7 +3702,8 @@ const file_log_proto_rawDesc = "" +
 	"\adrained\x18\x06 \x03(\v2\x19.fleetwave.v1.PermitScopeR\adrained\x129\n" +
 	"\x0eunknown_caller\x18\a \x01(\v2\x12.fleetwave.v1.NodeR\runknownCaller\x12\x1b\n" +
 	"\tlift_bars\x18R \x03(\tR\bliftBars\x12\x19\n" +
-	"\broll_out\x18Z \x01(\bR\arollOut\x128\n" +
+	"\broll_out\x18Z \x01(\bR\arollOut\x12\x14\n" +
+	"\x05rules\x18\b \x01(\rR\x05rules\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
 	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x120\n" +
@@ -3855,9 +3875,10 @@ const file_log_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\xbc\x05\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\xd2\x05\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
+	"\x05rules\x18( \x01(\rR\x05rules\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
 	"\rdecided_index\x18\x03 \x01(\x04R\fdecidedIndex\x12%\n" +
 	"\x03now\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\x03now\x12\x16\n" +

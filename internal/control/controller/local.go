@@ -34,7 +34,7 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 	}
 	c.machine.Lock()
 	defer c.machine.Unlock()
-	d.HostCount = uint32(c.machine.state.AllHosts().GetCardinality())
+	d.HostCount = uint32(c.machine.current().AllHosts().GetCardinality())
 	if t != nil {
 		d.Linked, d.PresentHostCount = t.driver.Linked(), uint32(t.leader.Present().GetCardinality())
 		d.AgentVersions = t.leader.CountHosts(api.Fact_KIND_AGENT_VERSION)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
@@ -18,14 +19,32 @@ import (
 type machine struct {
 	// The lock also covers the term's Leader, which reads the state.
 	sync.Mutex
-	state *state.State
-	clock state.Clock
+	// legacy is the state until the first entry that a leader newer than 0.1.0 wrote, and is nil from then on. Meanwhile state is
+	// only a copy of it, which current brings up to date.
+	legacy *legacy.State
+	state  *state.State
+	clock  state.Clock
 	// leading is the context of the last term in which this controller led.
 	leading context.Context
 }
 
 func newMachine() *machine {
-	return &machine{state: state.New(), clock: state.StartClock(clock.Boot())}
+	return &machine{legacy: legacy.New(), state: state.New(), clock: state.StartClock(clock.Boot())}
+}
+
+// current returns the replicated state. The caller holds the lock.
+func (m *machine) current() *state.State {
+	if m.legacy == nil || m.legacy.Index() == m.state.Index() {
+		return m.state
+	}
+	data, err := m.legacy.Snapshot()
+	if err == nil {
+		m.state, err = state.Restore(data)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("the state of version 0.1.0 cannot be taken over: %v", err))
+	}
+	return m.state
 }
 
 // now returns the fleet's time and the wall clock. The caller holds the lock.
@@ -36,6 +55,9 @@ func (m *machine) now() *api.Stamp {
 func (m *machine) memberListVersion() uint64 {
 	m.Lock()
 	defer m.Unlock()
+	if m.legacy != nil {
+		return m.legacy.MemberList().GetVersion() // This is asked too often to copy the state for it.
+	}
 	return m.state.MemberList().GetVersion()
 }
 
@@ -52,22 +74,32 @@ func (m *machine) Apply(entry *raft.Log) any {
 	}
 	m.Lock()
 	defer m.Unlock()
+	if m.legacy != nil && cmd.Rules == 0 {
+		m.legacy.Apply(entry.Index, cmd)
+		m.followClock(m.legacy)
+		return state.Result{} // Only the leader that wrote an entry waits for its result.
+	}
+	m.state, m.legacy = m.current(), nil
 	result := m.state.Apply(entry.Index, cmd)
-	m.followClock()
+	m.followClock(m.state)
 	return result
 }
 
 // followClock adjusts a follower's estimate of the fleet's clock to the log. A leader's own clock is the fleet's.
-func (m *machine) followClock() {
+func (m *machine) followClock(applied state.Stamped) {
 	if m.leading == nil || m.leading.Err() != nil {
-		m.clock.Follow(clock.Boot(), m.state)
+		m.clock.Follow(clock.Boot(), applied)
 	}
 }
 
 func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
 	m.Lock()
 	defer m.Unlock()
-	data, err := m.state.Snapshot()
+	take := m.state.Snapshot
+	if m.legacy != nil {
+		take = m.legacy.Snapshot
+	}
+	data, err := take()
 	return snapshot(data), err
 }
 
@@ -81,10 +113,16 @@ func (m *machine) Restore(from io.ReadCloser) error {
 	if err != nil {
 		return err
 	}
+	var old *legacy.State
+	if state.Rules() == 0 {
+		if old, err = legacy.Restore(data); err != nil {
+			return err
+		}
+	}
 	m.Lock()
 	defer m.Unlock()
-	m.state = state
-	m.followClock()
+	m.state, m.legacy = state, old
+	m.followClock(state)
 	return nil
 }
 

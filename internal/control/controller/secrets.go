@@ -73,7 +73,7 @@ func (control) ListSecrets(ctx context.Context, req *api.ListSecretsRequest) (*a
 func (m membership) FetchSecrets(ctx context.Context, req *api.FetchSecretsRequest) (*api.FetchSecretsResponse, error) {
 	host := caller(ctx)
 	m.machine.Lock()
-	secrets := m.machine.state.SecretsFor(host, req.Service, req.Ids[:min(len(req.Ids), fleet.MaxSecretVariables)])
+	secrets := m.machine.current().SecretsFor(host, req.Service, req.Ids[:min(len(req.Ids), fleet.MaxSecretVariables)])
 	m.machine.Unlock()
 	if len(secrets) == 0 {
 		// Another controller may be further along, and this code makes the client ask it.

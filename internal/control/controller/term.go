@@ -17,6 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -65,9 +66,9 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 		begin.MemberList = c.Identity.MemberList()
 	}
 	t := &term{
-		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.state,
+		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.current(),
 		step: make(chan struct{}, 1), enrolments: make(chan *enrolment), statuses: newStatuses(),
-		moves: map[string]*rate.Limiter{}, totals: startTotals(c.machine.state), forges: map[string]*forgeWorker{},
+		moves: map[string]*rate.Limiter{}, totals: startTotals(c.machine.current()), forges: map[string]*forgeWorker{},
 	}
 	t.driver = leaderdriver.New(environment{t}, elected.Number, t.state,
 		rollout.Config{Begin: begin, Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader})
@@ -147,6 +148,8 @@ func (e environment) Commit(cmd *api.Command, done func(leaderdriver.Outcome)) {
 }
 
 func (t *term) appendToLog(cmd *api.Command) leaderdriver.Outcome {
+	cmd = fleet.ShallowCopy(cmd)
+	cmd.Rules = state.Rules
 	data, err := proto.Marshal(cmd)
 	// An entry that this version cannot read would stop every controller.
 	if err = cmp.Or(err, state.CheckKnown(cmd)); err != nil {

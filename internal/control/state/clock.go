@@ -3,6 +3,7 @@ package state
 import (
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -22,7 +23,10 @@ func StartClock(boot time.Duration) Clock { return Clock{offset: -boot} }
 // Read returns the fleet's time.
 func (c *Clock) Read(boot time.Duration) time.Duration { return boot + c.offset }
 
+// Stamped is a state that knows the time of its last entry.
+type Stamped interface{ Now() *api.Stamp }
+
 // Follow sets the clock by the entry that has just been applied. A leader does not call it.
-func (c *Clock) Follow(boot time.Duration, s *State) {
+func (c *Clock) Follow(boot time.Duration, s Stamped) {
 	c.offset = fleet.Millis(s.Now().GetFleetMs()) - boot
 }

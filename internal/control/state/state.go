@@ -32,6 +32,10 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
+// Rules is the version of the rules by which this package applies commands. Raise it if a command comes to have another result than
+// in the last release, whose rules must then be kept for its entries, as package legacy keeps those of 0.1.0.
+const Rules = 1
+
 const (
 	// format is the version of the snapshot's layout.
 	format = 2
@@ -118,6 +122,9 @@ func (s *State) Index() uint64 { return s.data.Index }
 // DecidedIndex is the position of the last command that did more than carry the clock forward.
 func (s *State) DecidedIndex() uint64 { return s.data.DecidedIndex }
 
+// Rules returns the newest rules that a command has asked for. It is zero while every entry is version 0.1.0's.
+func (s *State) Rules() uint32 { return s.data.Rules }
+
 // Now is the time of the last command.
 func (s *State) Now() *api.Stamp { return s.data.Now }
 
@@ -129,7 +136,7 @@ func (s *State) Audit() []*api.AuditRecord { return s.data.Audit }
 
 // Apply carries out the command at the given position in the log, or rejects it and changes nothing.
 func (s *State) Apply(index uint64, cmd *api.Command) Result {
-	s.data.Index = index
+	s.data.Index, s.data.Rules = index, max(s.data.Rules, cmd.Rules)
 	s.advanceClock(cmd.At)
 	if cmd.Kind == nil {
 		return Result{}

@@ -1,0 +1,28 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package fleet
+
+import (
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// HostsIn returns how many hosts an amount is, out of a whole. A share is rounded down.
+func HostsIn(a *api.Amount, whole int) int {
+	// The small addition keeps 29% of 100 from rounding down to 28.
+	return int(a.GetHosts()) + int(a.GetPercent()*float64(whole)/100+1e-9)
+}
+
+// BoundsSwitching reports whether a policy has hosts take turns to switch.
+func BoundsSwitching(p *api.Policy) bool {
+	return p.GetMaxUnavailable() != nil || p.GetMaxUnavailablePerRack() != nil
+}
+
+// MayIgnore returns how many of a service's hosts the rule ignore_silent may take out of the count. It is never more than half.
+func MayIgnore(p *api.Policy, hosts int) int {
+	return min(HostsIn(p.GetIgnoreSilent().GetMax(), hosts), hosts/2)
+}
+
+// validAmount reports whether an amount is either a number, or a share no larger than the given one.
+func validAmount(a *api.Amount, maxPercent float64) bool {
+	return a.GetHosts() > 0 && a.Percent == 0 || a.GetHosts() == 0 && a.GetPercent() > 0 && a.Percent <= maxPercent
+}

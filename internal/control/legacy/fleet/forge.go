@@ -1,0 +1,117 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+const (
+	// defaultCallsPerHour leaves two fifths of GitHub's 5,000 to whatever else uses the same account.
+	defaultCallsPerHour = 3000
+	minCallsPerHour     = 120
+
+	// MaxRevertMessageBytes limits what a pull request quotes of its revert.
+	MaxRevertMessageBytes = 20_000
+)
+
+var (
+	// sshAddress matches both ssh://git@host:22/path and git@host:path.
+	sshAddress  = regexp.MustCompile(`^(?:ssh://(?:[^@/]+@)?([^:/]+)(?::\d+)?/|(?:[^@/]+@)?([^:/]+):)([^/].*)$`)
+	projectPath = regexp.MustCompile(`^\w[\w.-]*(/\.?[\w-][\w.-]*)+$`)
+)
+
+// RevertsCulprits reports whether a source has Fleetwave revert its culprits, by a push or by a pull request.
+func RevertsCulprits(src *api.Source) bool { return src.GetOnCulprit() != api.Source_ON_CULPRIT_WAIT }
+
+// ProposalTitle is how the title of the pull request that reverts a culprit begins. A squash may keep nothing else of the
+// revert's message.
+func ProposalTitle(culprit string) string { return "Revert " + Short(culprit) + ": " }
+
+// fillForge works out from the repository's address whatever the forge's section leaves out.
+func fillForge(src *api.Source) {
+	forge := src.Forge
+	if forge == nil {
+		return
+	}
+	var site, path string
+	if u, err := url.Parse(src.Repository); err == nil && isWebURL(src.Repository) {
+		site, path = u.Scheme+"://"+u.Host, u.Path
+	} else if match := sshAddress.FindStringSubmatch(src.Repository); match != nil {
+		site, path = "https://"+match[1]+match[2], "/"+match[3]
+	}
+	forge.Url = strings.TrimRight(forge.Url, "/")
+	orDefault(&forge.Url, site)
+	orDefault(&forge.CallsPerHour, defaultCallsPerHour)
+	u, err := url.Parse(forge.Url)
+	if err != nil {
+		return
+	}
+	// A forge may be served under a path, which is no part of the project's name.
+	orDefault(&forge.Project, strings.TrimSuffix(strings.Trim(strings.TrimPrefix(path, u.Path+"/"), "/"), ".git"))
+	if name, _, _ := strings.Cut(u.Hostname(), "."); isForgeKind(name) {
+		orDefault(&forge.Kind, name)
+	}
+}
+
+func isForgeKind(kind string) bool { return kind == "github" || kind == "gitlab" || kind == "gitea" }
+
+func checkForge(src *api.Source) error {
+	forge, proposes := src.Forge, src.OnCulprit == api.Source_ON_CULPRIT_PROPOSE
+	if forge == nil && proposes {
+		return errors.New("source.on_culprit is propose, which needs source.forge to open the pull request")
+	} else if forge == nil {
+		return nil
+	}
+	problems := []error{CheckName("source.forge.token.secret", forge.TokenSecret)}
+	need := func(ok bool, message string) {
+		if !ok {
+			problems = append(problems, errors.New(message))
+		}
+	}
+	need(isForgeKind(forge.Kind), "source.forge.kind must be github, gitlab or gitea")
+	need(isPlainURL(forge.Url) && keepsTokenPrivate(forge.Url),
+		"source.forge.url must be an https address without a login, such as https://github.com")
+	need(projectPath.MatchString(forge.Project) && (forge.Kind == "gitlab" || strings.Count(forge.Project, "/") == 1),
+		"source.forge.project must be the repository's path, such as corvane/search")
+	need(forge.Dashboard == "" || isPlainURL(forge.Dashboard), "source.forge.dashboard must be an http or https address without a login")
+	need(slices.Contains([]string{"", "merge", "squash", "rebase"}, forge.AutoMerge), "source.forge.auto_merge must be merge, squash or rebase")
+	need(forge.AutoMerge == "" || proposes, "source.forge.auto_merge has no use unless source.on_culprit is propose")
+	need(forge.CallsPerHour >= minCallsPerHour, fmt.Sprintf("source.forge.calls_per_hour must be at least %d", minCallsPerHour))
+	return errors.Join(problems...)
+}
+
+// isPlainURL reports whether a web address has no login, query or fragment.
+func isPlainURL(text string) bool { return isWebURL(text) && !strings.ContainsAny(text, "@?#") }
+
+// keepsTokenPrivate reports whether requests to a web address are encrypted, or stay on the machine.
+func keepsTokenPrivate(address string) bool {
+	u, _ := url.Parse(address)
+	ip, _ := netip.ParseAddr(u.Hostname())
+	return u.Scheme == "https" || u.Hostname() == "localhost" || ip.IsLoopback()
+}
+
+// checkForgeToken keeps a token from going to any site but the first that it was used for. Otherwise whoever may change the
+// service file could read it, by naming a server of their own.
+func checkForgeToken(service *api.Service, versions []*api.Secret) error {
+	forge := service.GetSource().GetForge()
+	switch token := NewestSecret(versions, service.GetName(), forge.GetTokenSecret()); {
+	case forge == nil:
+	case token == nil:
+		return fmt.Errorf("%[1]s has no secret called %[2]s: first run `fleetwave secret set %[1]s %[2]s`", service.Name, forge.TokenSecret)
+	case token.Binary:
+		return fmt.Errorf("secret %s is not text, so it cannot be a forge's token", token.Name)
+	case token.ForgeUrl != "" && token.ForgeUrl != forge.Url:
+		return fmt.Errorf("secret %s is the token for %s, and is sent nowhere else: set a secret of another name for %s",
+			token.Name, token.ForgeUrl, forge.Url)
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package fleet
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func defaultAssignment(g *api.Goal) *api.Assignment {
+	return &api.Assignment{AllHosts: true, Release: g.Stable, Fallback: g.Fallback}
+}
+
+// listedHosts decodes an assignment's hosts. A malformed set includes no host.
+func listedHosts(a *api.Assignment) *roaring.Bitmap {
+	hosts, err := DecodeHosts(a.Hosts)
+	if err != nil {
+		return roaring.New()
+	}
+	return hosts
+}
+
+// A Share is an assignment together with the hosts that follow it, which are those that no earlier assignment includes.
+type Share struct {
+	*api.Assignment
+	// listed holds the followers. If the assignment includes all hosts, it holds those that do not follow it instead.
+	listed *roaring.Bitmap
+}
+
+// Followers returns those of the given hosts that follow the assignment.
+func (share Share) Followers(among *roaring.Bitmap) *roaring.Bitmap {
+	if share.AllHosts {
+		return roaring.AndNot(among, share.listed)
+	}
+	return roaring.And(among, share.listed)
+}
+
+// overlaps reports whether some host, enrolled or not, follows both assignments.
+func (share Share) overlaps(other Share) bool {
+	switch {
+	case !other.AllHosts:
+		return !share.Followers(other.listed).IsEmpty()
+	case !share.AllHosts:
+		return !other.Followers(share.listed).IsEmpty()
+	}
+	return true
+}
+
+// Shares divide all possible host numbers among the assignments of one goal.
+type Shares []Share
+
+// Partition works out which hosts follow each of a goal's assignments, the default one included. It leaves out the
+// assignments that no host can follow.
+func Partition(g *api.Goal) Shares {
+	if g == nil || g.Deleted {
+		return nil
+	}
+	taken := roaring.New()
+	var shares Shares
+	for _, a := range append(slices.Clip(g.Assignments), defaultAssignment(g)) {
+		if a.AllHosts {
+			return append(shares, Share{a, taken})
+		}
+		if followers := roaring.AndNot(listedHosts(a), taken); !followers.IsEmpty() {
+			shares = append(shares, Share{a, followers})
+			taken.Or(followers)
+		}
+	}
+	return shares
+}
+
+// Releases returns every release that a goal mentions: those of its assignments, and then the good ones. A release may
+// appear more than once.
+func Releases(g *api.Goal) []*api.Release {
+	var all []*api.Release
+	for _, a := range g.GetAssignments() {
+		all = append(all, a.Release, a.Fallback)
+	}
+	all = append(all, g.GetStable(), g.GetFallback())
+	return slices.DeleteFunc(all, func(r *api.Release) bool { return r == nil })
+}
+
+// Good returns the newest two releases that have succeeded for the hosts of an assignment. Either may be nil.
+func Good(g *api.Goal, a *api.Assignment) (stable, fallback *api.Release) {
+	if own := a.GetGood(); own != nil {
+		return own.Stable, own.Fallback
+	}
+	return g.GetStable(), g.GetFallback()
+}
+
+// HasCandidate reports whether an assignment's release is on trial, as opposed to being one that has already succeeded. A
+// rollout that repeats the stable release has a candidate with the same id.
+func HasCandidate(g *api.Goal, a *api.Assignment) bool {
+	r := a.GetRelease()
+	same := func(good *api.Release) bool { return good.GetId() == r.Id && good.GetRollout() == r.Rollout }
+	stable, fallback := Good(g, a)
+	return r != nil && !same(stable) && !same(fallback)
+}
+
+// canaryGroupPrefix begins the name of every permit group of canaries.
+const canaryGroupPrefix = "canary-"
+
+// CanaryPermitGroup names a group of canaries, numbered from 1, in assignments and permits.
+func CanaryPermitGroup(number uint32) string { return fmt.Sprint(canaryGroupPrefix, number) }
+
+// IsCanaryGroup reports whether a permit group is one of canaries.
+func IsCanaryGroup(group string) bool { return strings.HasPrefix(group, canaryGroupPrefix) }
+
+// ReleaseID names a build together with the way to run it.
+func ReleaseID(build string, run *api.Run) string {
+	spec, err := proto.MarshalOptions{Deterministic: true}.Marshal(run)
+	if err != nil {
+		panic("fleet: a parsed message does not marshal: " + err.Error())
+	}
+	sum := sha256.Sum256(append([]byte(build), spec...))
+	return hex.EncodeToString(sum[:12])
+}

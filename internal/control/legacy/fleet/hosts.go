@@ -1,0 +1,79 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package fleet
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// Label returns one of a node's labels. Its name, region and rack count as labels.
+func Label(n *api.Node, key string) string {
+	switch key {
+	case "name":
+		return n.GetName()
+	case "region":
+		return n.GetRegion()
+	case "rack":
+		return n.GetRack()
+	}
+	return n.GetLabels()[key]
+}
+
+// Selects reports whether the host matches. An empty selector matches every host.
+func Selects(s *api.Selector, host *api.Node) bool {
+	for key, values := range s.GetLabels() {
+		if !slices.Contains(values.GetAnyOf(), Label(host, key)) {
+			return false
+		}
+	}
+	return true
+}
+
+// MayBeMissing is how many of the counted hosts a success can do without: 0.5%, rounded down.
+func MayBeMissing(counted int) int { return counted / 200 }
+
+// MaxCanaryGroups limits the assignments that canaries add to a goal.
+const MaxCanaryGroups = 64
+
+// EncodeHosts serialises a set of host numbers.
+func EncodeHosts(set *roaring.Bitmap) []byte {
+	compact := set.Clone()
+	compact.RunOptimize()
+	data, err := compact.ToBytes()
+	if err != nil {
+		panic("fleet: writing to memory failed: " + err.Error())
+	}
+	return data
+}
+
+// MaxHostNumber limits the size of a fleet, and so the work that decoding an untrusted set of hosts can cause.
+const MaxHostNumber = 1 << 24
+
+// DecodeHosts parses a set of host numbers from an untrusted source. Empty input is the empty set.
+func DecodeHosts(data []byte) (set *roaring.Bitmap, err error) {
+	set = roaring.New()
+	if len(data) == 0 {
+		return set, nil
+	}
+	defer func() {
+		// The library can panic on malformed input.
+		if p := recover(); p != nil {
+			set, err = nil, fmt.Errorf("malformed set of hosts: %v", p)
+		}
+	}()
+	if err := set.UnmarshalBinary(data); err != nil {
+		return nil, fmt.Errorf("malformed set of hosts: %w", err)
+	}
+	if err := set.Validate(); err != nil {
+		return nil, fmt.Errorf("malformed set of hosts: %w", err)
+	}
+	if !set.IsEmpty() && set.Maximum() > MaxHostNumber {
+		return nil, fmt.Errorf("host number %d is above the limit of %d", set.Maximum(), MaxHostNumber)
+	}
+	return set, nil
+}

@@ -1,0 +1,149 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+const (
+	// A session is how long the certificate from one sign-in lasts. A person's lasts a working day, and a CI job's an hour.
+	personSession, jobSession = 10 * time.Hour, time.Hour
+	maxSession                = 24 * time.Hour
+
+	maxProviders = 16
+	// maxScopedServices keeps a certificate small enough for a handshake.
+	maxScopedServices = 100
+)
+
+// GiveRole adds a role for some services, or for all if none is named, to those that an operator has.
+func GiveRole(n *api.Node, role api.Role, services []string) {
+	if n.Scope == nil {
+		n.Scope = &api.Scope{Everywhere: n.Role, Services: map[string]api.Role{}}
+	}
+	if len(services) == 0 {
+		n.Scope.Everywhere = max(n.Scope.Everywhere, role)
+	}
+	for _, service := range services {
+		n.Scope.Services[service] = max(n.Scope.Services[service], role)
+	}
+	maps.DeleteFunc(n.Scope.Services, func(_ string, r api.Role) bool { return r <= n.Scope.Everywhere })
+	n.Role = max(n.Role, role)
+	if len(n.Scope.Services) == 0 {
+		n.Scope = nil
+	}
+}
+
+// CheckScope reports why a role cannot be limited to these services.
+func CheckScope(role api.Role, services []string) error {
+	switch {
+	case len(services) == 0:
+		return nil
+	case role != api.Role_ROLE_VIEW && role != api.Role_ROLE_DEPLOY:
+		// An admin writes service files, and a service file can run a program as root on any host.
+		return errors.New("only the roles view and deploy can be limited to services")
+	case len(services) > maxScopedServices:
+		return fmt.Errorf("a role can be limited to %d services at most", maxScopedServices)
+	}
+	var problems []error
+	for _, service := range services {
+		problems = append(problems, CheckName("service", service))
+	}
+	return errors.Join(problems...)
+}
+
+// FillAccessDefaults fills in what an access file may leave out.
+func FillAccessDefaults(access *api.Access) {
+	for _, p := range access.Providers {
+		session, userClaim := jobSession, "sub"
+		if p.ClientId != "" {
+			session, userClaim = personSession, "email"
+		}
+		setDefault(&p.Audience, p.ClientId)
+		setDefault(&p.UserClaim, userClaim)
+		setDefault(&p.GroupsClaim, "groups")
+		setDefault(&p.SessionMs, session.Milliseconds())
+		if len(p.Scopes) == 0 && p.ClientId != "" {
+			p.Scopes = []string{"openid", "email", "profile"}
+		}
+	}
+	if len(access.Providers) == 1 {
+		for _, grant := range access.Grants {
+			setDefault(&grant.Provider, access.Providers[0].Name)
+		}
+	}
+}
+
+func setDefault[T comparable](field *T, value T) {
+	var zero T
+	if *field == zero {
+		*field = value
+	}
+}
+
+// CheckAccess reports every mistake in an access file whose defaults have been filled in.
+func CheckAccess(access *api.Access) error {
+	if len(access.Providers) > maxProviders {
+		return fmt.Errorf("a fleet may have %d providers at most", maxProviders)
+	}
+	var problems []error
+	for i := range access.Providers {
+		if err := CheckProvider(access, i); err != nil {
+			problems = append(problems, fmt.Errorf("provider %d: %w", i+1, err))
+		}
+	}
+	for i, grant := range access.Grants {
+		if err := CheckGrant(access, grant); err != nil {
+			problems = append(problems, fmt.Errorf("grant %d: %w", i+1, err))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// CheckProvider reports the first mistake in the provider with that index.
+func CheckProvider(access *api.Access, index int) error {
+	p := access.Providers[index]
+	clashes := func(other *api.Provider) bool { return other.Name == p.Name || other.Issuer == p.Issuer }
+	switch {
+	case !isSafeIssuer(p.Issuer):
+		return fmt.Errorf("issuer %q must be an https URL (http is allowed only on loopback)", p.Issuer)
+	case p.Audience == "":
+		return errors.New("give client_id for a provider of people, or audience for one of CI jobs")
+	case p.SessionMs < 1000 || Millis(p.SessionMs) > maxSession:
+		return fmt.Errorf("session must be from 1s to %v", maxSession)
+	case slices.ContainsFunc(access.Providers[:index], clashes):
+		return errors.New("an earlier provider has the same name or issuer")
+	}
+	return CheckName("name", p.Name)
+}
+
+func isSafeIssuer(issuer string) bool {
+	u, err := url.Parse(issuer)
+	if err != nil || u.Host == "" {
+		return false
+	}
+	ip, _ := netip.ParseAddr(u.Hostname())
+	return u.Scheme == "https" || u.Scheme == "http" && (u.Hostname() == "localhost" || ip.IsLoopback())
+}
+
+// CheckGrant reports the first mistake in a grant.
+func CheckGrant(access *api.Access, grant *api.RoleGrant) error {
+	switch {
+	case !slices.ContainsFunc(access.Providers, func(p *api.Provider) bool { return p.Name == grant.Provider }):
+		return fmt.Errorf("provider %q is not among the providers", grant.Provider)
+	case !IsOperator(grant.Role):
+		return errors.New("role must be view, deploy or admin")
+	case len(grant.Users)+len(grant.Groups)+len(grant.Claims) == 0:
+		// Anybody on the internet can get a token from a public provider.
+		return errors.New("name the users, groups or claims that get the role")
+	}
+	return CheckScope(grant.Role, grant.Services)
+}

@@ -1,0 +1,333 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+const (
+	maxSubjectBytes  = 200
+	maxFailureBytes  = 2000
+	maxMergedCommits = 500
+	maxNamedCommits  = 50
+)
+
+// Commit returns the commit with that number, or nil.
+func (svc *Service) Commit(seq uint64) *api.Commit {
+	if len(svc.Commits) == 0 || seq < svc.Commits[0].Seq {
+		return nil
+	}
+	return at(svc.Commits, int(seq-svc.Commits[0].Seq))
+}
+
+// CommitByID returns the newest record of a commit, or nil. A force push can take one off the branch and put it back.
+func (svc *Service) CommitByID(id string) *api.Commit {
+	for _, c := range slices.Backward(svc.Commits) {
+		if c.Id == id {
+			return c
+		}
+	}
+	return nil
+}
+
+// FindCommit returns the commit whose id starts with prefix, or the merge commit that brought it in.
+func (svc *Service) FindCommit(prefix string) (*api.Commit, error) {
+	search := search[*api.Commit]{what: "commit", prefix: prefix}
+	for _, c := range svc.Commits {
+		search.consider(c.Id, c)
+		for _, merged := range c.Merged {
+			search.consider(merged, c)
+		}
+	}
+	return search.result()
+}
+
+// Queue returns the commits after the last that shipped, oldest first, dropped ones included.
+func (svc *Service) Queue() []*api.Commit {
+	if len(svc.Commits) == 0 || svc.ShippedSeq < svc.Commits[0].Seq {
+		return svc.Commits
+	}
+	return svc.Commits[svc.ShippedSeq-svc.Commits[0].Seq+1:]
+}
+
+// Shippable reports whether the train may take a commit, as far as the replicated state can tell.
+func (svc *Service) Shippable(c *api.Commit) bool {
+	return svc.MayPrefetch(c) && svc.Build(c.Build).GetReady() != nil
+}
+
+// MayPrefetch reports whether hosts may be sent a commit's build ahead of its train. It need not be ready yet.
+func (svc *Service) MayPrefetch(c *api.Commit) bool {
+	e := svc.line.Entry(c)
+	if e == nil || e.Failing() || e.Ahead || c.Seq <= svc.ShippedSeq || svc.Build(buildOf(c)) == nil || svc.Barred(buildOf(c)) != nil {
+		return false
+	}
+	// A commit on top of a culprit that is about to be reverted would only expose more hosts to the fault.
+	return (len(c.Without) == 0 || e.attempts.settled.GetBuiltFrom() != "") && (e.Fault == nil || !svc.RevertPending(e.Fault.Commit))
+}
+
+// NextBuild returns the build that hosts are fetching for the next train, or nil.
+func (svc *Service) NextBuild() *api.Build { return svc.Build(buildOf(svc.Commit(svc.Next.GetSeq()))) }
+
+func buildOf(c *api.Commit) string { return cmp.Or(c.GetBuild(), c.GetStoring()) }
+
+// BuildLost reports whether no store holds a train's build any more, while another build that contains its commits is
+// ready to replace it.
+func (svc *Service) BuildLost(r *api.Rollout) bool {
+	return r.ToSeq != 0 && len(svc.Build(r.Release.Build).GetStores()) == 0 &&
+		slices.ContainsFunc(svc.Queue(), func(c *api.Commit) bool { return c.Seq >= r.ToSeq && svc.Shippable(c) })
+}
+
+// observeCommits appends to the queue only at the head that the builder saw, so however many builders report the same
+// push, each commit is queued once and none is skipped.
+func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) error {
+	switch {
+	case seen.After != svc.Head:
+		return reject(Conflict, "the newest commit of %s is %q, not %q", svc.Name(), svc.Head, seen.After)
+	case len(svc.Queue())+len(seen.Commits) > maxQueuedCommits:
+		return reject(Conflict, "%s has %d commits waiting: more are taken when some have shipped",
+			svc.Name(), len(svc.Queue()))
+	case slices.ContainsFunc(seen.Commits, func(c *api.Commit) bool { return fleet.CheckName("", c.Id) != nil }):
+		return reject(Invalid, "a commit has no proper id")
+	}
+
+	if seen.Rewritten {
+		fork := svc.CommitByID(seen.Fork)
+		for _, c := range svc.Commits {
+			c.Dropped = c.Dropped || c.Seq > fork.GetSeq()
+		}
+		svc.Head, svc.Next = seen.Fork, nil
+		svc.forgetDroppedReverts()
+	}
+	seq := at(svc.Commits, len(svc.Commits)-1).GetSeq()
+	for _, c := range seen.Commits {
+		seq++
+		svc.Commits = append(svc.Commits, &api.Commit{
+			Id: c.Id, Seq: seq, Seen: s.data.Now, Merged: c.Merged[:min(len(c.Merged), maxMergedCommits)],
+			Subject: fleet.Line(c.Subject, maxSubjectBytes), Author: fleet.Line(c.Author, maxSubjectBytes),
+			Ignored: c.Ignored, Reverts: c.Reverts[:min(len(c.Reverts), maxMergedCommits)],
+		})
+		for _, merged := range c.MergedCommits[:min(len(c.MergedCommits), maxNamedCommits)] {
+			svc.Commit(seq).MergedCommits = append(svc.Commit(seq).MergedCommits, &api.Commit{
+				Id: fleet.Line(merged.Id, maxSubjectBytes), Subject: fleet.Line(merged.Subject, maxSubjectBytes),
+				Author: fleet.Line(merged.Author, maxSubjectBytes),
+			})
+		}
+		svc.Head = c.Id
+		svc.recogniseProposals(svc.Commit(seq))
+		s.noteReverts(svc, svc.Commit(seq))
+	}
+	return nil
+}
+
+// finishCommit records one attempt to build a commit.
+func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommitRequest) error {
+	c := svc.CommitByID(done.Commit)
+	switch {
+	case c == nil:
+		return reject(NotFound, "%s has no commit %s", svc.Name(), fleet.Short(done.Commit))
+	case (done.Build == "") == (done.Failure == "") && !done.Conflicts:
+		return reject(Invalid, "give either the build or the failure")
+	case done.Build != "" && svc.Build(done.Build) == nil:
+		return reject(NotFound, "build %s is not registered", fleet.Short(done.Build))
+	case done.Build == "" && done.Attempt != c.Rebuilds+1:
+		return nil // The report is late, or has been repeated.
+	case svc.attemptsAt(c, done.Without, 0).settled != nil && !(svc.MayBuild(c) && done.Build != ""):
+		return nil // Another builder finished first.
+	}
+	result := &api.BuildResult{
+		Without: done.Without, Builder: builder, Ended: s.data.Now, TookMs: done.TookMs, Build: done.Build, Conflicts: done.Conflicts,
+		Failure: fleet.Clip(done.Failure, maxFailureBytes), BuiltFrom: fleet.Line(done.BuiltFrom, maxSubjectBytes),
+		Control: fleet.Line(done.Control, maxSubjectBytes), ControlFailed: done.ControlFailure != "",
+	}
+	if c.Results = append(c.Results, result); len(c.Results) > keptBuildResults {
+		oldest := max(0, slices.IndexFunc(c.Results, func(r *api.BuildResult) bool { return r.Failure != "" }))
+		c.Results = slices.Delete(c.Results, oldest, oldest+1)
+	}
+	if done.Build == "" {
+		svc.requeue(c)
+	} else if slices.Equal(done.Without, c.Without) {
+		c.Storing = ""
+	}
+
+	// If a later commit has been built, that was the cure for whatever this one and its control lack.
+	cured := slices.ContainsFunc(svc.line, func(e *Entry) bool { return e.Seq > c.Seq && e.Status >= Untried && !e.Ahead })
+	switch {
+	case done.Build != "" || result.Control != "" && !result.ControlFailed && !done.Conflicts:
+		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs-done.TookMs)
+	case result.ControlFailed && !cured && len(done.Without) == 0: // Otherwise the control is a commit that has never been built.
+		reason := fmt.Sprintf("commit %s was built before, and now fails to build on %s: %s", fleet.Short(done.Control), builder, done.ControlFailure)
+		s.beginIncident(svc, api.Incident_KIND_BUILDS, reason, nil, []string{builder})
+	}
+	return nil
+}
+
+// requeue makes the attempts at a commit that are under way obsolete.
+func (svc *Service) requeue(c *api.Commit) {
+	c.Storing = ""
+	c.Rebuilds++
+	if svc.Next.GetSeq() == c.Seq {
+		svc.Next = nil
+	}
+}
+
+// startAfresh forgets every attempt to build a commit, and what the canaries showed about its build unless that is barred.
+func (svc *Service) startAfresh(c *api.Commit) {
+	if svc.heldBack(c.Build) && svc.Barred(c.Build) == nil {
+		svc.forgetCanaryRuns(c.Build)
+	}
+	c.Results, c.Revert = nil, nil
+	svc.requeue(c)
+}
+
+// worthRebuilding reports whether building a commit again could let it ship: it has no build, or its build has failed on hosts.
+// A build that an operator rejected stays on record, because the train must keep avoiding that commit.
+func (svc *Service) worthRebuilding(c *api.Commit) bool {
+	failed := svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_VERDICT || svc.heldBack(c.Build)
+	return svc.line.Entry(c) != nil && (c.Build == "" || c.Seq > svc.ShippedSeq && failed)
+}
+
+// sourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings. With other
+// paths, the commits that have been ignored since the last build may matter after all.
+func (s *State) sourceChanged(svc *Service, next *api.Source) {
+	if old := svc.Spec.Source; old.GetBuildCommand() != next.GetBuildCommand() || old.GetOutput() != next.GetOutput() {
+		svc.RecipeChangedMs = s.data.Now.FleetMs
+	}
+	if next.GetBuildCommand() == "" {
+		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs) // No builder could show that any more.
+	}
+	for _, c := range svc.Queue() {
+		if svc.worthRebuilding(c) && next.GetBuildCommand() != "" {
+			svc.startAfresh(c)
+		}
+	}
+	for _, c := range slices.Backward(svc.Commits) {
+		if slices.Equal(svc.Spec.Source.GetPaths(), next.GetPaths()) || !c.Ignored && !c.Dropped {
+			break
+		}
+		c.Ignored, svc.ShippedSeq = false, min(svc.ShippedSeq, c.Seq-1)
+	}
+}
+
+func (s *State) rebuild(svc *Service, by string, req *api.RebuildRequest) error {
+	c, err := svc.FindCommit(req.Commit)
+	switch {
+	case err != nil:
+		return err
+	case c.Dropped:
+		return reject(Conflict, "a force push took commit %s off the branch: push it again", fleet.Short(c.Id))
+	case Skipped(c):
+		return reject(Conflict, "commit %[1]s is ignored or reverted, and is not built: see `fleetwave where %[1]s`", fleet.Short(c.Id))
+	case svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_OPERATOR:
+		return reject(Conflict, "the build of commit %s was %s: merge a fix", fleet.Short(c.Id), svc.Barred(c.Build).Reason)
+	case !svc.worthRebuilding(c):
+		return reject(Conflict, "commit %[1]s has been built, and nothing is wrong with its build: see `fleetwave where %[1]s`",
+			fleet.Short(c.Id))
+	}
+	svc.startAfresh(c)
+	s.record(by, "asked for commit %s of %s to be built again", fleet.Short(c.Id), svc.Name())
+	return nil
+}
+
+// MayBuild reports whether a builder may take a commit. That is so if it has not been built, or its failure needs another look.
+// It is also so for a build that is needed and not in stores of two regions, because the only copy may have been lost.
+func (svc *Service) MayBuild(c *api.Commit) bool {
+	switch e := svc.line.Entry(c); {
+	case e == nil || e.Urgency == Needless || e.Convicted || e.Outdated() || svc.BuildsElsewhere():
+		return false
+	case e.Status == BuildFailed:
+		// One failure may be an accident, which would hide the fix if the commit is one.
+		return e.Suspect || len(e.attempts.failures) == 1 && e.Urgency < Spare && !e.Fixed || svc.WorthRetrying(e)
+	case e.Status == Untried || e.Status == Passed:
+		return svc.Build(c.Build).GetReady() == nil && svc.awaited(e)
+	default:
+		return e.Status == Unbuilt
+	}
+}
+
+// awaited reports whether an entry is the parent of a suspect, or the newest that could ship.
+func (svc *Service) awaited(e *Entry) bool {
+	newest := e.Seq > svc.ShippedSeq && !e.Ahead
+	for _, later := range svc.line {
+		if later.Parent == e && later.Suspect && later.Status == Failed {
+			return true
+		}
+		newest = newest && (later.Seq <= e.Seq || later.Failing() || later.Ahead)
+	}
+	return newest
+}
+
+// WorthRetrying reports whether a failing entry that can have no trial should be tried again from time to time. If the newest
+// commit failed by accident, nothing else would ever ship it.
+func (svc *Service) WorthRetrying(e *Entry) bool {
+	return e == svc.line.Head() && e.Seq > svc.ShippedSeq && !e.Convicted && !e.lostToEarlierBuild() && !e.Ahead && (e.Fault == nil || !e.Fault.Suspect)
+}
+
+func (s *State) prefetchNext(svc *Service, pick *api.Pick) error {
+	if err := svc.checkPick(pick, svc.MayPrefetch); err != nil {
+		return err
+	}
+	svc.Next = &api.Pick{Seq: pick.Seq, Because: pick.Because, At: s.data.Now}
+	return nil
+}
+
+func (s *State) depart(svc *Service, pick *api.Pick) (*api.Rollout, error) {
+	if err := svc.checkPick(pick, svc.Shippable); err != nil {
+		return nil, err
+	}
+	if r := svc.Running(); r != nil {
+		return nil, reject(Conflict, "rollout %s is running, and a train overtakes nothing", r.Id)
+	}
+	c := svc.Commit(pick.Seq)
+	r, err := s.rolloutOfBuild(svc, "train", svc.Build(c.Build), c)
+	if err != nil {
+		return nil, err
+	}
+	r.ChosenBecause = pick.Because
+	svc.accept(r, svc.waitingChanges())
+	return r, nil
+}
+
+func (svc *Service) checkPick(pick *api.Pick, fit func(*api.Commit) bool) error {
+	if svc.FrozenBecause != "" {
+		return reject(Conflict, "%s is frozen (%s)", svc.Name(), svc.FrozenBecause)
+	}
+	if !fit(svc.Commit(pick.Seq)) {
+		return reject(Conflict, "commit number %d of %s is shipped, dropped, barred or not ready", pick.Seq, svc.Name())
+	}
+	return nil
+}
+
+// markShipped records that a success carried its changes to the settings, and every commit up to its own that it does not undo.
+func (svc *Service) markShipped(r *api.Rollout) {
+	for _, change := range svc.Changes {
+		if change.Rollout == r.Id && change.State == api.SettingsChange_STATE_WAITING {
+			change.State = api.SettingsChange_STATE_SHIPPED
+		}
+	}
+	toSeq := r.ToSeq
+	for _, c := range svc.Queue() {
+		if slices.Contains(r.Release.Without, c.Id) && c.RevertedBy == "" && !c.Dropped {
+			// A force push has taken its revert off the branch meanwhile, so it waits for a rollout again, with all after it.
+			toSeq = c.Seq - 1
+			break
+		}
+		undone := c.RevertedWith != "" && svc.CommitByID(c.RevertedBy).GetSeq() <= r.ToSeq || slices.Contains(r.Release.Without, c.Id)
+		if c.Seq <= r.ToSeq && (!c.Dropped || c.Seq == r.ToSeq) && !c.Ignored && !undone {
+			c.ShippedIn, c.Shipped = r.Id, r.Ending.Ended
+		}
+	}
+	svc.ShippedSeq = max(svc.ShippedSeq, toSeq)
+}
+
+// passIgnored takes ignored commits off the front of the queue, since no rollout has to carry them.
+func (svc *Service) passIgnored() {
+	for at(svc.Queue(), 0).GetIgnored() {
+		svc.ShippedSeq = svc.Queue()[0].Seq
+	}
+}

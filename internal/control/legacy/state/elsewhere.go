@@ -1,0 +1,88 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+// A source without a build command gets its builds from the team's own CI. They come in any order or never, and Fleetwave
+// cannot ask for one. So the nearest earlier commit that has a build serves as a commit's parent, and later commits cannot
+// be built ahead with a suspect left out.
+
+// lostAfter is how long a published build must have been in no store before other bytes may take its place.
+const lostAfter = time.Minute
+
+// BuildsElsewhere reports whether the service follows a branch whose commits somebody else builds.
+func (svc *Service) BuildsElsewhere() bool {
+	return svc.Spec.Source != nil && svc.Spec.Source.BuildCommand == ""
+}
+
+// commitToPublish returns the commit that a CI job means, if it may have this build. An empty build stands for a failure.
+func (s *State) commitToPublish(svc *Service, prefix, build string) (*api.Commit, error) {
+	if !svc.BuildsElsewhere() {
+		return nil, reject(Invalid, "%s takes no builds for commits: that needs a source without a build command. "+
+			"To roll a program out now, use `fleetwave ship`", svc.Name())
+	}
+	c, err := svc.FindCommit(prefix)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.Dropped:
+		return nil, reject(Conflict, "a force push took commit %s off the branch %s", fleet.Short(c.Id), svc.Spec.Source.Branch)
+	case !strings.HasPrefix(c.Id, prefix):
+		return nil, reject(Conflict, "commit %s came onto the branch %s inside the merge %s: publish the build of that",
+			fleet.Short(prefix), svc.Spec.Source.Branch, fleet.Short(c.Id))
+	}
+	has := svc.publishedFor(c)
+	b := svc.Build(has)
+	lost := b != nil && len(b.Stores) == 0 && s.now() > fleet.Millis(b.Registered.FleetMs)+lostAfter
+	if has != "" && has != build && !lost {
+		return nil, reject(Conflict, "commit %[1]s already has the build %[2]s, and keeps it. If that build has failed, "+
+			"`fleetwave rebuild %[1]s` lets you publish another. If every store has lost it, try again in a minute", fleet.Short(c.Id), fleet.Short(has))
+	}
+	return c, nil
+}
+
+func (svc *Service) publishedFor(c *api.Commit) string {
+	return svc.attemptsAt(c, nil, 0).settled.GetBuild()
+}
+
+// publish records the result of a CI job. It takes the place of any earlier one, since only a failure or a lost build can be replaced.
+func (s *State) publish(svc *Service, by string, req *api.PublishRequest) error {
+	c, err := s.commitToPublish(svc, req.Commit, req.Build)
+	switch {
+	case err != nil:
+		return err
+	case (req.Build == "") == (req.Failure == ""):
+		return reject(Invalid, "give either the build or the failure")
+	case req.Build != "" && svc.Build(req.Build) == nil:
+		return reject(NotFound, "build %s is not registered", fleet.Short(req.Build))
+	case req.Build != "" && req.Build == svc.publishedFor(c):
+		return nil
+	}
+	c.Results = []*api.BuildResult{{
+		Builder: by, Ended: s.data.Now, TookMs: s.data.Now.FleetMs - c.Seen.FleetMs, Build: req.Build, Failure: fleet.Clip(req.Failure, maxFailureBytes),
+	}}
+	return nil
+}
+
+// skipUnbuilt gives an entry the nearest earlier one with a build as its parent.
+func (e *Entry) skipUnbuilt() {
+	if p := e.Parent; p != nil && p.Status < Untried {
+		e.Parent, e.Skips = p.Parent, append(slices.Clip(p.Skips), p.Id)
+	}
+}
+
+// lostToEarlierBuild reports whether an entry has failed both rounds of a trial beside a commit that is earlier than its
+// real parent. That cannot convict it, since the fault may be in a commit between the two.
+func (e *Entry) lostToEarlierBuild() bool {
+	rounds := e.Canaries.Failures[max(0, len(e.Canaries.Failures)-failuresToConvict):]
+	other := func(run *api.CanaryRun) bool { return !run.Outlasted || run.Beside != e.Parent.Id }
+	return e.differsInMore() && e.Parent != nil && len(rounds) == failuresToConvict && !slices.ContainsFunc(rounds, other)
+}

@@ -1,0 +1,180 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+// refresh must follow every change to a service. It is the only place where a goal is replaced, so a different goal
+// always gets a higher epoch.
+func (s *State) refresh(svc *Service) {
+	svc.ChangedIndex = s.data.Index
+	svc.trimGoodReleases()
+	svc.passIgnored()
+	s.tidyCanaries(svc)
+	svc.forgetOldRecords()
+	svc.deriveLine()
+	svc.showLine()
+	s.showReverts(svc)
+	svc.showProposals()
+	if !svc.MayPrefetch(svc.Commit(svc.Next.GetSeq())) {
+		svc.Next = nil
+	}
+	s.forgetOldBuilds(svc)
+
+	goal := svc.deriveGoal()
+	goal.Epoch = svc.Goal.GetEpoch()
+	goal.UnchangedSince = svc.Goal.GetUnchangedSince()
+	goal.Reissued = svc.Goal.GetReissued()
+	if svc.Goal == nil {
+		goal.Reissued = s.data.Serial
+	}
+	if !proto.Equal(goal, svc.Goal) {
+		goal.Epoch = s.data.Serial
+		goal.UnchangedSince = fleet.UnchangedSince(svc.Goal, goal)
+		svc.Goal = goal
+	}
+}
+
+// deriveGoal returns the goal that follows from the service's record, without an epoch.
+func (svc *Service) deriveGoal() *api.Goal {
+	return &api.Goal{
+		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
+		Assignments: svc.assignments(), Stable: svc.StableIn(svc.lastStage()), Fallback: at(svc.goodIn(svc.lastStage()), 1),
+		Stage: svc.prefetches(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
+	}
+}
+
+// trafficPolicy keeps the requests counted for a running rollout, even if the service file no longer asks for that.
+func (svc *Service) trafficPolicy() *api.TrafficPolicy {
+	return cmp.Or(svc.Running().GetPolicy().GetTraffic(), svc.Spec.Policy.GetTraffic())
+}
+
+// assignments lists the hosts that are to run something other than the stable release. Every policy that moves hosts
+// adds its assignments here. Which permits must run out first, and which hosts are sent the goal, follows from the list.
+func (svc *Service) assignments() []*api.Assignment {
+	assignments := svc.canaryAssignments()
+	for stage := range svc.lastStage() + 1 {
+		assignments = append(assignments, svc.turnAssignments(stage)...)
+		if r := svc.Running(); len(r.GetWaves()) > 0 && int(r.StageIndex) == stage {
+			assignments = append(assignments, svc.waveAssignment(r))
+			if InLastWave(r) {
+				continue // This also gives the last wave a goal of its own if an earlier wave already had every host.
+			}
+		}
+		if stage < svc.lastStage() {
+			assignments = append(assignments, svc.stageAssignment(stage, svc.Stages[stage].Hosts))
+		}
+	}
+	return assignments
+}
+
+// prefetches lists the builds that every member should fetch, most urgent first. The base of each is the build that hosts
+// will hold just before it.
+func (svc *Service) prefetches() (prefetches []*api.Stage) {
+	add := func(build string, size int64, base *api.Release) {
+		if build != "" && !slices.ContainsFunc(prefetches, func(s *api.Stage) bool { return s.Build == build }) {
+			prefetches = append(prefetches, newPrefetch(build, size, base.GetBuild()))
+		}
+	}
+	candidate, stable, next := svc.Running().GetRelease(), svc.Stable(), svc.NextBuild()
+	if svc.Running().GetStageIndex() > 0 {
+		candidate = nil // It is among the later releases.
+	}
+	add(candidate.GetBuild(), candidate.GetSizeBytes(), stable)
+	add(stable.GetBuild(), stable.GetSizeBytes(), svc.fallback())
+	add(next.GetId(), next.GetSizeBytes(), cmp.Or(candidate, stable))
+	// Every member keeps the builds that are on their way through the stages, so that none crosses a link a second time.
+	var before *api.Release
+	for _, r := range svc.laterReleases() {
+		add(r.Build, r.SizeBytes, before)
+		before = r
+	}
+	return prefetches
+}
+
+func newPrefetch(build string, size int64, base string) *api.Stage {
+	if base == build {
+		base = ""
+	}
+	return &api.Stage{Build: build, SizeBytes: size, Base: base}
+}
+
+// Bookkeeping reports whether a command is of a kind that never changes an assignment. Such commands are frequent, and
+// need neither a dry run nor a place in the queue of a service's orders. It is always safe to leave a kind out.
+func Bookkeeping(cmd *api.Command) bool {
+	switch cmd.Kind.(type) {
+	case *api.Command_RegisterBuild, *api.Command_BuildStored, *api.Command_ObserveCommits, *api.Command_FinishCommit,
+		*api.Command_Rebuild, *api.Command_Publish, *api.Command_PrefetchNext, *api.Command_Freeze, *api.Command_Thaw, *api.Command_LiftBar,
+		*api.Command_Notified, *api.Command_Approve, *api.Command_FinishRevert, *api.Command_ForgeReport:
+		return true
+	}
+	return false
+}
+
+// Revokes returns the scopes whose permits must run out before a command may be applied at the time cmd.At. It applies
+// the command to a copy of the service, and compares the resulting goal with the present one.
+func (s *State) Revokes(cmd *api.Command) []fleet.Scope {
+	svc := s.services[cmd.Service]
+	if _, repeated := s.Answered(cmd); svc == nil || repeated || Bookkeeping(cmd) {
+		return nil
+	}
+	scratch := svc.copyFor(cmd)
+	dryRun := &State{
+		data: &api.Snapshot{
+			Now: s.data.Now, MemberList: s.data.MemberList, Secrets: s.data.Secrets,
+			Services: []*api.ServiceRecord{scratch.ServiceRecord},
+		},
+		directory: s.directory,
+		services:  map[string]*Service{cmd.Service: scratch},
+	}
+	dryRun.advanceClock(cmd.At)
+	dryRun.changeService(cmd) // If it is rejected, the copy gets no goal.
+	return fleet.Revoked(svc.Goal, cmp.Or(scratch.Goal, svc.Goal))
+}
+
+// copyFor returns a copy to which the command can be applied without affecting the original, and which has no goal yet.
+// A service's history is long, so the copy shares what the command cannot change: ended rollouts and canary runs, and the commits
+// that shipped long ago.
+func (svc *Service) copyFor(cmd *api.Command) *Service {
+	shallow := fleet.ShallowCopy(svc.ServiceRecord)
+	shallow.Rollouts, shallow.CanaryRuns, shallow.Goal = nil, nil, nil
+	if mayWithdraw := cmd.GetRollback() != nil || svc.Running().GetStageIndex() > 0; !mayWithdraw && cmd.GetApplyService() == nil {
+		shallow.Commits = svc.window()
+	}
+	record := proto.CloneOf(shallow)
+
+	record.Commits = slices.Concat(svc.Commits[:len(svc.Commits)-len(record.Commits)], record.Commits)
+	record.Rollouts, record.CanaryRuns = slices.Clone(svc.Rollouts), slices.Clip(svc.CanaryRuns)
+	if r := svc.Running(); r != nil {
+		record.Rollouts[len(record.Rollouts)-1] = proto.CloneOf(r)
+	}
+	scratch := &Service{
+		ServiceRecord: record, members: svc.members.Clone(), membersVersion: svc.membersVersion, canaries: svc.canaries.Clone(), runsOf: svc.runsOf,
+	}
+	for _, hosts := range svc.selected {
+		scratch.selected = append(scratch.selected, hosts.Clone())
+	}
+	scratch.indexBars()
+	scratch.deriveLine()
+	return scratch
+}
+
+// checkDrained rejects a command that revokes more than the leader waited for. That can happen if another command got
+// into the log first.
+func (s *State) checkDrained(cmd *api.Command) error {
+	for _, scope := range s.Revokes(cmd) {
+		covers := func(d *api.PermitScope) bool { return d.Group == scope.Group && d.Release == scope.Release }
+		if !slices.ContainsFunc(cmd.Drained, covers) {
+			return reject(Conflict, "the goal of %s changed while its permits ran out; try again", cmd.Service)
+		}
+	}
+	return nil
+}

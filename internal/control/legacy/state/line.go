@@ -1,0 +1,520 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+// This file derives from a service's results how each recent commit stands: which are suspects and culprits, which are built
+// without others, and which should be built and tried first. Nothing here is remembered, so whatever follows from a result goes
+// when the result does.
+
+// A Status is how far a commit has come with builders and canaries.
+type Status int
+
+// The statuses. Without canaries, a commit that has been built stays Untried until it ships.
+const (
+	Unbuilt Status = iota
+	// Conflicting means that it cannot be built without the commits that are to be left out.
+	Conflicting
+	BuildFailed
+	Untried
+	Passed
+	Failed
+	Barred
+)
+
+// An Urgency says how soon a commit needs whatever builder or canary it still needs. The lowest goes first.
+type Urgency int
+
+// The urgencies.
+const (
+	// Blocking is a suspect, or a commit that must be tried before one can be found.
+	Blocking Urgency = iota
+	// Newest is the commit that would carry the most others.
+	Newest
+	Waiting
+	// OnTopOfAFault is a commit that will probably fail as an earlier one has.
+	OnTopOfAFault
+	// Spare is a commit that a later one carries. Its result could only name a culprit whose fault has been fixed.
+	Spare
+	Needless
+)
+
+// An Entry is one recent commit, as it is to be built and shipped now.
+type Entry struct {
+	*api.Commit
+	Status  Status
+	Urgency Urgency
+	// Canaries is the standing of its build.
+	Canaries Standing
+	// Parent is the entry to compare this one with. It differs only by this commit's change and by those in Skips. It may
+	// be nil.
+	Parent *Entry
+	// Skips are the ids of the commits in between, for which CI has published no build.
+	Skips []string
+	// NewRecipe means that the build command has changed between its parent's build and its own.
+	NewRecipe bool
+	// Fault is the nearest earlier entry in which a failure began that this one has not been shown to be free of, or nil.
+	Fault *Entry
+	// Suspect means that it failed where its parent did not, and is to have a trial.
+	Suspect bool
+	// Convicted means that it has failed its trial.
+	Convicted bool
+	// Fixed means that it failed, and that a later commit has passed the same test or shipped.
+	Fixed bool
+	// Ahead means that it leaves out a suspect or a culprit that has yet to be reverted, and so cannot ship yet.
+	Ahead bool
+
+	// skipped means that it is built ahead without having been tried as it is.
+	skipped  bool
+	without  []string
+	attempts attempts
+	bar      *api.Bar
+}
+
+// Bar returns what keeps the entry's build from shipping for good, or nil.
+func (e *Entry) Bar() *api.Bar { return e.bar }
+
+// Failing reports whether the entry has failed to build or to run.
+func (e *Entry) Failing() bool { return e.Status == BuildFailed || e.Status >= Failed }
+
+// Outdated reports whether the entry's parent has failed its trial too, while a later commit passes. Something that they need has
+// then gone for good, and that commit was the cure, so there is no incident and nothing more to learn.
+func (e *Entry) Outdated() bool {
+	if e.Status == BuildFailed {
+		return e.Fixed && e.attempts.failures[len(e.attempts.failures)-1].ControlFailed
+	}
+	last := e.Canaries.Last
+	return e.Fixed && last.GetRound() > 0 && last.Result == api.CanaryRun_RESULT_FAILED && !last.Outlasted
+}
+
+func (svc *Service) fixed(c *api.Commit) bool {
+	e := svc.line.Entry(c)
+	return e != nil && e.Fixed
+}
+
+func (e *Entry) builtBefore(fleetMs int64) bool {
+	built := e.attempts.settled
+	return built != nil && built.Ended.FleetMs-built.TookMs < fleetMs
+}
+
+// differsInMore reports whether something besides its own change sets its build apart from its parent's. No trial can then convict it.
+func (e *Entry) differsInMore() bool { return len(e.Skips) > 0 || e.NewRecipe }
+
+// Region returns where the entry must pass, because an earlier fault has shown more than once and only there. It is usually empty.
+func (e *Entry) Region() string {
+	if f := e.Fault; f != nil && (len(f.Canaries.Failures) > 1 || len(f.Canaries.FailedOn()) > 1) {
+		return f.Canaries.ConfinedTo()
+	}
+	return ""
+}
+
+// A Line is the recent commits of a branch, oldest first, without those that are dropped, ignored or left out of later builds.
+type Line []*Entry
+
+// Entry returns a commit's entry, or nil.
+func (l Line) Entry(c *api.Commit) *Entry {
+	i, found := slices.BinarySearchFunc(l, c.GetSeq(), func(e *Entry, seq uint64) int { return cmp.Compare(e.Seq, seq) })
+	if !found {
+		return nil
+	}
+	return l[i]
+}
+
+// Head returns the newest entry, or nil.
+func (l Line) Head() *Entry { return at(l, len(l)-1) }
+
+// window returns the commits that have not shipped, and the last few that have.
+func (svc *Service) window() []*api.Commit {
+	return svc.Commits[max(0, len(svc.Commits)-len(svc.Queue())-shippedInLine):]
+}
+
+// A walk goes along a branch, and carries what the commits so far say about the next.
+type walk struct {
+	svc *Service
+	// earlier is what a first walk found, if this is the second.
+	earlier Line
+	// reverted are the commits whose revert is still to come.
+	reverted []*api.Commit
+	// faults are the entries in which a failure began that no later one has fixed.
+	faults []*Entry
+	// recurred means that a later commit has failed on top of them, and conflicting are those that a revert would take with them.
+	recurred    bool
+	conflicting []*api.Commit
+	parent      *Entry
+	// When a commit is cleared, the later ones that failed before then get another try: the cause was probably the same.
+	buildClearedAt, runClearedAt int64
+}
+
+// deriveLine works out the line and the agenda from the service's record alone, and does not change the record.
+func (svc *Service) deriveLine() {
+	svc.next = svc.settingsWith(svc.waitingChanges())
+	svc.nextDigest = settingsDigest(svc.next)
+	svc.line = (&walk{svc: svc}).along()
+	// A fault that has been fixed will not be reverted, so nothing is to be built without it. Only a later commit shows that.
+	if slices.ContainsFunc(svc.line, func(e *Entry) bool { return e.Ahead && e.Fault.Fixed }) {
+		svc.line = (&walk{svc: svc, earlier: svc.line}).along()
+	}
+	svc.agenda = svc.line.order(svc.ShippedSeq)
+}
+
+func (w *walk) along() (line Line) {
+	first := at(w.svc.window(), 0).GetSeq()
+	for _, c := range w.svc.Commits {
+		if c.Dropped {
+			continue // If it has been pushed again since, it is further on too.
+		}
+		before := slices.Clone(w.reverted)
+		w.reach(c)
+		switch {
+		case c.Ignored:
+		case c.RevertedBy != "" && c.ShippedIn == "" && (c.RevertedWith != "" || c.Seq < first || w.examine(c, w.leftOut()).Failing()):
+			w.reverted = append(before, c) // If it is a revert itself, what it took out must not come back by accident.
+		case c.Seq >= first:
+			line = append(line, w.next(c))
+		}
+	}
+	return line
+}
+
+// reach stops leaving out the commits that c reverts, and those that they had reverted in turn.
+func (w *walk) reach(c *api.Commit) {
+	by := func(reverted *api.Commit) bool { return reverted.RevertedBy == c.Id }
+	for i := slices.IndexFunc(w.reverted, by); i >= 0; i = slices.IndexFunc(w.reverted, by) {
+		reverted := w.reverted[i]
+		w.reverted = slices.Delete(w.reverted, i, i+1)
+		w.reach(reverted)
+	}
+}
+
+// next returns the entry for the next commit.
+func (w *walk) next(c *api.Commit) *Entry {
+	e := w.examine(c, w.leftOut())
+	for _, r := range c.Results {
+		// A conviction stands although a revert has since changed what the commit would be built without.
+		if !e.Convicted && !slices.Equal(r.Without, e.without) {
+			if earlier := w.examine(c, r.Without); earlier.Convicted {
+				e = earlier
+			}
+		}
+	}
+	w.buildClearedAt, w.runClearedAt = max(w.buildClearedAt, e.attempts.clearedAt), max(w.runClearedAt, e.Canaries.clearedAt)
+	w.faults = slices.DeleteFunc(w.faults, func(f *Entry) bool {
+		f.Fixed = f.Fixed || e.fixes(f)
+		return e.fixes(f) || f.Fixed && c.Seq > w.svc.ShippedSeq
+	})
+	if len(w.faults) == 0 {
+		w.recurred, w.conflicting = false, nil
+	}
+	e.Parent, e.Fault, w.parent = w.parent, at(w.faults, len(w.faults)-1), e
+	if w.svc.BuildsElsewhere() {
+		e.skipUnbuilt()
+	} else if e.Parent != nil {
+		e.NewRecipe = e.Parent.builtBefore(w.svc.RecipeChangedMs) && !e.builtBefore(w.svc.RecipeChangedMs)
+	}
+
+	sameTest := func(f *Entry) bool { return (f.Status == BuildFailed) == (e.Status == BuildFailed) }
+	switch {
+	case w.boundToFail(e):
+		return w.ahead(e)
+	case !e.Failing():
+	case e.Convicted || !slices.ContainsFunc(w.faults, sameTest):
+		e.Suspect = !e.Convicted && e.failedWhereItsParentDidNot() && !(w.svc.BuildsElsewhere() && e.Status == BuildFailed) && !e.lostToEarlierBuild()
+		e.Fixed = c.Seq <= w.svc.ShippedSeq
+		w.faults = append(w.faults, e)
+	default:
+		w.recurred = true
+		return w.ahead(e)
+	}
+	return e
+}
+
+// examine sums up the results of a commit without some others.
+func (w *walk) examine(c *api.Commit, without []string) *Entry {
+	e := &Entry{Commit: c, without: without, attempts: w.svc.attemptsAt(c, without, w.buildClearedAt)}
+	build := e.attempts.settled.GetBuild()
+	if build != "" || c.Storing != "" {
+		e.Canaries, e.bar = w.svc.standing(cmp.Or(build, c.Storing), w.svc.nextDigest, w.runClearedAt), w.svc.barOn(c, build)
+	}
+	switch {
+	case len(e.attempts.failures) > 0:
+		e.Status, e.Convicted = BuildFailed, e.attempts.convictedBy() != nil
+	case e.attempts.settled == nil:
+		e.Status = Unbuilt
+	case build == "":
+		e.Status = Conflicting
+	case e.bar != nil:
+		e.Status, e.Convicted = Barred, e.bar.Convicted == c.Id
+	case len(e.Canaries.Failures) > 0:
+		e.Status = Failed
+	case e.Canaries.PassedIn(""):
+		e.Status = Passed
+	default:
+		e.Status = Untried
+	}
+	return e
+}
+
+// leftOut returns the ids of the commits whose revert is still to come, and of some more, oldest first.
+func (w *walk) leftOut(more ...*api.Commit) (ids []string) {
+	commits := slices.Concat(w.reverted, more)
+	slices.SortFunc(commits, func(a, b *api.Commit) int { return cmp.Compare(a.Seq, b.Seq) })
+	for _, c := range commits {
+		ids = append(ids, c.Id)
+	}
+	return ids
+}
+
+// boundToFail reports whether an entry is not worth building as it is, since it will probably only show the same fault
+// again. Any commit may be the fix, though, so the newest is always built, and so is one that was merged after the trial
+// should have ended.
+func (w *walk) boundToFail(e *Entry) bool {
+	if !w.recurred || e.Status != Unbuilt || e.Id == w.svc.Head {
+		return false
+	}
+	failed := cmp.Or(at(e.Fault.attempts.failures, 0).GetEnded(), at(e.Fault.Canaries.Failures, 0).GetEnded()).GetFleetMs()
+	return e.Seen.FleetMs < failed+failuresToConvict*(failed-e.Fault.Seen.FleetMs)
+}
+
+// ahead takes an entry on top of earlier faults. If those are likely to be reverted, it returns the same commit without them, so
+// that there is something to ship as soon as they are.
+func (w *walk) ahead(e *Entry) *Entry {
+	accused := slices.Clone(w.conflicting)
+	for _, f := range w.faults {
+		if !w.likelyToBeReverted(f) || e.Seq <= w.svc.ShippedSeq {
+			return e
+		}
+		accused = append(accused, f.Commit)
+	}
+	ahead := w.examine(e.Commit, w.leftOut(accused...))
+	if ahead.Status == Conflicting {
+		w.conflicting = append(w.conflicting, e.Commit)
+		return e
+	}
+	ahead.Ahead, ahead.Fault, ahead.skipped = true, e.Fault, !e.Failing()
+	return ahead
+}
+
+// likelyToBeReverted is true of a fault even before it is a suspect, while its parent has yet to finish the same test.
+func (w *walk) likelyToBeReverted(f *Entry) bool {
+	switch seen := w.earlier.Entry(f.Commit); {
+	case !w.svc.revertsCulprits() || w.svc.BuildsElsewhere() || w.svc.Incident(f.test()) != nil || seen != nil && seen.Fixed:
+		return false
+	case f.Convicted:
+		return len(f.Revert.GetRefusedOn()) == 0
+	}
+	return f.Suspect || f.Status != Barred && f.Parent != nil && (f.Parent.Status == Unbuilt || f.Parent.Status == Untried)
+}
+
+// test says which kind of test a failing entry has failed.
+func (e *Entry) test() api.Incident_Kind {
+	if e.Status == BuildFailed {
+		return api.Incident_KIND_BUILDS
+	}
+	return api.Incident_KIND_PROGRAMS
+}
+
+// fixes reports whether the entry has passed the test that an earlier one failed. Canaries cannot make up for a failed
+// rollout.
+func (e *Entry) fixes(fault *Entry) bool {
+	switch {
+	case fault.Status == BuildFailed:
+		return e.Status >= Untried
+	case fault.Status == Barred && fault.bar.Convicted == "":
+		return false
+	}
+	return e.Status == Passed && e.Canaries.PassedIn(fault.Canaries.ConfinedTo())
+}
+
+// failedWhereItsParentDidNot reports whether a trial could convict a failing entry.
+func (e *Entry) failedWhereItsParentDidNot() bool {
+	switch parent := e.Parent; {
+	case parent == nil:
+		return false
+	case e.Status == BuildFailed:
+		// The two are built without the same commits, and the parent of a revert would then have the culprit again.
+		return parent.Status >= Untried && includes(e.without, parent.without)
+	case e.Status == Failed:
+		return parent.Status == Passed
+	}
+	return false
+}
+
+// order gives each entry its urgency, and returns the agenda. Among equals the newest goes first.
+func (l Line) order(shippedSeq uint64) []*Entry {
+	// These say what is true of the entries after the present one.
+	var passed, passedAhead, leavesOut bool
+	for _, e := range slices.Backward(l) {
+		carried, variant := passed || e.Seq <= shippedSeq, len(e.without) > 0
+		switch {
+		case variant && (carried || passedAhead && e.Ahead):
+			e.Urgency = Needless
+		case carried:
+			e.Urgency = Spare
+		case variant && !leavesOut, e == l.Head() && e.Fault == nil:
+			e.Urgency = Newest
+		case e.Fault == nil || e.Ahead || e == l.Head():
+			e.Urgency = Waiting
+		default:
+			e.Urgency = OnTopOfAFault
+		}
+		passed = passed || e.Status == Passed && !e.Ahead
+		passedAhead = passedAhead || e.Status == Passed && e.Ahead
+		leavesOut = leavesOut || variant && e.Status <= Untried
+	}
+
+	var blocking []*Entry
+	for _, e := range l {
+		if e.Failing() && !e.Fixed && !e.Ahead && (e.Fault == nil || e.Suspect) {
+			blocking = append(blocking, e.suspicion(shippedSeq)...)
+		}
+	}
+	// A parent that is being built ahead cannot be tried as it is.
+	blocking = slices.DeleteFunc(blocking, func(e *Entry) bool { return l.Entry(e.Commit) != e })
+	for _, e := range blocking {
+		e.Urgency = Blocking
+	}
+	rest := slices.DeleteFunc(slices.Clone(l), func(e *Entry) bool { return e.Urgency == Blocking || e.Urgency == Needless })
+	slices.Reverse(rest)
+	slices.SortStableFunc(rest, func(a, b *Entry) int { return cmp.Compare(a.Urgency, b.Urgency) })
+	return append(blocking, rest...)
+}
+
+// suspicion returns the entries whose results would show where a failing entry's fault began. That is the entry itself if it is
+// a suspect. Otherwise it is those before it that have yet to take the same test, in the order of a bisection.
+func (e *Entry) suspicion(shippedSeq uint64) (untested []*Entry) {
+	if e.Suspect {
+		return []*Entry{e}
+	}
+	for p := e.Parent; p != nil && (p.Status == Unbuilt || p.Status == Untried && e.Status == Failed); p = p.Parent {
+		if untested = append(untested, p); p.Seq <= shippedSeq && e.Status == Failed {
+			break
+		}
+	}
+	return halves(untested)
+}
+
+// halves returns the middle entry, then the middle of each half, and so on. However many are tried at once, they are spread evenly.
+func halves(entries []*Entry) (ordered []*Entry) {
+	for parts := [][]*Entry{entries}; len(parts) > 0; parts = parts[1:] {
+		if part, middle := parts[0], len(parts[0])/2; len(part) > 0 {
+			ordered, parts = append(ordered, part[middle]), append(parts, part[middle+1:], part[:middle])
+		}
+	}
+	return ordered
+}
+
+// showLine copies what has been derived into the commits, where the API shows it, and announces each new culprit.
+func (svc *Service) showLine() {
+	for _, e := range svc.line {
+		c := e.Commit
+		if !slices.Equal(c.Without, e.without) {
+			c.Without = e.without
+			svc.requeue(c)
+		}
+		failures := e.attempts.failures
+		latest := cmp.Or(e.attempts.settled, at(failures, len(failures)-1))
+		if c.Build, c.BuildFailure = latest.GetBuild(), ""; len(failures) > 1 {
+			c.BuildFailure = latest.GetFailure()
+		}
+		c.Builder, c.BuildTookMs, c.Built = latest.GetBuilder(), latest.GetTookMs(), latest.GetEnded()
+		c.FailedOn, c.FirstFailure, c.FirstFailed = nil, at(failures, 0).GetFailure(), at(failures, 0).GetEnded()
+		for _, failure := range failures {
+			c.FailedOn = append(c.FailedOn, failure.Builder)
+		}
+		c.Canary = cmp.Or(e.Canaries.Running, svc.runToShow(e))
+
+		named := c.CulpritBecause != ""
+		c.CulpritBecause, c.CulpritProvedBy = svc.accusation(e)
+		if c.OtherCandidates = nil; c.CulpritBecause != "" && e.Status != BuildFailed && len(e.Skips) > 0 {
+			c.OtherCandidates = e.Skips[max(0, len(e.Skips)-maxNamedCommits):]
+			c.CulpritBecause += fmt.Sprintf(". The fault may instead have begun in a commit that has no build: %s", shortIDs(c.OtherCandidates))
+		}
+		if c.CulpritBecause != "" && e.NewRecipe && !e.Convicted {
+			c.CulpritBecause += ". The change to source.build since then may be at fault instead"
+		}
+		if c.CulpritBecause != "" && !named {
+			svc.announce(fmt.Sprintf("%s-blamed-%d", fleet.Short(c.Id), svc.ChangedIndex), &api.Notice{Type: "commit.blamed", Commit: c.Id})
+		}
+	}
+}
+
+func shortIDs(ids []string) string {
+	short := make([]string, len(ids))
+	for i, id := range ids {
+		short[i] = fleet.Short(id)
+	}
+	return strings.Join(short, ", ")
+}
+
+// runToShow returns the latest run that was about an entry's build, or nil. A run of the stable release is about the hosts.
+func (svc *Service) runToShow(e *Entry) *api.CanaryRun {
+	if e.Canaries.Last.GetCommit() != "" {
+		return e.Canaries.Last
+	}
+	for _, run := range slices.Backward(svc.runsOf[buildOf(e.Commit)]) {
+		if run.Commit != "" && !run.Control {
+			return run
+		}
+	}
+	return nil
+}
+
+// likelyAfter is how many runs a suspect must fail to be named, where too few canaries are left for a trial.
+const likelyAfter = 3
+
+// accusation says why an entry is a culprit, and who proved it in a trial. Both are empty if it is none. A commit that can
+// have no trial is at most the likely culprit.
+func (svc *Service) accusation(e *Entry) (because string, provedBy []string) {
+	parent := ""
+	if e.Parent != nil {
+		parent = fleet.Short(e.Parent.Id)
+	}
+	alone := slices.DeleteFunc(slices.Clone(e.Canaries.Failures), func(run *api.CanaryRun) bool {
+		return run.Round > 0 || run.Commit != e.Id || e.Parent != nil && run.Ended.FleetMs <= e.Parent.Canaries.firstPassedAt
+	})
+	switch {
+	case e.Convicted && e.Status == BuildFailed:
+		builders := e.attempts.convictedBy()
+		return fmt.Sprintf("it broke the build: it failed twice more on %s, where its parent built at the same time",
+			strings.Join(builders, " and ")), builders
+	case e.Convicted:
+		return e.bar.Reason, e.bar.ProvedBy
+	case e.Status == BuildFailed && svc.BuildsElsewhere() && (e.Fault == nil || e.Fault.Status != BuildFailed):
+		return e.attempts.failures[0].Builder + " reported that its build failed", nil
+	case e.Ahead || e.Parent == nil || svc.Incident(api.Incident_KIND_PROGRAMS) != nil && e.CulpritBecause == "":
+	case e.Status == Barred && e.Shipped != nil && e.Shipped.FleetMs < e.bar.Made.FleetMs: // The bar is about a later commit with its bytes.
+	case e.Status == Barred && e.bar.Convicted != "" && e.Parent.Status == Passed:
+		return fmt.Sprintf("its build is the same as that of the culprit %s", fleet.Short(e.bar.Convicted)), nil
+	case e.lostToEarlierBuild():
+		return fmt.Sprintf("it is the likely culprit: it failed both rounds of a trial beside the earlier commit %s: %s", parent, e.Canaries.Last.Reason), nil
+	case e.Status == Barred && svc.parentOutdid(e.Parent, e.bar):
+		return fmt.Sprintf("it is the likely culprit: its parent %s succeeded, and %s", parent, e.bar.Reason), nil
+	case e.Suspect && len(alone) >= likelyAfter:
+		return fmt.Sprintf("it is the likely culprit, though too few canaries are left for a trial: its parent %s passed, and %s",
+			parent, alone[len(alone)-1].Reason), nil
+	}
+	return "", nil
+}
+
+// parentOutdid reports whether an entry has succeeded in the stage, and under the settings, in which a verdict barred its child.
+func (svc *Service) parentOutdid(parent *Entry, bar *api.Bar) bool {
+	if bar.Cause != api.Cause_CAUSE_VERDICT || bar.Inherited || parent.Failing() ||
+		slices.ContainsFunc(svc.Incidents, func(i *api.Incident) bool {
+			return i.Kind == api.Incident_KIND_PROGRAMS && covers(i, bar.Made.FleetMs, bar.Made.FleetMs)
+		}) {
+		return false
+	}
+	return slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
+		return r.Release.Build == parent.attempts.settled.GetBuild() && r.StageIndex == bar.Stage &&
+			r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && settingsDigest(r.Release.Run) == bar.Settings
+	})
+}

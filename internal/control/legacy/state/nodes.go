@@ -1,0 +1,352 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+const (
+	// MaxTokenLife bounds how long a token can be used.
+	MaxTokenLife = 30 * 24 * time.Hour
+	maxTokens    = 10_000
+	// An outage stops the fleet's clock, so a token also expires by the wall clock, tokenWallGrace later. The grace is
+	// longer than any wall clock is expected to be wrong by.
+	tokenWallGrace = 24 * time.Hour
+
+	// The member list's limit on host numbers rises in steps of an eighth, within these bounds. Small steps would send
+	// every node a new member list too often, and large ones waste numbers, since a restore skips the rest of the step.
+	minNumberStep, maxNumberStep = 64, 4096
+
+	// firstAdmin is the name of the operator that a fleet is created with. It enters the state when it first gives an
+	// order.
+	firstAdmin = "admin"
+)
+
+// Enrolled is the answer to one enrolment.
+type Enrolled struct {
+	Node *api.Node
+	Err  error
+}
+
+// MemberList returns the fleet's servers, revoked keys and limits, which every node is sent.
+func (s *State) MemberList() *api.MemberList { return s.data.MemberList }
+
+func isServer(role api.Role) bool {
+	return role == api.Role_ROLE_CONTROLLER || role == api.Role_ROLE_RELAY || role == api.Role_ROLE_STORE
+}
+
+func (s *State) createToken(by string, t *api.Token) error {
+	if t.Role < api.Role_ROLE_RELAY || t.Role > api.Role_ROLE_ADMIN {
+		return reject(Invalid, "a token's role must be host, relay, store, builder, view, deploy or admin")
+	}
+	if err := fleet.CheckScope(t.Role, t.Services); err != nil {
+		return reject(Invalid, "%v", err)
+	}
+	if t.MayLeave && t.Role != api.Role_ROLE_HOST {
+		return reject(Invalid, "only hosts can be allowed to leave")
+	}
+	if t.TtlMs <= 0 || t.TtlMs > MaxTokenLife.Milliseconds() {
+		return reject(Invalid, "a token must expire, after %v at most", MaxTokenLife)
+	}
+	s.data.Tokens = slices.DeleteFunc(s.data.Tokens, s.expired)
+	if len(s.data.Tokens) >= maxTokens {
+		return reject(Conflict, "%d tokens are in force already: one token can enrol any number of hosts", maxTokens)
+	}
+	t = proto.CloneOf(t)
+	t.Created = s.data.Now
+	s.data.Tokens = append(s.data.Tokens, t)
+	s.record(by, "created a %s token good for %v%s%s%s", fleet.RoleName(t.Role), fleet.Millis(t.TtlMs),
+		suffix(", for ", t.Name), suffix(", limited to ", fleet.DescribeSelector(t.Labels)),
+		suffix(", limited to the services ", strings.Join(t.Services, ", ")))
+	if t.MayLeave {
+		s.record(by, "allowed the hosts that enrol with that token to leave")
+	}
+	return nil
+}
+
+func (s *State) expired(t *api.Token) bool {
+	return s.data.Now.FleetMs-t.Created.FleetMs >= t.TtlMs ||
+		s.data.Now.WallUnixMs-t.Created.WallUnixMs >= t.TtlMs+tokenWallGrace.Milliseconds()
+}
+
+// Token returns the token with that hash, unless it is unknown or has expired.
+func (s *State) Token(hash []byte) (*api.Token, error) {
+	i := slices.IndexFunc(s.data.Tokens, func(t *api.Token) bool { return bytes.Equal(t.Hash, hash) })
+	if i < 0 || s.expired(s.data.Tokens[i]) {
+		return nil, reject(Denied, "the token is wrong or has expired: make a new one with `fleetwave token create`")
+	}
+	return s.data.Tokens[i], nil
+}
+
+func (s *State) enrolAll(enrolments []*api.Enrolment) []Enrolled {
+	results := make([]Enrolled, len(enrolments))
+	for i, e := range enrolments {
+		n, err := s.CheckEnrolment(e)
+		if err != nil {
+			results[i].Err = err
+			continue
+		}
+		results[i].Node = s.enrol(n)
+		if token, _ := s.Token(e.TokenHash); token.Name != "" {
+			token.UsedBy = n.PublicKey
+		}
+	}
+	return results
+}
+
+// CheckEnrolment returns the node that an enrolment asks for, with the token's role, or why it cannot be.
+func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
+	token, err := s.Token(e.TokenHash)
+	if err != nil {
+		return nil, err
+	}
+	asked := e.Node
+	n := &api.Node{
+		Name: asked.GetName(), Role: token.Role, Region: asked.GetRegion(), Rack: asked.GetRack(),
+		Address: asked.GetAddress(), Labels: asked.GetLabels(), PublicKey: asked.GetPublicKey(), MayLeave: token.MayLeave,
+	}
+	if len(token.Services) > 0 {
+		n.Role = api.Role_ROLE_UNSPECIFIED
+		fleet.GiveRole(n, token.Role, token.Services)
+	}
+	if asked.GetRole() != api.Role_ROLE_UNSPECIFIED && asked.GetRole() != token.Role {
+		return nil, reject(Denied, "the token is for a %s: make one with `fleetwave token create --role %s`",
+			fleet.RoleName(token.Role), fleet.RoleName(asked.GetRole()))
+	}
+	if err := checkNode(n); err != nil {
+		return nil, reject(Invalid, "%v", err)
+	}
+
+	old := s.byName[n.Name]
+	switch {
+	case s.Revoked(n.PublicKey):
+		return nil, reject(Denied, "this key has been revoked: empty the identity folder and enrol again")
+	case token.Name != "" && token.Name != n.Name:
+		return nil, reject(Denied, "the token is for %s, not for %s", token.Name, n.Name)
+	case token.Labels != nil && !fleet.SelectsExactly(token.Labels, n):
+		return nil, reject(Denied, "the token is only for nodes with %s and no other labels", fleet.DescribeSelector(token.Labels))
+	case token.UsedBy != nil && !bytes.Equal(token.UsedBy, n.PublicKey):
+		return nil, reject(Denied, "the token has been used: make another with `fleetwave token create --name %s`", n.Name)
+	case old == nil && strings.Contains(n.Name, "@"):
+		return nil, reject(Invalid, "the name %s has an @, which is kept for people who sign in: choose another", n.Name)
+	case old != nil && old.Role != n.Role:
+		return nil, reject(Conflict, "the name %s belongs to a %s: choose another", n.Name, fleet.RoleName(old.Role))
+	case (old != nil || n.Name == firstAdmin) && token.Name == "" && !bytes.Equal(old.GetPublicKey(), n.PublicKey):
+		return nil, reject(Conflict,
+			"the name %[1]s is taken: to replace its key, use a token from `fleetwave token create --name %[1]s`", n.Name)
+	case s.nextNumber() > fleet.MaxHostNumber:
+		return nil, reject(Conflict, "the fleet has used all %d host numbers", fleet.MaxHostNumber)
+	}
+	return n, nil
+}
+
+// enrol records a node, and revokes any other key that its name had. A host that enrols again keeps its number, so it
+// is never counted twice.
+func (s *State) enrol(n *api.Node) *api.Node {
+	switch old := s.byName[n.Name]; {
+	case old != nil && bytes.Equal(old.PublicKey, n.PublicKey):
+		return old
+	case old != nil:
+		s.revoke(old)
+		n.Number, n.ExcludedBecause = old.Number, old.ExcludedBecause
+		s.record(n.Name, "enrolled again with a new key")
+	case n.Role == api.Role_ROLE_HOST:
+		n.Number = s.nextNumber()
+		if n.Number > s.data.MemberList.HostNumberLimit {
+			s.data.Serial++
+			s.reissueMemberList(func(r *api.MemberList) {
+				r.HostNumberLimit = n.Number + min(max(n.Number/8, minNumberStep), maxNumberStep)
+			})
+		}
+	default:
+		s.record(n.Name, "enrolled as %s", fleet.RoleName(n.Role))
+	}
+	s.putNode(n)
+	return n
+}
+
+func (s *State) nextNumber() uint32 { return max(uint32(len(s.byNumber)), s.data.SpentHostNumbers+1) }
+
+// checkNode is fleet.CheckNode, and also demands the fields that the node's role requires.
+func checkNode(n *api.Node) error {
+	if err := fleet.CheckNode(n); err != nil {
+		return err
+	}
+	if len(n.PublicKey) != ed25519.PublicKeySize {
+		return errors.New("the public key is not an Ed25519 key")
+	}
+	if n.Role == api.Role_ROLE_HOST || isServer(n.Role) {
+		return errors.Join(fleet.CheckName("the region", n.Region), fleet.CheckAddress(n.Address))
+	}
+	return nil
+}
+
+// UnknownCaller returns who, unless the state already has that key under the same name and role. Then it returns nil.
+func (s *State) UnknownCaller(who *api.Node) *api.Node {
+	if n := s.byName[who.GetName()]; bytes.Equal(n.GetPublicKey(), who.GetPublicKey()) && n.GetRole() == who.GetRole() {
+		return nil
+	}
+	return who
+}
+
+// AdmitCaller returns an error if a certificate's holder may not give orders. Otherwise it reports whether the holder's
+// key must be recorded, with an Introduce command, before the order.
+//
+// Only a recorded key can be revoked or renewed, and so remain valid after a rotation. A thief of the fleet's keys can
+// make any certificate, so merely giving an order does not get a key recorded. There are two exceptions: the first
+// admin, who never enrols, and an admin whom a restore has forgotten, who would otherwise be locked out by ordering a
+// rotation.
+func (s *State) AdmitCaller(who *api.Node, cmd *api.Command) (introduce bool, err error) {
+	switch {
+	case s.UnknownCaller(who) == nil:
+		return false, nil
+	case who.Session != nil && (who.Generation < s.data.MemberList.Keys.GetGeneration() || who.Session.SignOuts < s.data.MemberList.SignOuts):
+		return false, reject(Denied, "the session of %s has been ended: sign in again with `fleetwave login`", who.Name)
+	case who.Session != nil:
+		return false, nil
+	case who.Generation < s.data.MemberList.Keys.GetGeneration():
+		return false, reject(Denied, "the fleet's keys have been rotated, and it does not know this key as that of %s %s: enrol again",
+			fleet.RoleName(who.Role), who.Name)
+	}
+	return s.byName[who.Name] == nil && (who.Name == firstAdmin || cmd.GetRotateKeys() != nil), nil
+}
+
+// introduce records a node that has a certificate without having enrolled.
+func (s *State) introduce(n *api.Node) {
+	if s.byName[n.GetName()] != nil || n.GetRole() == api.Role_ROLE_HOST {
+		return
+	}
+	s.putNode(proto.CloneOf(n))
+	if n.GetRole() == api.Role_ROLE_ADMIN && n.Name != firstAdmin {
+		s.record(n.Name, "enrolled as admin without a token, by ordering a rotation")
+	}
+}
+
+func (s *State) moveNode(moved *api.Node) error {
+	n := proto.CloneOf(s.byName[moved.GetName()])
+	if n == nil {
+		return reject(NotFound, "no node is called %s", moved.GetName())
+	}
+	if err := fleet.CheckAddress(moved.Address); err != nil {
+		return reject(Invalid, "%v", err)
+	}
+	n.Address = moved.Address
+	s.putNode(n)
+	return nil
+}
+
+func (s *State) changeNode(by string, change *api.ChangeNodeRequest) error {
+	n := proto.CloneOf(s.byName[change.Name])
+	counting := change.Action == api.ChangeNodeRequest_ACTION_EXCLUDE || change.Action == api.ChangeNodeRequest_ACTION_INCLUDE
+	switch {
+	case n == nil:
+		return reject(NotFound, "no node is called %s: `fleetwave hosts` lists them", change.Name)
+	case n.Role == api.Role_ROLE_CONTROLLER:
+		return reject(Invalid, "%s is a controller: change those with `fleetwave controllers`", n.Name)
+	case counting && n.Role != api.Role_ROLE_HOST:
+		return reject(Invalid, "%s is a %s, and only hosts are counted", n.Name, fleet.RoleName(n.Role))
+	case change.Action >= api.ChangeNodeRequest_ACTION_LABEL && (n.Role != api.Role_ROLE_HOST || n.Retired):
+		return reject(Invalid, "%s is not a host of the fleet", n.Name)
+	case n.Name == by:
+		return reject(Invalid, "this would lock you out: have another admin do it")
+	}
+
+	var did string
+	switch change.Action {
+	case api.ChangeNodeRequest_ACTION_EXCLUDE:
+		if change.Reason == "" {
+			return reject(Invalid, "taking a host out of the count needs a reason")
+		}
+		did, n.ExcludedBecause = "excluded", change.Reason
+	case api.ChangeNodeRequest_ACTION_INCLUDE:
+		did, n.ExcludedBecause = "included", ""
+	case api.ChangeNodeRequest_ACTION_RETIRE:
+		did, n.Retired = "retired", true
+		s.revoke(n)
+	case api.ChangeNodeRequest_ACTION_REVOKE:
+		did = "revoked the key of"
+		s.revoke(n)
+	case api.ChangeNodeRequest_ACTION_LABEL:
+		return s.relabel(by, n, change)
+	case api.ChangeNodeRequest_ACTION_ALLOW_LEAVE:
+		did, n.MayLeave = "gave the right to leave to", true
+	default:
+		return reject(Invalid, "say what to do with %s: exclude, include, retire or revoke", n.Name)
+	}
+	s.putNode(n)
+	if change.Action == api.ChangeNodeRequest_ACTION_RETIRE || change.Action == api.ChangeNodeRequest_ACTION_EXCLUDE {
+		for _, svc := range s.Services() {
+			s.uncount(svc, n.Number)
+		}
+	}
+	s.record(by, "%s %s%s", did, n.Name, suffix(": ", change.Reason))
+	return nil
+}
+
+func (s *State) setLimits(by string, limits *api.Limits) error {
+	rates := []float64{limits.GetHostMbit(), limits.GetWanMbit()}
+	for _, link := range limits.GetWanOverrides() {
+		rates = append(rates, link.Mbit)
+	}
+	if !(slices.Min(rates) >= 0) {
+		return reject(Invalid, "a limit must be a rate in Mbit/s, or 0 for none")
+	}
+	s.reissueMemberList(func(r *api.MemberList) { r.Limits = limits })
+	s.record(by, "limited hosts to %g Mbit/s and WAN links to %g, with %d exceptions (0 is no limit)",
+		rates[0], rates[1], len(limits.GetWanOverrides()))
+	return nil
+}
+
+func (s *State) putNode(n *api.Node) {
+	s.data.Serial++
+	n.Version = s.data.Serial
+	s.put(n)
+	if isServer(n.Role) {
+		s.reissueMemberList(func(r *api.MemberList) {
+			r.Servers = slices.DeleteFunc(r.Servers, func(old *api.Node) bool { return old.Name == n.Name })
+			if !n.Retired {
+				r.Servers = append(r.Servers, n)
+			}
+		})
+	}
+}
+
+// Revoked reports whether a key has been revoked.
+func (s *State) Revoked(key []byte) bool {
+	return slices.ContainsFunc(s.data.MemberList.RevokedKeys, func(k []byte) bool { return bytes.Equal(k, key) })
+}
+
+func (s *State) revoke(n *api.Node) {
+	if !s.Revoked(n.PublicKey) {
+		s.reissueMemberList(func(r *api.MemberList) { r.RevokedKeys = append(r.RevokedKeys, n.PublicKey) })
+	}
+	if n.Role == api.Role_ROLE_STORE {
+		s.forgetStore(n.Name)
+	}
+}
+
+func (s *State) reissueMemberList(change func(*api.MemberList)) {
+	memberList := proto.CloneOf(s.data.MemberList)
+	change(memberList)
+	memberList.Version = s.data.Serial
+	s.data.MemberList = memberList
+}
+
+// suffix returns leadIn followed by text, or the empty string if text is empty.
+func suffix(leadIn, text string) string {
+	if text == "" {
+		return ""
+	}
+	return leadIn + text
+}

@@ -1,0 +1,131 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+// This file follows the reverts that are proposed as pull requests.
+//
+// Each decision to revert has one branch, whose name follows from the decision. Builders push only there, and the leader asks the
+// forge for that branch's pull request before it opens one. So any number of builders and leaders make one pull request.
+
+// Unfinished reports whether a proposal's pull request is open, or has yet to be opened.
+func Unfinished(p *api.Proposal) bool { return p.GetState() <= api.Proposal_STATE_OPEN }
+
+// Proposal returns the proposal to revert a culprit, which has only its branch until a builder has pushed there. It is nil if
+// the revert is not to be proposed.
+func (svc *Service) Proposal(c *api.Commit) *api.Proposal {
+	if c.GetRevert() == nil || svc.Spec.Source.GetOnCulprit() != api.Source_ON_CULPRIT_PROPOSE {
+		return nil
+	}
+	branch := fmt.Sprintf("fleetwave/revert-%s-%s-%d", fleet.Short(c.Id), svc.Name(), c.Revert.Decided.GetFleetMs())
+	return cmp.Or(svc.proposalOn(branch), &api.Proposal{Branch: branch, CulpritSeq: c.Seq})
+}
+
+func (svc *Service) proposalOn(branch string) *api.Proposal {
+	proposals := svc.Forge.GetProposals()
+	return at(proposals, slices.IndexFunc(proposals, func(p *api.Proposal) bool { return p.Branch == branch }))
+}
+
+// takeProposal records what a builder has left on a proposal's branch. It does so even if the revert is no longer wanted, so that
+// the branch is removed.
+func (svc *Service) takeProposal(c *api.Commit, pushed *api.Proposal) error {
+	if c == nil || svc.Forge == nil || !strings.HasPrefix(pushed.Branch, "fleetwave/revert-") {
+		return reject(Conflict, "%s has no such proposal", svc.Name())
+	}
+	p := svc.proposalOn(pushed.Branch)
+	if p == nil {
+		p = &api.Proposal{Branch: pushed.Branch, CulpritSeq: c.Seq}
+		forgotten := func(old *api.Proposal) bool { return !Unfinished(old) && svc.Commit(old.CulpritSeq) == nil }
+		svc.Forge.Proposals = append(slices.DeleteFunc(svc.Forge.Proposals, forgotten), p)
+	}
+	if !Unfinished(p) {
+		return nil
+	}
+	p.Commit, p.CheckedAgainst = pushed.Commit, pushed.CheckedAgainst
+	p.Message, p.Reverts = fleet.Clip(pushed.Message, fleet.MaxRevertMessageBytes), pushed.Reverts[:min(len(pushed.Reverts), maxMergedCommits)]
+	if svc.Proposal(c) == p && len(c.Revert.RefusedOn) > 0 {
+		c.Revert.Refusal, c.Revert.RefusedOn = "", nil
+	}
+	return nil
+}
+
+// followPullRequest records what the forge has said of a proposal.
+func (s *State) followPullRequest(svc *Service, found *api.Proposal) {
+	p := svc.proposalOn(found.GetBranch())
+	if p == nil || !Unfinished(p) || found.State <= p.State {
+		return
+	}
+	p.State, p.Url, p.MergedAs = found.State, fleet.Line(found.Url, maxFailureBytes), fleet.Line(found.MergedAs, maxSubjectBytes)
+	if !Unfinished(p) {
+		p.Message = ""
+	}
+	if culprit := svc.Commit(p.CulpritSeq); p.State == api.Proposal_STATE_OPEN && svc.Proposal(culprit) == p {
+		svc.notifyOfRevert(culprit, "commit.revert_proposed")
+		s.record("train", "proposed to revert commit %s of %s: %s", fleet.Short(culprit.Id), svc.Name(), p.Url)
+	}
+	if merge := svc.CommitByID(p.MergedAs); merge != nil && !merge.Dropped {
+		svc.recogniseProposals(merge)
+		s.noteReverts(svc, merge)
+	}
+}
+
+// recogniseProposals gives a commit that has merged a proposal all that the proposal reverts. A squash can lose the message that
+// says so. The title is then usually left, and failing that the forge names the commit.
+func (svc *Service) recogniseProposals(c *api.Commit) {
+	for _, p := range svc.Forge.GetProposals() {
+		culprit := svc.Commit(p.CulpritSeq)
+		if culprit == nil || culprit.RevertedBy != "" {
+			continue
+		}
+		titled := func(c *api.Commit) bool { return strings.HasPrefix(c.Subject, fleet.ProposalTitle(culprit.Id)) }
+		merges := c.Id == p.MergedAs || p.ObsoleteBecause == "" && (titled(c) || slices.ContainsFunc(c.MergedCommits, titled))
+		if merges && !slices.Contains(c.Reverts, culprit.Id) {
+			c.Reverts = slices.Concat(c.Reverts, p.Reverts)
+		}
+		// Even a revert that changes nothing is built, since the commits before it are waiting to ship with it.
+		if slices.Contains(c.Reverts, culprit.Id) && c.Seq > svc.ShippedSeq {
+			c.Ignored = false
+		}
+	}
+}
+
+// showProposals marks the proposals that are no longer wanted, and copies the others into their culprits, where the API shows them.
+func (svc *Service) showProposals() {
+	for _, p := range svc.Forge.GetProposals() {
+		c := svc.Commit(p.CulpritSeq)
+		if p.ObsoleteBecause == "" {
+			p.ObsoleteBecause = svc.whyObsolete(p, c)
+		}
+		if svc.Proposal(c) == p {
+			c.Revert.Proposal = proto.CloneOf(p)
+			c.Revert.Proposal.Message = ""
+		}
+	}
+}
+
+func (svc *Service) whyObsolete(p *api.Proposal, c *api.Commit) string {
+	switch e := svc.line.Entry(c); {
+	case c == nil || c.Dropped:
+		return "the commit is no longer on the branch"
+	case c.RevertedBy != "":
+		return fmt.Sprintf("commit %s has reverted it", fleet.Short(c.RevertedBy))
+	case e == nil || e.Fixed:
+		return "a later commit has fixed the fault"
+	case !e.Convicted:
+		return "the evidence against the commit has been set aside"
+	case svc.Proposal(c) != p:
+		return "the service no longer asks for it"
+	}
+	return ""
+}

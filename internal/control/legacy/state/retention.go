@@ -1,0 +1,145 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+// These limit what is kept for each service. Stores keep exactly the builds that the replicated state lists.
+const (
+	keptRollouts       = 2000
+	keptShippedCommits = 2000
+	// keptGoodReleases is also one more than the number of successes in a row that an operator can undo.
+	keptGoodReleases = 5
+	keptWithdrawals  = 16
+	// keptNotices is how many webhooks can wait for receivers that are down.
+	keptNotices = 1000
+	keptBars    = 10_000
+	// keptRecalls is the number of recent rollbacks for which the hosts that missed the deadline can be named.
+	keptRecalls = 64
+
+	// keptSpareBuilds is how many of the newest builds are kept even if nothing needs them.
+	keptSpareBuilds = 10
+	// keptQueuedBuilds is how many of the newest unshipped commits keep their builds.
+	keptQueuedBuilds = 200
+	// shippedInLine is how many of the newest shipped commits may still be built and tried.
+	shippedInLine    = 50
+	keptCanaryRuns   = 1000
+	keptBuildResults = 8
+	keptIncidents    = 50
+	// keptUploads limits the builds that are kept because they are still being published: no store has them yet, or
+	// their builder has not finished the commit. Each is kept for as long as a rollout could wait for it.
+	keptUploads = 100
+
+	// maxQueuedCommits limits the queue. Further commits stay in git, and are queued once some have shipped.
+	maxQueuedCommits = 50_000
+)
+
+// forgetOldRecords applies the retention policy to all but builds. It never takes a commit or a change that has not shipped.
+func (svc *Service) forgetOldRecords() {
+	svc.Rollouts = newest(svc.Rollouts, keptRollouts)
+	svc.Commits = newest(svc.Commits, len(svc.Queue())+keptShippedCommits)
+	if len(svc.Bars) > keptBars {
+		delete(svc.bars, svc.Bars[0].Build)
+		svc.Bars = svc.Bars[1:]
+	}
+	oldestGood := at(svc.Good(), len(svc.Good())-1)
+	for _, change := range slices.Clone(svc.Changes) {
+		// What a change has replaced must go, or it could be waiting again one day. That is safe once the change is old, or once the
+		// earlier one has come back from a rollout that failed. A change that was rejected before that rollout has replaced nothing.
+		old := change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence < oldestGood.GetSequence()
+		cameBack := func(c *api.SettingsChange) bool {
+			r := svc.rollout(c.Rollout)
+			return c != change && c.State == api.SettingsChange_STATE_WAITING && r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK &&
+				(change.State != api.SettingsChange_STATE_REJECTED || change.Revision > r.SettingsRevision)
+		}
+		i := slices.Index(svc.Changes, change) + 1
+		svc.Changes = slices.Concat(slices.DeleteFunc(svc.Changes[:i], func(c *api.SettingsChange) bool {
+			return sameSubject(c, change) && (old || cameBack(c))
+		}), svc.Changes[i:])
+	}
+}
+
+// forgetOldBuilds never takes a build that a goal, a rollback, a trial or an upload needs.
+func (s *State) forgetOldBuilds(svc *Service) {
+	if len(svc.Builds) > keptSpareBuilds {
+		needed := s.neededBuilds(svc)
+		svc.Builds = slices.DeleteFunc(svc.Builds, func(b *api.Build) bool { return !needed[b.Id] })
+	}
+}
+
+func (s *State) neededBuilds(svc *Service) map[string]bool {
+	needed := map[string]bool{
+		svc.Running().GetRelease().GetBuild(): true,
+		svc.NextBuild().GetId():               true,
+	}
+	for _, release := range svc.Good() {
+		needed[release.Build] = true
+	}
+	for _, e := range svc.interimBases() {
+		needed[e.Build] = true
+	}
+	for _, round := range svc.CanaryRounds {
+		for _, side := range round.Sides {
+			needed[side.Run.Build] = true
+		}
+	}
+	for i, e := range svc.line {
+		if i >= len(svc.line)-keptQueuedBuilds || e.Urgency == Blocking {
+			for _, build := range svc.mayYetRun(e) {
+				needed[build] = true
+			}
+		}
+	}
+	uploads := 0
+	for i, b := range slices.Backward(svc.Builds) {
+		young := fleet.Millis(s.data.Now.FleetMs-b.Registered.FleetMs) < fleet.MaxDeadline
+		if young && uploads < keptUploads && !needed[b.Id] && (len(b.Stores) == 0 || s.awaitsCommit(svc, b)) {
+			needed[b.Id] = true
+			uploads++
+		}
+		if i >= len(svc.Builds)-keptSpareBuilds {
+			needed[b.Id] = true
+		}
+	}
+	return needed
+}
+
+// mayYetRun returns the builds that hosts may be given for an entry's sake: its own, and its parent's for a trial.
+func (svc *Service) mayYetRun(e *Entry) (builds []string) {
+	doomed := e.Fault != nil && e.Fault.Convicted && e != svc.line.Head()
+	toBeTried := len(svc.CanaryGroups) > 0 && (e.Status == Untried || e.Suspect)
+	// A build that fails without the culprit has a fault of its own, and may need a trial once that is reverted.
+	if e.Seq > svc.ShippedSeq && !(doomed && e.Failing() && !e.Ahead) && !e.Convicted || toBeTried {
+		builds = append(builds, e.Build)
+	}
+	if e.Ahead && !doomed {
+		for _, r := range e.Results {
+			builds = append(builds, r.Build) // The suspect may yet be cleared.
+		}
+	}
+	if len(svc.CanaryGroups) > 0 && e == svc.line.Head() {
+		builds = append(builds, e.Build) // It is the next commit's parent.
+	}
+	if e.Parent != nil && (toBeTried || e.Seq > svc.ShippedSeq && e.Status == Unbuilt) {
+		builds = append(builds, e.Parent.Build)
+	}
+	return builds
+}
+
+// awaitsCommit reports whether a build's builder has yet to finish. The stores can report the build before it does.
+func (s *State) awaitsCommit(svc *Service, b *api.Build) bool {
+	if s.Node(b.RegisteredBy).GetRole() != api.Role_ROLE_BUILDER && !svc.BuildsElsewhere() || len(svc.runsOf[b.Id]) > 0 {
+		return false
+	}
+	for _, c := range slices.Backward(svc.Commits) {
+		if slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Build == b.Id }) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,183 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+// This file derives which culprits are to be reverted, and follows the reverts that appear on the branch.
+//
+// The branch is the only record of whether a revert has been pushed. A builder looks for one there, and otherwise pushes
+// its own on top of the very commit that it looked at. So a pending revert may be handed to any number of builders, by any
+// number of leaders, and is still made once. A revert that is proposed goes to a branch of its own instead: see proposals.go.
+
+// Skipped reports whether a commit is left out of building, blaming and shipping.
+func Skipped(c *api.Commit) bool {
+	return c.GetDropped() || c.GetIgnored() || c.GetRevertedWith() != ""
+}
+
+func (svc *Service) revertsCulprits() bool { return fleet.RevertsCulprits(svc.Spec.Source) }
+
+// showReverts says of each culprit that it is to be reverted, or why it is not. Only a builder's refusal is remembered.
+func (s *State) showReverts(svc *Service) {
+	for _, e := range svc.line {
+		switch {
+		case e.CulpritBecause == "" || !svc.revertsCulprits() || e.Fixed && e.Revert.GetRefusal() == "":
+			e.Revert = nil
+		case len(e.Revert.GetRefusedOn()) == 0 && !e.Fixed:
+			old := e.Revert
+			e.Revert = &api.Revert{Decided: cmp.Or(old.GetDecided(), s.data.Now), ProvedBy: e.CulpritProvedBy}
+			if e.Revert.Refusal = s.whyNotRevert(svc, e); e.Revert.Refusal != "" && old.GetRefusal() == "" {
+				s.announceRefusal(svc, e.Commit)
+			}
+		}
+	}
+}
+
+func (s *State) whyNotRevert(svc *Service, e *Entry) string {
+	limit, recent := int(svc.Spec.Source.MaxRevertsPerHour), 0
+	for _, c := range svc.Commits {
+		pushed := c.Revert.GetCommit() != "" && s.now()-fleet.Millis(c.Revert.Decided.FleetMs) < time.Hour
+		if pushed || c.Seq < e.Seq && svc.RevertPending(c) {
+			recent++
+		}
+	}
+	switch proposal := svc.Proposal(e.Commit); {
+	case proposal.GetState() >= api.Proposal_STATE_DECLINED:
+		return fmt.Sprintf("%s was closed without being merged. `fleetwave rebuild %s` proposes it again", proposal.Url, fleet.Short(e.Id))
+	case len(e.Skips) > 0 && e.Status != BuildFailed:
+		return "an earlier commit that has no build may be at fault instead: revert whichever is"
+	case e.NewRecipe && !e.Convicted:
+		return "source.build has changed since its parent was built, and may be at fault instead: correct that, or revert it yourself"
+	case !e.Convicted:
+		return "only a trial can convict a commit, and this one can have none: revert it yourself if it is at fault"
+	case slices.ContainsFunc(e.Reverts, func(id string) bool { return svc.CommitByID(id).GetRevertedWith() != "" }):
+		return "it reverts another culprit, which undoing it would bring back"
+	case e.Status == Barred && svc.onlyOldBuildsPass(e):
+		return "it directly follows another culprit, and nothing that was built since has passed, so the builders or something that " +
+			"they fetch may be at fault instead: it is reverted as soon as a build without it passes"
+	case recent >= limit:
+		return fmt.Sprintf("the limit of %d reverts an hour (source.max_reverts_per_hour) has been reached", limit)
+	}
+	return ""
+}
+
+// onlyOldBuildsPass reports whether a culprit has lost its trial to the same build as the culprit before it, while no later commit has
+// passed. A trial starts the parent afresh but does not build it afresh, so whatever spoils every new build would convict them all.
+func (svc *Service) onlyOldBuildsPass(e *Entry) bool {
+	return slices.ContainsFunc(e.without, func(id string) bool {
+		earlier := svc.CommitByID(id)
+		return e.Parent != nil && earlier.GetSeq() > e.Parent.Seq && earlier.RevertedWith == id && earlier.BuildFailure == ""
+	}) && !slices.ContainsFunc(svc.line, func(later *Entry) bool { return later.Seq > e.Seq && later.Status == Passed })
+}
+
+// RevertWanted reports whether a builder should push a revert of this commit, even if others have failed to.
+func (svc *Service) RevertWanted(c *api.Commit) bool {
+	if r := c.GetRevert(); r == nil || c.RevertedBy != "" || r.Refusal != "" && len(r.RefusedOn) == 0 {
+		return false
+	}
+	e := svc.line.Entry(c)
+	return e != nil && e.Convicted && !e.Fixed
+}
+
+// RevertPending reports whether a revert of this commit is about to appear on the branch.
+func (svc *Service) RevertPending(c *api.Commit) bool {
+	return svc.RevertWanted(c) && c.Revert.Refusal == ""
+}
+
+// RevertedWith returns a culprit that has been reverted, and the commits that were reverted with it, oldest first.
+func (svc *Service) RevertedWith(culprit string) (commits []*api.Commit) {
+	for _, c := range svc.Commits {
+		if c.RevertedWith == culprit {
+			commits = append(commits, c)
+		}
+	}
+	return commits
+}
+
+func (s *State) announceRefusal(svc *Service, c *api.Commit) {
+	svc.notifyOfRevert(c, "commit.revert_refused")
+	s.record("train", "could not revert commit %s of %s: %s", fleet.Short(c.Id), svc.Name(), c.Revert.Refusal)
+}
+
+func (svc *Service) notifyOfRevert(culprit *api.Commit, event string) {
+	id := fmt.Sprintf("%s-%d-%s", fleet.Short(culprit.Id), culprit.Revert.Decided.GetFleetMs(), event)
+	svc.announce(id, &api.Notice{Type: event, Commit: culprit.Id})
+}
+
+// finishRevert takes a builder's report. That comes after the builder has reported the commits on the branch, so only a refusal
+// or a proposal is news.
+func (s *State) finishRevert(svc *Service, builder string, done *api.FinishRevertRequest) error {
+	c := svc.CommitByID(done.Culprit)
+	if done.Proposal != nil {
+		return svc.takeProposal(c, done.Proposal)
+	}
+	if (done.Commit == "") == (done.Refusal == "") {
+		return reject(Invalid, "give either the revert's commit or the refusal")
+	}
+	if !svc.RevertWanted(c) || slices.Contains(c.Revert.RefusedOn, builder) {
+		return nil
+	}
+	refusal := builder + " could not push the revert: " + done.Refusal
+	if done.Commit != "" {
+		refusal = fmt.Sprintf("commit %s says that it reverts it, but the fault is still there", fleet.Short(done.Commit))
+		if svc.CommitByID(done.Commit) == nil {
+			return nil // The builder's report of the branch was overtaken, and will be repeated.
+		}
+	}
+	if c.Revert.RefusedOn = append(c.Revert.RefusedOn, builder); c.Revert.Refusal == "" {
+		c.Revert.Refusal = fleet.Clip(refusal, maxFailureBytes)
+		s.announceRefusal(svc, c)
+	}
+	return nil
+}
+
+// noteReverts marks the commits that a new commit says it reverts. If one of them is a culprit, the commit counts as its
+// revert whoever made it, so a person who is quicker than Fleetwave is not followed by a second one.
+func (s *State) noteReverts(svc *Service, revert *api.Commit) {
+	var reverted []*api.Commit
+	for _, id := range revert.Reverts {
+		if c := svc.CommitByID(id); c != nil && c != revert && !c.Dropped && c.RevertedBy == "" {
+			c.RevertedBy = revert.Id
+			reverted = append(reverted, c)
+		}
+	}
+	slices.SortFunc(reverted, func(a, b *api.Commit) int { return cmp.Compare(a.Seq, b.Seq) })
+	i := slices.IndexFunc(reverted, func(c *api.Commit) bool { return c.CulpritBecause != "" && c.ShippedIn == "" })
+	if i < 0 {
+		return
+	}
+	culprit := reverted[i]
+	for _, c := range reverted[i:] {
+		c.RevertedWith = culprit.Id
+	}
+	if r := culprit.Revert; r != nil && (r.Refusal == "" || len(r.RefusedOn) > 0) { // Otherwise it was left to a person.
+		culprit.Revert.Commit, culprit.Revert.Refusal = revert.Id, ""
+		svc.notifyOfRevert(culprit, "commit.reverted")
+		s.record("train", "commit %s of %s reverts the culprit %s and %d commits that conflict with it",
+			fleet.Short(revert.Id), svc.Name(), fleet.Short(culprit.Id), len(reverted[i+1:]))
+	}
+}
+
+// forgetDroppedReverts follows a force push that has removed a revert. A culprit that it brings back waits in the queue again, and
+// so does all that came after it.
+func (svc *Service) forgetDroppedReverts() {
+	for _, c := range svc.Commits {
+		if c.RevertedBy != "" && svc.CommitByID(c.RevertedBy).GetDropped() {
+			if c.ShippedIn == "" && !c.Dropped {
+				svc.ShippedSeq = min(svc.ShippedSeq, c.Seq-1)
+			}
+			c.RevertedBy, c.RevertedWith, c.Revert = "", "", nil
+		}
+		if c.Seq > svc.ShippedSeq && !c.Dropped {
+			c.ShippedIn, c.Shipped = "", nil
+		}
+	}
+}

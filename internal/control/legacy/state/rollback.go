@@ -1,0 +1,256 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+// This file undoes a release that a verdict or an operator has rejected. It leaves every stage at once, together with the later
+// releases that contain it.
+
+// rollback carries out an operator's rollback.
+func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
+	bad, err := s.rolloutToUndo(svc, req)
+	if err != nil {
+		return nil, err
+	}
+	covers := svc.containing(svc.origin(bad))
+	for i, stage := range svc.Stages {
+		if len(stage.Good) > 0 && len(slices.DeleteFunc(slices.Clone(stage.Good), covers)) == 0 {
+			return nil, reject(Conflict, "%s has no earlier good build to return to%s: ship one",
+				svc.Name(), suffix(" in stage ", at(svc.Spec.Stages, i).GetName()))
+		}
+		if stable := svc.StableIn(i); stable != nil && covers(stable) && stable.Sequence < svc.before(bad).GetSequence() {
+			return nil, reject(Conflict, "stage %[1]s ran this very release before rollout %[2]s, and would lose it too: to do that on purpose, "+
+				"add --stage %[1]s; otherwise freeze %[3]s, and ship build %[4]s with --despite-freeze",
+				svc.Spec.Stages[i].Name, bad.Id, svc.Name(), fleet.Short(svc.before(bad).Build))
+		}
+	}
+	s.withdraw(svc, withdrawal{
+		bad: bad, cause: api.Cause_CAUSE_OPERATOR, reason: "rolled back by " + cmd.By + suffix(": ", req.Reason),
+		decided: cmd.Decided, by: cmd.By, comment: req.Reason,
+	})
+	s.record(cmd.By, "rolled back rollout %s of %s%s", bad.Id, svc.Name(), suffix(": ", req.Reason))
+	return bad, nil
+}
+
+// rolloutToUndo returns the rollout that an operator's rollback is about: the one that it names, or else the running one, or
+// else the newest success.
+func (s *State) rolloutToUndo(svc *Service, req *api.RollbackRequest) (usual *api.Rollout, err error) {
+	stage, running := 0, svc.Running()
+	if req.Stage != "" {
+		if stage, err = svc.stageNamed(req.Stage); err != nil {
+			return nil, err
+		}
+	}
+	// To end a rollout that only repeats the stable release would leave every host on what the operator objects to.
+	instead := func(r *api.Rollout) *api.Rollout {
+		if stable := svc.StableIn(int(r.StageIndex)); r == running && r.Release.Id == stable.GetId() {
+			return cmp.Or(svc.rollout(stable.Rollout), r)
+		}
+		return r
+	}
+	usual = svc.rollout(svc.StableIn(stage).GetRollout())
+	if running != nil && (req.Stage == "" || int(running.StageIndex) == stage) {
+		usual = instead(running)
+	}
+	owner, named, _ := s.FindRollout(req.Rollout)
+	switch {
+	case usual == nil:
+		return nil, reject(Conflict, "%s has no rollout to undo: ship the build that you want", svc.Name())
+	case req.Rollout == "":
+		return usual, nil
+	case owner != svc:
+		return nil, reject(NotFound, "%[1]s has no rollout %[2]s: see `fleetwave history %[1]s`", svc.Name(), req.Rollout)
+	case named == running:
+		return instead(named), nil
+	case named.Withdrawal != nil || named.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK:
+		return nil, reject(Conflict, "rollout %s has been rolled back already, so a rollback now would undo rollout %s, of %s: "+
+			"to do that on purpose, run `fleetwave rollback %s --rollout %[2]s`",
+			named.Id, usual.Id, fleet.DescribeRelease(usual.Release, usual.Previous), svc.Name())
+	case named.Release.Sequence < svc.StableIn(svc.lastStage()).GetSequence() || !slices.ContainsFunc(svc.Good(), sameRelease(named.Release)):
+		return nil, reject(Conflict, "a rollback now would undo rollout %s, not %s: see `fleetwave history %s`", usual.Id, named.Id, svc.Name())
+	}
+	return named, nil
+}
+
+func sameRelease(r *api.Release) func(*api.Release) bool {
+	return func(other *api.Release) bool { return other.Id == r.Id }
+}
+
+// before returns the release that a rollout's stage returns to if the rollout is undone, or nil.
+func (svc *Service) before(r *api.Rollout) *api.Release {
+	good := svc.goodIn(min(int(r.StageIndex), svc.lastStage())) // The stages may have been removed since a success.
+	return at(good, slices.IndexFunc(good, func(good *api.Release) bool { return good.Sequence < r.Release.Sequence }))
+}
+
+// origin returns the release with which a rollout's fault began. A later stage may take several releases at once, so that is the
+// oldest of those with the rollout's build.
+func (svc *Service) origin(r *api.Rollout) *api.Release {
+	origin, after := r.Release, svc.before(r).GetSequence()
+	for _, good := range svc.Good() {
+		if good.Build == origin.Build && good.Sequence > after && good.Sequence < origin.Sequence {
+			origin = good
+		}
+	}
+	return origin
+}
+
+// containing returns a test for the releases that have a bad release's fault. Every later one is taken to have it,
+// unless it goes back to a build that is older than the bad one.
+func (svc *Service) containing(bad *api.Release) func(*api.Release) bool {
+	older := map[string]bool{}
+	for _, r := range slices.Concat(svc.Good(), svc.laterReleases()) {
+		older[r.Build] = older[r.Build] || r.Sequence < bad.Sequence && r.Build != bad.Build
+	}
+	return func(r *api.Release) bool { return r.Id == bad.Id || r.Sequence > bad.Sequence && !older[r.Build] }
+}
+
+// A withdrawal is the decision to undo a release.
+type withdrawal struct {
+	// bad is the rollout whose release was rejected. It is the running one, or a success.
+	bad     *api.Rollout
+	cause   api.Cause
+	reason  string
+	decided *api.Stamp
+	// by and comment are for the record of each success that is undone.
+	by, comment string
+}
+
+// withdraw carries out a withdrawal. The failure lands on what made the difference: the build if that was new, and otherwise the
+// changes to the settings. An operator rejects both.
+func (s *State) withdraw(svc *Service, w withdrawal) {
+	byOperator, origin, before := w.cause == api.Cause_CAUSE_OPERATOR, svc.origin(w.bad), svc.before(w.bad)
+	newBuild, covers := origin.Build != before.GetBuild(), svc.containing(origin)
+	var rejected []*api.SettingsChange
+	switch {
+	case !byOperator && w.bad.Release.Id == svc.StableIn(svc.lastStage()).GetId(), !byOperator && w.bad.Release.Id == before.GetId():
+		// These hosts, or all, have run this very release, and a verdict never withdraws such a one.
+		s.endRolledBack(svc, w.decided, w.cause, w.reason)
+		svc.leaveGate(w.bad)
+		if !newBuild && w.bad.StageIndex == 0 && w.bad.Release.Id != before.Id {
+			svc.rejectChanges(svc.changesIn(before.Sequence, w.bad.Release), w.bad, false)
+		}
+		return
+	case !newBuild:
+		rejected = svc.changesIn(before.Sequence, w.bad.Release)
+	case byOperator && before != nil:
+		rejected = svc.changesIn(origin.Sequence-1, origin)
+	}
+
+	releases := slices.DeleteFunc(slices.Clone(svc.Good()), func(r *api.Release) bool { return !covers(r) })
+	anySuccess := slices.ContainsFunc(releases, func(r *api.Release) bool { return r.Sequence >= origin.Sequence })
+	if r := svc.Running(); r != nil && covers(r.Release) && (newBuild || r.Release.Build == origin.Build) {
+		releases = append(releases, r.Release)
+		s.endRolledBack(svc, w.decided, w.cause, w.reason)
+	} else if r != nil {
+		s.endRolledBack(svc, w.decided, api.Cause_CAUSE_OVERTAKEN, fmt.Sprintf("rollout %s was %s", w.bad.Id, w.reason))
+	}
+	s.removeFromStages(svc, covers, w.decided)
+	if anySuccess {
+		s.markSuccessesWithdrawn(svc, w, before, covers)
+		svc.markWithdrawn(func(r *api.Release) bool { return covers(r) || r.Sequence > svc.Stable().GetSequence() })
+	}
+	svc.rejectChanges(rejected, w.bad, byOperator)
+	if newBuild {
+		s.bar(svc, w.bad.Release, &api.Bar{Cause: w.cause, Reason: w.reason, Stage: w.bad.StageIndex})
+		for _, r := range releases {
+			reason := fmt.Sprintf("withdrawn because it came after build %s (%s)", fleet.Short(origin.Build), w.reason)
+			s.bar(svc, r, &api.Bar{Cause: w.cause, Reason: reason, Stage: w.bad.StageIndex, Inherited: true})
+		}
+	}
+
+	// A fault that got this far is one that the canaries and the first stage may not see, so a person must say when to go on.
+	if byOperator || anySuccess {
+		why := w.reason
+		if !byOperator {
+			why = fmt.Sprintf("rejected in stage %s: %s", w.bad.Stage, w.reason)
+		}
+		for _, round := range slices.Clone(svc.CanaryRounds) {
+			s.cancelRound(svc, round, fmt.Sprintf("rollout %s was %s", w.bad.Id, why))
+		}
+		svc.stopTrain(w.bad, why)
+	}
+	svc.Next = nil
+}
+
+// removeFromStages returns each stage to its newest release that is not withdrawn, and starts the rollback deadlines.
+func (s *State) removeFromStages(svc *Service, covers func(*api.Release) bool, decided *api.Stamp) {
+	var undone []*api.Rollout
+	hosts := map[*api.Rollout]*roaring.Bitmap{}
+	for i, stage := range svc.Stages {
+		stable := svc.StableIn(i)
+		stage.Good = slices.DeleteFunc(stage.Good, covers)
+		r := svc.rollout(stable.GetRollout())
+		if r == nil || !covers(stable) {
+			continue
+		}
+		// Stages share a rollout if they were made after it.
+		if hosts[r] == nil {
+			undone, hosts[r] = append(undone, r), roaring.New()
+		}
+		hosts[r].Or(s.HostsIn(svc, i))
+	}
+	for _, r := range undone {
+		s.recall(svc, r, fleet.EncodeHosts(hosts[r]), decided)
+	}
+	// A release leaves a gate when a newer one carries it. If that one is gone now, it has to go through by itself after all.
+	for i, gate := range svc.Stages[1:] {
+		gate.Waiting = slices.DeleteFunc(gate.Waiting, func(w *api.WaitingRelease) bool { return covers(w.Release) })
+		newest := cmp.Or(at(gate.Waiting, len(gate.Waiting)-1).GetRelease(), svc.StableIn(i+1))
+		if ahead := svc.StableIn(i); ahead.GetSequence() > newest.GetSequence() {
+			joinGate(gate, ahead, s.data.Now)
+		}
+	}
+}
+
+// markSuccessesWithdrawn replaces the rollouts instead of changing them, since a dry run shares them with the real state.
+func (s *State) markSuccessesWithdrawn(svc *Service, w withdrawal, before *api.Release, covers func(*api.Release) bool) {
+	for i, r := range svc.Rollouts {
+		succeeded := r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED
+		if succeeded && r.Withdrawal == nil && r.Release.Sequence > before.GetSequence() && covers(r.Release) {
+			r = proto.CloneOf(r)
+			r.Withdrawal = &api.Withdrawal{Ordered: cmp.Or(w.decided, s.data.Now), Committed: s.data.Now, OrderedBy: w.by, Reason: w.comment}
+			svc.Rollouts[i] = r
+			svc.notify(r, "rollout.withdrawn")
+		}
+	}
+}
+
+// markWithdrawn puts back in the queue the commits and the changes that went out with releases which have been taken back.
+func (svc *Service) markWithdrawn(takenBack func(*api.Release) bool) {
+	brought := map[string]bool{}
+	for _, r := range svc.Rollouts {
+		brought[r.Id] = takenBack(r.Release)
+	}
+	for c := svc.Commit(svc.ShippedSeq); c != nil && (c.ShippedIn == "" || brought[c.ShippedIn]); c = svc.Commit(c.Seq - 1) {
+		c.ShippedIn, c.Shipped, svc.ShippedSeq = "", nil, c.Seq-1
+	}
+	for _, change := range svc.Changes {
+		if change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence > svc.Stable().GetSequence() {
+			change.State = api.SettingsChange_STATE_WAITING
+		}
+	}
+}
+
+// recall starts the rollback deadline for the hosts that were told to run a rollout's release.
+func (s *State) recall(svc *Service, r *api.Rollout, hosts []byte, decided *api.Stamp) {
+	recall := &api.Recall{
+		Rollout: r.Id, Release: r.Release.Id, Hosts: hosts,
+		DueFleetMs: cmp.Or(decided, s.data.Now).FleetMs + svc.Spec.Policy.RollbackDeadlineMs,
+	}
+	// The last call leaves time to stop one program and start another, but comes no sooner than halfway to the deadline.
+	switchMs := r.Release.Run.GetDrainMs() + svc.Stable().GetRun().GetHealth().GetStartTimeoutMs() + fleet.ExtendedPermitDrain.Milliseconds()
+	recall.LastCallFleetMs = recall.DueFleetMs - min(switchMs, svc.Spec.Policy.RollbackDeadlineMs/2)
+	svc.Recalls = newest(append(svc.Recalls, recall), keptRecalls)
+	s.beginTurnsBack(svc, recall)
+}

@@ -1,0 +1,457 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+// FindRollout returns the rollout whose id starts with prefix, and its service.
+func (s *State) FindRollout(prefix string) (*Service, *api.Rollout, error) {
+	search := search[*api.Rollout]{what: "rollout", prefix: prefix}
+	for _, svc := range s.Services() {
+		if r := svc.Latest(); r != nil && r.Id == prefix {
+			return svc, r, nil
+		}
+	}
+	for _, svc := range s.Services() {
+		for _, r := range svc.Rollouts {
+			search.consider(r.Id, r)
+		}
+	}
+	r, err := search.result()
+	return s.services[r.GetService()], r, err
+}
+
+// GiveUpAt is the fleet time at which a rollout that has not ended is rolled back.
+func GiveUpAt(r *api.Rollout) time.Duration {
+	return fleet.Millis(r.Accepted.FleetMs-r.LostMs) + fleet.TimeAllowed(r.Policy)
+}
+
+// Needed is how many hosts must prove their health for a success.
+func Needed(r *api.Rollout) int {
+	return max(1, int(r.HostCount)-fleet.MayBeMissing(int(r.HostCount)))
+}
+
+// WaveSize is how many hosts a wave should have, counting those of earlier waves. An early wave is never larger than
+// the number of hosts that a success needs.
+func WaveSize(r *api.Rollout, wave int) int {
+	if wave == len(r.Policy.WavesPercent)-1 {
+		return int(r.HostCount)
+	}
+	// The small subtraction keeps 7% of 100 from rounding up to 8.
+	size := math.Ceil(r.Policy.WavesPercent[wave]*float64(r.HostCount)/100 - 1e-9)
+	return min(max(1, int(size)), Needed(r))
+}
+
+// OpenWave returns the newest wave, or nil.
+func OpenWave(r *api.Rollout) *api.Wave { return at(r.GetWaves(), len(r.GetWaves())-1) }
+
+// InLastWave reports whether every host has been told to switch.
+func InLastWave(r *api.Rollout) bool { return len(r.Waves) == len(r.Policy.WavesPercent) }
+
+// BakedAt returns the fleet time at which the open wave's bake ends, or false if the bake has not begun.
+func BakedAt(r *api.Rollout) (time.Duration, bool) {
+	switch wave := OpenWave(r); {
+	case wave.GetReached() == nil:
+		return 0, false
+	case wave.PromotedBy != "":
+		return fleet.Millis(wave.Reached.FleetMs), true
+	default:
+		return fleet.Millis(wave.Reached.FleetMs + r.Policy.BakeMs), true
+	}
+}
+
+func (s *State) now() time.Duration { return fleet.Millis(s.data.Now.FleetMs) }
+
+func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRolloutRequest) (*api.Rollout, error) {
+	build, commit, err := svc.resolve(req)
+	if err != nil {
+		return nil, err
+	}
+	running := svc.Running()
+	switch {
+	case svc.FrozenBecause != "" && !req.DespiteFreeze:
+		return nil, reject(Conflict, "%[1]s is frozen (%[2]s): run `fleetwave thaw %[1]s`, or ship with --despite-freeze",
+			svc.Name(), svc.FrozenBecause)
+	case running.GetStageIndex() > 0:
+		return nil, reject(Conflict, "rollout %[1]s is taking an older release to stage %[2]s, and is not to be overtaken: "+
+			"wait for it with `fleetwave watch %[1]s`, or abort it", running.Id, running.Stage)
+	case running != nil && req.IfIdle && !(running.SettingsOnly && running.OrderedBy == cmd.By):
+		return nil, reject(Conflict, "rollout %s of %s is still running", running.Id, svc.Name())
+	}
+	// An order can come before the leader has put a new host in its stage. The rollout must count that host all the same.
+	undo := s.regroup(svc, nil)
+	r, err := s.rolloutOfBuild(svc, cmd.By, build, commit)
+	if undo(); err != nil {
+		return nil, err
+	}
+	if running != nil {
+		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN,
+			fmt.Sprintf("overtaken by rollout %s, ordered by %s", r.Id, cmd.By))
+	}
+	s.regroup(svc, nil)
+	svc.accept(r, svc.waitingChanges())
+	s.record(cmd.By, "started rollout %s of build %s to %s", r.Id, fleet.Short(build.Id), svc.Name())
+	return r, nil
+}
+
+// resolve finds the build that an order names, directly or by its commit.
+func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Commit, error) {
+	if (req.Build == "") == (req.Commit == "") {
+		return nil, nil, reject(Invalid, "name either a build or a commit")
+	}
+	if req.Build != "" {
+		build, err := FindBuild(req.Build, svc)
+		if err == nil && svc.offTheBranch(build.Id) {
+			err = reject(Conflict, "build %s leaves out a commit of the branch: ship a commit with --commit", fleet.Short(build.Id))
+		}
+		return build, nil, err
+	}
+	c, err := svc.FindCommit(req.Commit)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case c.RevertedWith != "" || len(c.Without) > 0 && !svc.MayPrefetch(c):
+		return nil, nil, reject(Conflict, "commit %s contains a suspect or a culprit: ship its revert, or a later commit",
+			fleet.Short(c.Id))
+	case len(c.FailedOn) > 0:
+		return nil, nil, reject(Conflict, "commit %[1]s did not build: see `fleetwave where %[1]s`, "+
+			"or try again with `fleetwave rebuild %[1]s`", fleet.Short(c.Id))
+	case c.Build == "":
+		return nil, nil, reject(Conflict, "commit %[1]s has no build: see `fleetwave where %[1]s`", fleet.Short(c.Id))
+	case svc.Build(c.Build) == nil:
+		return nil, nil, reject(NotFound, "the build of commit %s is no longer kept: build it and use `fleetwave ship`",
+			fleet.Short(c.Id))
+	}
+	return svc.Build(c.Build), c, nil
+}
+
+// offTheBranch reports whether a build was made without some commit, and no commit on the branch has the same bytes.
+func (svc *Service) offTheBranch(build string) bool {
+	var asItIs, without bool
+	for _, c := range svc.Commits {
+		for _, r := range c.Results {
+			asItIs, without = asItIs || r.Build == build && len(r.Without) == 0, without || r.Build == build && len(r.Without) > 0
+		}
+	}
+	return without && !asItIs && !slices.ContainsFunc(svc.Good(), func(r *api.Release) bool { return r.Build == build })
+}
+
+// rolloutOfBuild returns a rollout that brings a build to the first stage, with every waiting change. The commit may be nil.
+func (s *State) rolloutOfBuild(svc *Service, by string, build *api.Build, commit *api.Commit) (*api.Rollout, error) {
+	const remedy = "ship a different one or, if the build was not at fault, have an admin run `fleetwave unbar %[2]s %[1]s --reason ...`"
+	if bar := svc.Barred(build.Id); bar != nil {
+		return nil, reject(Conflict, "build %[1]s is barred (%[3]s): "+remedy, fleet.Short(build.Id), svc.Name(), bar.Reason)
+	}
+	e := svc.line.Entry(commit)
+	if e == nil && svc.heldBack(build.Id) || e != nil && e.Status == Failed {
+		return nil, reject(Conflict, "build %[1]s has failed on the canaries, and has not been cleared: "+remedy, fleet.Short(build.Id), svc.Name())
+	}
+	release := &api.Release{Build: build.Id, SizeBytes: build.SizeBytes, Commit: commit.GetId(), Without: commit.GetWithout()}
+	if e != nil {
+		release.BuiltFrom = e.attempts.settled.GetBuiltFrom()
+	}
+	r, err := s.newRollout(svc, 0, by, svc.withSettings(release, svc.waitingChanges()))
+	if err == nil {
+		r.FromSeq, r.ToSeq = min(svc.ShippedSeq, commit.GetSeq()), commit.GetSeq()
+	}
+	return r, err
+}
+
+// newRollout returns a rollout of a release, which it takes over, with its counted hosts and policy fixed. It does not change the state.
+func (s *State) newRollout(svc *Service, stage int, by string, release *api.Release) (*api.Rollout, error) {
+	counted, stageName := s.CountedIn(svc, stage), at(svc.Spec.Stages, stage).GetName()
+	if counted.IsEmpty() {
+		return nil, reject(Conflict, "no host matches %s%s: enrol some, or change `hosts` in its service file",
+			svc.Name(), suffix(" in stage ", stageName))
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", release.Build, s.data.Serial, s.data.Now.WallUnixMs))
+	release.Rollout = hex.EncodeToString(sum[:6])
+	return &api.Rollout{
+		Id: release.Rollout, Service: svc.Name(), Release: release, Previous: svc.StableIn(stage), Policy: svc.Spec.Policy,
+		OrderedBy: by, Accepted: s.data.Now, Stage: stageName, StageIndex: uint32(stage), SettingsRevision: release.SettingsRevision,
+		CountedHosts: fleet.EncodeHosts(counted), HostCount: uint32(counted.GetCardinality()),
+		CanaryHosts:  encodeIfAny(roaring.And(s.outOfCountAsCanaries(svc), s.HostsIn(svc, stage))),
+		IgnoredHosts: encodeIfAny(svc.ignoredAmong(s.countableIn(svc, stage))),
+	}, nil
+}
+
+// accept starts a rollout in the first stage, which carries these changes to the settings.
+func (svc *Service) accept(r *api.Rollout, changes []*api.SettingsChange) {
+	r.SettingsRevision, r.SettingsWithheld = svc.SettingsRevision, len(fleet.ChangedSettings(svc.next, svc.Spec.Run)) > 0
+	svc.Rollouts, svc.Next, svc.LastSequence = append(svc.Rollouts, r), nil, r.Release.Sequence
+	for _, change := range changes {
+		change.Rollout, change.Sequence = r.Id, r.Release.Sequence
+	}
+}
+
+// running returns the running rollout, or an error if that does not have this id.
+func (svc *Service) running(id string) (*api.Rollout, error) {
+	if r := svc.Running(); r != nil && r.Id == id {
+		return r, nil
+	}
+	return nil, reject(Conflict, "rollout %s has ended", id)
+}
+
+// mayAdvance returns the rollout if it is allowed to expose more hosts, or to succeed.
+func (s *State) mayAdvance(svc *Service, id string) (*api.Rollout, error) {
+	r, err := svc.running(id)
+	switch {
+	case err != nil:
+		return nil, err
+	case r.PausedBy != "":
+		return nil, reject(Conflict, "rollout %s is paused", id)
+	case s.now() >= GiveUpAt(r):
+		return nil, reject(Conflict, "rollout %s is out of time", id)
+	}
+	return r, nil
+}
+
+// finishBake checks that the open wave has baked, and records what the comparisons found. If the policy has no bake,
+// the leader need not have logged that the wave was reached.
+func (s *State) finishBake(r *api.Rollout, findings []string) error {
+	if wave := OpenWave(r); wave.Reached == nil && r.Policy.BakeMs == 0 {
+		wave.Reached = s.data.Now
+	}
+	if at, reached := BakedAt(r); !reached || s.now() < at {
+		return reject(Conflict, "wave %d of rollout %s has not baked", len(r.Waves), r.Id)
+	}
+	OpenWave(r).Findings = findings
+	return nil
+}
+
+func (s *State) openWave(svc *Service, open *api.OpenWave) error {
+	r, err := s.mayAdvance(svc, open.Rollout)
+	if err != nil {
+		return err
+	}
+	added, err := fleet.DecodeHosts(open.AddHosts)
+	if err != nil {
+		return reject(Invalid, "%v", err)
+	}
+
+	switch wave := int(open.Wave); {
+	case InLastWave(r) || wave < len(r.Waves)-1 || wave > len(r.Waves):
+		return reject(Conflict, "wave %d of rollout %s is not the next", wave+1, r.Id)
+	case wave == len(r.Waves):
+		if wave > 0 {
+			err = s.finishBake(r, open.Findings)
+		} else if svc.Build(r.Release.Build).GetReady() == nil {
+			err = reject(Conflict, "build %s is not in stores of two regions", fleet.Short(r.Release.Build))
+		}
+		if err != nil {
+			return err
+		}
+		if wave == 0 {
+			s.beginTurns(svc, r)
+		}
+		r.Waves = append(r.Waves, &api.Wave{Size: uint32(WaveSize(r, wave)), Opened: s.data.Now})
+	case open.RestartBake:
+		r.Waves[wave].Reached = nil
+	}
+
+	if InLastWave(r) {
+		svc.WaveHosts = nil
+	} else {
+		added.Or(Hosts(svc.WaveHosts))
+		wave := OpenWave(r)
+		svc.WaveHosts = fleet.EncodeHosts(added)
+		wave.ExtraHosts = max(wave.Size, uint32(added.AndCardinality(Hosts(r.CountedHosts)))) - wave.Size
+	}
+	return nil
+}
+
+func (s *State) reachWave(svc *Service, reach *api.ReachWave) error {
+	r, err := svc.running(reach.Rollout)
+	if err != nil {
+		return err
+	}
+	if int(reach.Wave) != len(r.Waves)-1 || OpenWave(r).Reached != nil {
+		return reject(Conflict, "wave %d of rollout %s is not waiting for its hosts", reach.Wave+1, r.Id)
+	}
+	OpenWave(r).Reached, OpenWave(r).FailuresBefore = s.data.Now, reach.Failures
+	return nil
+}
+
+func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) error {
+	r, err := s.mayAdvance(svc, success.Rollout)
+	if err != nil {
+		return err
+	}
+	proven, err := fleet.DecodeHosts(success.ProvenHosts)
+	if err != nil {
+		return reject(Invalid, "%v", err)
+	}
+	counted := Hosts(r.CountedHosts)
+	healthy := int(counted.AndCardinality(proven))
+	if !InLastWave(r) || healthy < Needed(r) {
+		return reject(Conflict, "rollout %s has %d hosts proven healthy in wave %d, and needs %d in the last",
+			r.Id, healthy, len(r.Waves), Needed(r))
+	}
+	if err := s.finishBake(r, success.Findings); err != nil {
+		return err
+	}
+
+	ending := &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED, Decided: cmd.Decided, HealthyCount: uint32(healthy)}
+	ending.Reason = fmt.Sprintf("%d of %d hosts proved healthy through the last bake", healthy, r.HostCount)
+	if ending.Canaries = s.HostNames(Hosts(r.CanaryHosts)); len(ending.Canaries) > 0 {
+		all := int(r.HostCount) + len(ending.Canaries)
+		ending.Reason += fmt.Sprintf(" (%.1f%% of %d, with the %d canaries that are out of the count)",
+			100*float64(healthy)/float64(all), all, len(ending.Canaries))
+	}
+	s.nameIgnored(r, ending)
+	for _, number := range roaring.AndNot(counted, proven).ToArray() {
+		ending.Missing = append(ending.Missing, &api.MissingHost{
+			Name: s.Host(number).Name, Reason: cmp.Or(success.Reasons[number], "gave no proof of health"),
+		})
+	}
+	s.end(svc, ending)
+	svc.recordSuccess(r)
+	// A build whose bar was lifted becomes one that hosts may fall back on only now.
+	svc.Withdrawn = slices.DeleteFunc(svc.Withdrawn, func(build string) bool { return build == r.Release.Build })
+	for _, recall := range svc.Recalls {
+		recall.Superseded = true
+	}
+	svc.markShipped(r)
+	otherStages := roaring.AndNot(s.Countable(svc), s.HostsIn(svc, int(r.StageIndex)))
+	if svc.incidentShowedIn(s.RegionsOf(proven)) || !svc.incidentShowedIn(s.RegionsOf(otherStages)) {
+		s.endIncident(svc, api.Incident_KIND_PROGRAMS, OpenWave(r).Opened.FleetMs)
+	}
+	return nil
+}
+
+func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
+	r, err := svc.running(failure.Rollout)
+	if err != nil {
+		return err
+	}
+	hosts, err := fleet.DecodeHosts(failure.FailedHosts)
+	switch cause, opened := failure.Cause, len(r.Waves) > 0; {
+	case cause == api.Cause_CAUSE_VERDICT && opened:
+		s.withdraw(svc, withdrawal{
+			bad: r, cause: cause, reason: failure.Reason, decided: cmd.Decided, by: "the verdict in stage " + r.Stage, comment: failure.Reason,
+		})
+	case cause == api.Cause_CAUSE_INCIDENT && opened && err == nil:
+		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
+		s.beginIncident(svc, api.Incident_KIND_PROGRAMS, failure.Reason, s.RegionsOf(hosts), s.HostNames(hosts))
+		// No change can be rejected now. The cure may be one of them or all together, so those tries take turns.
+		changes := svc.changesIn(r.Release.Sequence-1, r.Release)
+		for _, change := range changes {
+			change.Alone = len(changes) > 1 && r.SettingsOnly
+		}
+	case cause == api.Cause_CAUSE_STALLED && (opened || r.HostCount == 0), cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
+		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
+		if r.SettingsOnly { // They go ahead of every commit, and so must not keep trying.
+			svc.rejectChanges(svc.changesIn(r.Release.Sequence-1, r.Release), r, false)
+		}
+	case cause == api.Cause_CAUSE_OVERTAKEN && svc.BuildLost(r):
+		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
+	default:
+		return reject(Conflict, "rollout %s has given no grounds for %v", r.Id, cause)
+	}
+	return nil
+}
+
+// endRolledBack ends the running rollout as rolled back. That removes its assignment from the goal, so all its hosts return
+// to the stable release at once.
+func (s *State) endRolledBack(svc *Service, decided *api.Stamp, cause api.Cause, reason string) {
+	r := svc.Running()
+	if stage := int(r.StageIndex); len(r.Waves) > 0 && r.Release.Id != svc.StableIn(stage).GetId() {
+		hosts := svc.WaveHosts
+		if InLastWave(r) {
+			hosts = fleet.EncodeHosts(s.HostsIn(svc, stage))
+		}
+		s.recall(svc, r, hosts, decided)
+	}
+	s.end(svc, &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: cause, Reason: reason, Decided: decided})
+	svc.Next = nil
+}
+
+// end writes the running rollout's ending. No other function writes one, and a running rollout has none, so an ending
+// never changes.
+func (s *State) end(svc *Service, ending *api.Ending) {
+	r := svc.Running()
+	ending.Ended, ending.Decided = s.data.Now, cmp.Or(ending.Decided, s.data.Now)
+	r.Ending = ending
+	r.CountedHosts, r.CanaryHosts, r.IgnoredHosts, svc.WaveHosts = nil, nil, nil, nil
+	if !TakingTurnsBack(svc.Turns) {
+		svc.Turns = nil
+	}
+	svc.EndedIndex = s.data.Index
+	if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
+		svc.notify(r, "rollout.succeeded")
+	} else {
+		svc.notify(r, "rollout.rolled_back")
+	}
+}
+
+// notify queues an event's webhooks in the same command as the event, so that a change of leader cannot lose them.
+func (svc *Service) notify(r *api.Rollout, event string) {
+	svc.announce(r.Id+"-"+strings.TrimPrefix(event, "rollout."), &api.Notice{Type: event, Rollout: r.Id})
+}
+
+// announce queues one webhook for each receiver, in the same command as the event.
+func (svc *Service) announce(id string, event *api.Notice) {
+	for i, url := range svc.Spec.Notify {
+		notice := proto.CloneOf(event)
+		notice.Id, notice.Url = fmt.Sprintf("%s-%d", id, i), url
+		svc.Outbox = newest(append(svc.Outbox, notice), keptNotices)
+	}
+}
+
+// stopTrain freezes a service that ships from a branch, so that the next train does not bring back what an operator has
+// just removed.
+// A service that is shipped by hand is frozen too if a gate would let the release in again.
+func (svc *Service) stopTrain(r *api.Rollout, reason string) {
+	if svc.Spec.Source != nil || r.StageIndex > 0 && r.Ending.GetCause() == api.Cause_CAUSE_ABORTED {
+		svc.FrozenBecause = fmt.Sprintf("rollout %s was %s", r.Id, reason)
+	}
+}
+
+func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*api.Rollout, error) {
+	r, err := svc.running(req.Rollout)
+	if err != nil {
+		return nil, err
+	}
+	var did string
+	switch req.Action {
+	case api.SteerRequest_ACTION_PAUSE:
+		did, r.PausedBy = "paused", cmd.By+suffix(": ", req.Reason)
+	case api.SteerRequest_ACTION_RESUME:
+		did, r.PausedBy = "resumed", ""
+	case api.SteerRequest_ACTION_PROMOTE:
+		if OpenWave(r).GetReached() == nil || InLastWave(r) {
+			return nil, reject(Conflict,
+				"rollout %s is not in the bake of an early wave, and nothing else can be cut short", r.Id)
+		}
+		did, OpenWave(r).PromotedBy = "promoted", cmd.By
+	case api.SteerRequest_ACTION_ABORT:
+		did = "aborted"
+		reason := "aborted by " + cmd.By + suffix(": ", req.Reason)
+		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, reason)
+		if r.StageIndex == 0 && r.Previous != nil {
+			svc.rejectChanges(svc.changesIn(r.Release.Sequence-1, r.Release), r, true)
+		}
+		if r.ChosenBecause != "" {
+			svc.stopTrain(r, reason)
+		}
+	default:
+		return nil, reject(Invalid, "say what to do with rollout %s: pause, resume, promote or abort", r.Id)
+	}
+	s.record(cmd.By, "%s rollout %s of %s%s", did, r.Id, svc.Name(), suffix(": ", req.Reason))
+	return r, nil
+}

@@ -1,0 +1,124 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+// maxSecretStoreBytes limits all of the fleet's secrets together, since they are in every snapshot.
+const maxSecretStoreBytes = 32 << 20
+
+// Secrets returns the versions of secrets that are kept, oldest first. The state never has their values in the clear.
+func (s *State) Secrets() []*api.Secret { return s.data.Secrets }
+
+// PinSecrets points a service's references at the newest version of each secret, in place.
+func (s *State) PinSecrets(spec *api.Service) error {
+	if err := fleet.PinSecrets(spec, s.data.Secrets); err != nil {
+		return reject(Invalid, "%v", err)
+	}
+	return nil
+}
+
+// setSecret adds a version of a secret. If the service's settings use that secret, they get a new revision.
+func (s *State) setSecret(cmd *api.Command, secret *api.Secret) error {
+	if err := errors.Join(fleet.CheckName("the service", secret.Service), fleet.CheckName("the name", secret.Name)); err != nil {
+		return reject(Invalid, "%v", err)
+	}
+	if proto.Size(&api.Snapshot{Secrets: s.data.Secrets}) > maxSecretStoreBytes {
+		return reject(Conflict, "the fleet's secrets take %d MiB, which is the limit: delete some", maxSecretStoreBytes>>20)
+	}
+	secret = proto.CloneOf(secret)
+	previous := fleet.NewestSecret(s.data.Secrets, secret.Service, secret.Name)
+	secret.Version, secret.ForgeUrl = previous.GetVersion()+1, previous.GetForgeUrl()
+	secret.Set, secret.SetBy = s.data.Now, cmd.By
+	secrets := append(slices.Clone(s.data.Secrets), secret)
+
+	svc, _ := s.Service(secret.Service)
+	if svc != nil {
+		spec := proto.CloneOf(svc.Spec)
+		if err := fleet.PinSecrets(spec, secrets); err != nil {
+			return reject(Invalid, "%v", err)
+		}
+		if !proto.Equal(spec, svc.Spec) {
+			svc.Spec, svc.SettingsRevision = spec, svc.SettingsRevision+1
+		}
+		// It is queued even if the newest settings do not use the secret, since a rollback may bring back some that do.
+		if secret.ForgeUrl == "" {
+			s.enqueue(svc, cmd, &api.SettingsChange{Secret: &api.SecretRef{Name: secret.Name, Version: secret.Version, Id: secret.Id}})
+		}
+		s.refresh(svc)
+	}
+	s.data.Secrets = secrets
+	s.dropSecrets(func(old *api.Secret) bool {
+		return old != secret && old.Service == secret.Service && old.Name == secret.Name && !svc.usesSecret(old)
+	})
+	s.record(cmd.By, "set secret %s of %s, to version %d", secret.Name, secret.Service, secret.Version)
+	return nil
+}
+
+func (s *State) deleteSecret(by string, req *api.DeleteSecretRequest) error {
+	named := func(secret *api.Secret) bool { return secret.Service == req.Service && secret.Name == req.Name }
+	if !slices.ContainsFunc(s.data.Secrets, named) {
+		return reject(NotFound, "%s has no secret called %s: see `fleetwave secret list`", req.Service, req.Name)
+	}
+	svc, _ := s.Service(req.Service)
+	if slices.ContainsFunc(s.data.Secrets, func(secret *api.Secret) bool { return named(secret) && svc.usesSecret(secret) }) {
+		return reject(Conflict, "secret %s is used by the settings of %s, or by one of the %d releases that a rollback could return to",
+			req.Name, req.Service, keptGoodReleases)
+	}
+	if svc != nil && svc.Spec.Source.GetForge().GetTokenSecret() == req.Name {
+		return reject(Conflict, "secret %s is the token in source.forge of %s", req.Name, req.Service)
+	}
+	s.dropSecrets(named)
+	if svc != nil {
+		svc.Changes = slices.DeleteFunc(svc.Changes, func(change *api.SettingsChange) bool { return change.Secret.GetName() == req.Name })
+	}
+	s.record(by, "deleted secret %s of %s", req.Name, req.Service)
+	return nil
+}
+
+// dropSecrets replaces the list instead of changing it, because a dry run shares it with the real state.
+func (s *State) dropSecrets(drop func(*api.Secret) bool) {
+	s.data.Secrets = slices.DeleteFunc(slices.Clone(s.data.Secrets), drop)
+}
+
+// liveSettings returns all the settings that a host could be told to run. A nil service has none.
+func (svc *Service) liveSettings() []*api.Run {
+	if svc == nil {
+		return nil
+	}
+	runs := []*api.Run{svc.Spec.Run, svc.next, svc.Running().GetRelease().GetRun()}
+	for _, release := range slices.Concat(svc.Good(), fleet.Releases(svc.Goal)) {
+		runs = append(runs, release.Run)
+	}
+	return runs
+}
+
+func refersTo(id string) func(*api.SecretRef) bool {
+	return func(ref *api.SecretRef) bool { return ref.Id == id }
+}
+
+func (svc *Service) usesSecret(secret *api.Secret) bool {
+	return slices.ContainsFunc(svc.liveSettings(), func(run *api.Run) bool {
+		return slices.ContainsFunc(fleet.SecretRefs(run), refersTo(secret.Id))
+	})
+}
+
+// upcomingSecrets returns the variables of the newest settings, if those use other secrets than the stable release does.
+// Hosts then fetch the secrets while they wait for their wave.
+func (svc *Service) upcomingSecrets() *api.Run {
+	next := svc.next
+	refs := fleet.SecretRefs(next)
+	same := func(a, b *api.SecretRef) bool { return a.Id == b.Id }
+	if svc.Deleted || len(refs) == 0 || slices.EqualFunc(refs, fleet.SecretRefs(svc.Stable().GetRun()), same) {
+		return nil
+	}
+	return &api.Run{Secrets: next.Secrets, Overrides: next.Overrides}
+}

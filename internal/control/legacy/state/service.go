@@ -1,0 +1,192 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+// maxServices limits the services that exist at once. Deleted ones do not count: their records are kept so that a host
+// which was offline still learns to stop them.
+const maxServices = 1000
+
+// A Service is all that the log holds about one service.
+type Service struct {
+	*api.ServiceRecord
+
+	// members, and the canaries among them, are up to date with the directory as of membersVersion.
+	members, canaries *roaring.Bitmap
+	membersVersion    uint64
+	// selected has, for each stage, the members whose labels put them there. It is as recent as members.
+	selected []*roaring.Bitmap
+
+	// The rest is derived from the record.
+	bars   map[string]*api.Bar         // by build
+	runsOf map[string][]*api.CanaryRun // those that have ended, by build
+	// next is the settings that the next build gets, and nextDigest names them.
+	next       *api.Run
+	nextDigest string
+	line       Line
+	agenda     []*Entry
+}
+
+func newService(record *api.ServiceRecord) *Service {
+	svc := &Service{ServiceRecord: record}
+	svc.forgetMembers()
+	svc.setCanaryRuns(record.CanaryRuns)
+	svc.indexBars()
+	svc.deriveLine()
+	return svc
+}
+
+func (svc *Service) indexBars() {
+	svc.bars = make(map[string]*api.Bar, len(svc.Bars))
+	for _, bar := range svc.Bars {
+		svc.bars[bar.Build] = bar
+	}
+}
+
+// Name is the service's name.
+func (svc *Service) Name() string { return svc.Spec.Name }
+
+// Latest returns the newest rollout, or nil.
+func (svc *Service) Latest() *api.Rollout { return at(svc.Rollouts, len(svc.Rollouts)-1) }
+
+// Running returns the rollout that has not ended, or nil.
+func (svc *Service) Running() *api.Rollout {
+	if r := svc.Latest(); r.GetEnding() == nil {
+		return r
+	}
+	return nil
+}
+
+// Stable returns the newest release that succeeded and was not withdrawn, or nil. With stages, it is the first stage's.
+func (svc *Service) Stable() *api.Release { return svc.StableIn(0) }
+
+// fallback returns the good release before the stable one, or nil.
+func (svc *Service) fallback() *api.Release { return at(svc.Good(), 1) }
+
+// at returns an entry of a list, or nil if there is none there.
+func at[T any](list []*T, i int) *T {
+	if i < 0 || i >= len(list) {
+		return nil
+	}
+	return list[i]
+}
+
+// Hosts decodes a set of hosts that this package encoded, and which is therefore known to be well formed.
+func Hosts(encoded []byte) *roaring.Bitmap {
+	set, err := fleet.DecodeHosts(encoded)
+	if err != nil {
+		panic("replicated state: " + err.Error())
+	}
+	return set
+}
+
+// Services returns every service in order of name, deleted ones included: their goals still tell hosts to stop.
+func (s *State) Services() []*Service {
+	services := make([]*Service, len(s.data.Services))
+	for i, record := range s.data.Services {
+		services[i] = s.services[record.Spec.Name]
+	}
+	return services
+}
+
+// Service returns a service that has not been deleted.
+func (s *State) Service(name string) (*Service, error) {
+	svc := s.services[name]
+	if svc == nil || svc.Deleted {
+		return nil, reject(NotFound, "no service is called %q: create it with `fleetwave apply FILE`", name)
+	}
+	return svc, nil
+}
+
+func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, error) {
+	spec = proto.CloneOf(spec)
+	fleet.FillDefaults(spec)
+	if err := fleet.CheckService(spec); err != nil {
+		return nil, reject(Invalid, "%v", err)
+	}
+	if err := s.PinSecrets(spec); err != nil {
+		return nil, err
+	}
+
+	svc := s.services[spec.Name]
+	switch token := s.ForgeToken(spec); {
+	case token != nil && svc.usesSecretCalled(token.Name):
+		return nil, reject(Invalid, "programs of %s have been given secret %s: put the forge's token in a secret of its own", spec.Name, token.Name)
+	case (svc == nil || svc.Deleted) && len(slices.DeleteFunc(s.Services(), (*Service).GetDeleted)) >= maxServices:
+		return nil, reject(Conflict, "the fleet has %d services, which is the limit", maxServices)
+	case svc == nil:
+		svc = newService(&api.ServiceRecord{Spec: spec, Stages: []*api.StageRecord{{}}})
+		s.services[spec.Name] = svc
+		s.data.Services = append(s.data.Services, svc.ServiceRecord)
+		slices.SortFunc(s.data.Services, func(a, b *api.ServiceRecord) int { return cmp.Compare(a.Spec.Name, b.Spec.Name) })
+	case !proto.Equal(svc.Spec.Hosts, spec.Hosts):
+		if r := svc.Running(); r != nil {
+			return nil, reject(Conflict, "the hosts of %s cannot change while rollout %s is counting them: "+
+				"freeze the service, and wait for it or abort it", spec.Name, r.Id)
+		}
+	}
+	if !s.removeEmptyStages(svc, spec.Stages) {
+		if err := svc.checkNewStages(spec.Stages); err != nil {
+			return nil, err
+		}
+		svc.setStages(spec.Stages)
+	}
+	if !proto.Equal(withoutForge(svc.Spec.Source), withoutForge(spec.Source)) {
+		s.sourceChanged(svc, spec.Source)
+	}
+	s.applyForge(svc, spec)
+	s.applySettings(svc, cmd, spec.Run)
+	svc.Spec, svc.Deleted = spec, false
+	svc.forgetMembers()
+	s.regroup(svc, svc.Running())
+	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })
+	s.record(cmd.By, "applied service %s", spec.Name)
+	for _, build := range cmd.LiftBars {
+		s.liftBar(svc, cmd.By, build, "the settings that it ran under have been replaced")
+	}
+	return svc, nil
+}
+
+func (s *State) deleteService(svc *Service, cmd *api.Command) {
+	if svc.Running() != nil {
+		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, cmd.By+" deleted the service")
+	}
+	for _, stage := range svc.Stages {
+		stage.Good = nil
+	}
+	svc.Deleted, svc.Builds, svc.FrozenBecause = true, nil, ""
+	svc.Commits, svc.Head, svc.Next, svc.Forge = nil, "", nil, nil
+	svc.ShippedSeq, svc.ThawedSeq = 0, 0
+	svc.CanaryGroups, svc.CanaryRounds, svc.DoubtedHosts, svc.Incidents = nil, nil, nil, nil
+	svc.setCanaryRuns(nil)
+	svc.Outbox, svc.Changes, svc.Recalls = nil, nil, nil
+	s.dropSecrets(func(secret *api.Secret) bool { return secret.Service == svc.Name() })
+	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
+}
+
+func (s *State) freeze(svc *Service, by, reason string) error {
+	if reason == "" {
+		return reject(Invalid, "freezing a service needs a reason, for whoever wonders why nothing ships")
+	}
+	svc.FrozenBecause, svc.Next = by+": "+reason, nil
+	s.record(by, "froze %s: %s", svc.Name(), reason)
+	return nil
+}
+
+func (s *State) thaw(svc *Service, by, reason string) {
+	if svc.FrozenBecause != "" {
+		svc.ThawedSeq = at(svc.Commits, len(svc.Commits)-1).GetSeq()
+	}
+	svc.FrozenBecause = ""
+	s.record(by, "thawed %s%s", svc.Name(), suffix(": ", reason))
+}

@@ -1,0 +1,195 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+// The settings are the run section of the service file. Each application of a different one is a change, and so is each new
+// version of a secret. A new release has the stable release's settings with the waiting changes on top. A change that has been
+// rejected stays out until somebody makes it again.
+
+// settingsDigest names one version of the settings.
+func settingsDigest(run *api.Run) string { return fleet.ReleaseID("", run) }
+
+// sameSubject reports whether two changes are both of the run section, or both of one secret. The later replaces the earlier.
+func sameSubject(a, b *api.SettingsChange) bool { return a.Secret.GetName() == b.Secret.GetName() }
+
+// enqueue adds a change. An earlier one with the same subject is forgotten, unless hosts have it or are getting it.
+func (s *State) enqueue(svc *Service, cmd *api.Command, change *api.SettingsChange) {
+	change.Revision, change.Author, change.Made, change.Held = svc.SettingsRevision, cmd.By, s.data.Now, !cmd.RollOut
+	svc.Changes = append(slices.DeleteFunc(svc.Changes, func(old *api.SettingsChange) bool {
+		return sameSubject(old, change) && old.State != api.SettingsChange_STATE_SHIPPED && !svc.carrying(old)
+	}), change)
+}
+
+func (svc *Service) carrying(change *api.SettingsChange) bool {
+	return svc.Running() != nil && change.Rollout == svc.Running().Id
+}
+
+// applySettings takes the run section of a file that is being applied, before that replaces the service's own.
+func (s *State) applySettings(svc *Service, cmd *api.Command, run *api.Run) {
+	latest := svc.latestApplied()
+	if svc.SettingsRevision == 0 || !proto.Equal(svc.Spec.Run, run) || latest.GetState() == api.SettingsChange_STATE_REJECTED {
+		svc.SettingsRevision++
+		s.enqueue(svc, cmd, &api.SettingsChange{Run: run})
+	} else if latest != nil {
+		latest.Held = !cmd.RollOut
+	}
+}
+
+// latestApplied returns the newest change of the run section, or nil if that shipped long ago.
+func (svc *Service) latestApplied() (latest *api.SettingsChange) {
+	for _, change := range svc.Changes {
+		if change.Run != nil {
+			latest = change
+		}
+	}
+	return latest
+}
+
+// waitingChanges returns the changes that go out with the next build, oldest first.
+func (svc *Service) waitingChanges() (waiting []*api.SettingsChange) {
+	for _, change := range svc.Changes {
+		if change.State != api.SettingsChange_STATE_REJECTED {
+			waiting = slices.DeleteFunc(waiting, func(old *api.SettingsChange) bool { return sameSubject(old, change) })
+		}
+		if change.State == api.SettingsChange_STATE_WAITING {
+			waiting = append(waiting, change)
+		}
+	}
+	return waiting
+}
+
+// DueChanges returns the changes that are to roll out by themselves now, on the stable build. They go together, unless they
+// have failed together.
+func (svc *Service) DueChanges() []*api.SettingsChange {
+	due := slices.DeleteFunc(svc.waitingChanges(), (*api.SettingsChange).GetHeld)
+	if i := slices.IndexFunc(due, func(change *api.SettingsChange) bool { return change.Alone && svc.alters(change) }); i >= 0 {
+		return due[i : i+1]
+	}
+	if !svc.alters(due...) {
+		return nil
+	}
+	return due
+}
+
+// alters reports whether some changes would make a difference to the stable release.
+func (svc *Service) alters(changes ...*api.SettingsChange) bool {
+	return len(changes) > 0 && svc.Stable() != nil && !proto.Equal(svc.Stable().Run, svc.settingsWith(changes))
+}
+
+// provenSettings returns the settings of the stable release. If every release has been withdrawn, and a rejected change must stay
+// out, they are those of the last one that was. Otherwise there are none.
+func (svc *Service) provenSettings() (run *api.Run) {
+	rejected := func(change *api.SettingsChange) bool { return change.State == api.SettingsChange_STATE_REJECTED }
+	if svc.Stable() != nil || !slices.ContainsFunc(svc.Changes, rejected) {
+		return svc.Stable().GetRun()
+	}
+	withdrawnAt := int64(-1)
+	for _, r := range svc.Rollouts {
+		if r.Withdrawal != nil && r.Withdrawal.Committed.FleetMs > withdrawnAt {
+			run, withdrawnAt = r.Release.Run, r.Withdrawal.Committed.FleetMs
+		}
+	}
+	return run
+}
+
+// settingsWith returns the proven settings with some changes on top. A first release has the newest of everything.
+func (svc *Service) settingsWith(changes []*api.SettingsChange) *api.Run {
+	run := svc.provenSettings()
+	if run == nil {
+		return svc.Spec.Run
+	}
+	for _, change := range changes {
+		// A secret keeps its version through a change of the run section. One that is new there gets its newest.
+		versions := slices.Concat(fleet.SecretRefs(svc.Spec.Run), fleet.SecretRefs(run))
+		if change.Run != nil {
+			run = change.Run
+		} else {
+			versions = append(versions, change.Secret)
+		}
+		run = proto.CloneOf(run)
+		for _, ref := range fleet.SecretRefs(run) {
+			for _, version := range versions {
+				if version.Name == ref.Name {
+					ref.Version, ref.Id = version.Version, version.Id
+				}
+			}
+		}
+	}
+	return run
+}
+
+// rollOutSettings starts a rollout of the stable build with the changes that are due.
+func (s *State) rollOutSettings(svc *Service, revision uint32) (*api.Rollout, error) {
+	due := svc.DueChanges()
+	if len(due) == 0 || revision != svc.SettingsRevision || svc.Running() != nil || svc.FrozenBecause != "" {
+		return nil, reject(Conflict, "revision %d of the settings of %s cannot roll out now", revision, svc.Name())
+	}
+	release := proto.CloneOf(svc.Stable())
+	r, err := s.newRollout(svc, 0, due[len(due)-1].Author, svc.withSettings(release, due))
+	if err != nil {
+		return nil, err
+	}
+	r.SettingsOnly = true
+	svc.accept(r, due)
+	return r, nil
+}
+
+// withSettings completes a release that is to enter the first stage with some changes.
+func (svc *Service) withSettings(release *api.Release, changes []*api.SettingsChange) *api.Release {
+	release.Run, release.SettingsRevision = svc.settingsWith(changes), svc.Stable().GetSettingsRevision()
+	for _, change := range changes {
+		release.SettingsRevision = max(release.SettingsRevision, change.Revision)
+	}
+	release.Id, release.Sequence = fleet.ReleaseID(release.Build, release.Run), svc.LastSequence+1
+	return release
+}
+
+// changesIn returns the changes that the releases in a range of sequences brought, and that made a difference to the last of them.
+func (svc *Service) changesIn(after uint64, last *api.Release) []*api.SettingsChange {
+	return slices.DeleteFunc(slices.Clone(svc.Changes), func(change *api.SettingsChange) bool {
+		brought := change.State == api.SettingsChange_STATE_SHIPPED || change.State == api.SettingsChange_STATE_WAITING && change.Sequence == last.Sequence
+		used := change.Secret == nil || slices.ContainsFunc(fleet.SecretRefs(last.Run), refersTo(change.Secret.Id))
+		return !brought || !used || change.Sequence <= after || change.Sequence > last.Sequence
+	})
+}
+
+// rejectChanges keeps some changes out, because of a rollout that has been undone. Unless an operator undid it, changes that
+// failed together first get a try each by itself, so that none takes another with it.
+func (svc *Service) rejectChanges(changes []*api.SettingsChange, r *api.Rollout, byOperator bool) {
+	for _, change := range changes {
+		if len(changes) > 1 && !byOperator && !change.Alone {
+			change.State, change.Alone = api.SettingsChange_STATE_WAITING, true
+			continue
+		}
+		change.State, change.Rollout = api.SettingsChange_STATE_REJECTED, r.Id
+		// A file that was applied meanwhile goes too if it still has any of what was rejected.
+		if latest := svc.latestApplied(); change.Run != nil && latest != change && keepsChanges(r.Previous.GetRun(), r.Release.Run, latest.Run) {
+			latest.State, latest.Rollout = api.SettingsChange_STATE_REJECTED, r.Id
+		}
+	}
+}
+
+// keepsChanges reports whether the latest settings still have any of the differences between two earlier versions. A
+// secret's version is no part of the file.
+func keepsChanges(before, changed, latest *api.Run) bool {
+	before, changed, latest = unpinned(before), unpinned(changed), unpinned(latest)
+	changedSince := fleet.ChangedSettings(changed, latest)
+	return slices.ContainsFunc(fleet.ChangedSettings(before, changed), func(key string) bool { return !slices.Contains(changedSince, key) })
+}
+
+func unpinned(run *api.Run) *api.Run {
+	run = proto.CloneOf(run)
+	for _, ref := range fleet.SecretRefs(run) {
+		ref.Version, ref.Id = 0, ""
+	}
+	return run
+}

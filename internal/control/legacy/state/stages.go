@@ -1,0 +1,373 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+// This file moves releases through a service's stages. Each stage has its own hosts and its own good releases, and each
+// rollout is for one stage. Commits, ships, settings and canaries all lead into the first. A service whose file names no
+// stages has one.
+
+// maxWaiting limits the releases at one gate, because every member keeps their builds on its disk.
+const maxWaiting = 3
+
+// goodIn returns the releases that succeeded in a stage and were not withdrawn, newest first.
+func (svc *Service) goodIn(stage int) []*api.Release { return svc.Stages[stage].Good }
+
+// Good returns the first stage's good releases, which include those of all the others.
+func (svc *Service) Good() []*api.Release { return svc.goodIn(0) }
+
+// StableIn returns the release that a stage runs between rollouts, or nil.
+func (svc *Service) StableIn(stage int) *api.Release { return at(svc.goodIn(stage), 0) }
+
+func (svc *Service) lastStage() int { return len(svc.Stages) - 1 }
+
+// stageNamed returns the position of a stage.
+func (svc *Service) stageNamed(name string) (int, error) {
+	i := slices.IndexFunc(svc.Spec.Stages, func(stage *api.RolloutStage) bool { return stage.Name == name })
+	if i < 0 {
+		return 0, reject(NotFound, "%[1]s has no stage called %[2]q: see `fleetwave status %[1]s`", svc.Name(), name)
+	}
+	return i, nil
+}
+
+// StageGroup names the permit group of a stage's hosts.
+func (svc *Service) StageGroup(stage int) string {
+	if stage == svc.lastStage() {
+		return ""
+	}
+	return fleet.StageGroupPrefix + svc.Spec.Stages[stage].Name
+}
+
+// HostsIn returns the members that follow a stage. A new host follows the last stage until the stages are regrouped.
+func (s *State) HostsIn(svc *Service, stage int) *roaring.Bitmap {
+	if stage < svc.lastStage() {
+		return roaring.And(s.Members(svc), Hosts(svc.Stages[stage].Hosts))
+	}
+	hosts := s.Members(svc).Clone()
+	for _, earlier := range svc.Stages[:stage] {
+		hosts.AndNot(Hosts(earlier.Hosts))
+	}
+	return hosts
+}
+
+// CountedIn returns the hosts that a rollout in a stage would count.
+func (s *State) CountedIn(svc *Service, stage int) *roaring.Bitmap {
+	countable := s.countableIn(svc, stage)
+	return roaring.AndNot(countable, svc.ignoredAmong(countable))
+}
+
+func (s *State) countableIn(svc *Service, stage int) *roaring.Bitmap {
+	return roaring.And(s.Countable(svc), s.HostsIn(svc, stage))
+}
+
+// placedIn returns the hosts that a stage should have now, for any stage but the last. They are those that its selector
+// matches, except that a host which the given rollout counts may neither join nor leave.
+func (s *State) placedIn(svc *Service, stage int, counting *api.Rollout) *roaring.Bitmap {
+	s.Members(svc)
+	moving := roaring.Xor(Hosts(svc.Stages[stage].Hosts), svc.selected[stage])
+	if !moving.IsEmpty() {
+		moving.And(Hosts(counting.GetCountedHosts()))
+	}
+	return roaring.Xor(svc.selected[stage], moving)
+}
+
+// regroup puts hosts in the stages that their labels call for, and returns a function that puts them back.
+func (s *State) regroup(svc *Service, counting *api.Rollout) (undo func()) {
+	var before [][]byte
+	for i, stage := range svc.Stages[:svc.lastStage()] {
+		before, stage.Hosts = append(before, stage.Hosts), fleet.EncodeHosts(s.placedIn(svc, i, counting))
+	}
+	return func() {
+		for i, hosts := range before {
+			svc.Stages[i].Hosts = hosts
+		}
+	}
+}
+
+// forgetMembers makes the next call of Members match every host against the service file again.
+func (svc *Service) forgetMembers() {
+	svc.members, svc.canaries, svc.membersVersion = roaring.New(), roaring.New(), 0
+	svc.selected = nil
+	for range svc.Spec.GetStages() {
+		svc.selected = append(svc.selected, roaring.New())
+	}
+}
+
+func sameStageName(a, b *api.RolloutStage) bool { return a.Name == b.Name }
+
+// removeEmptyStages carries out a change to the stages that only removes some which have no hosts, and reports whether it was
+// one. No release can get through such a stage, so the stages cannot be expected to run the same one first. The releases that wait
+// at its gate go on to the next.
+func (s *State) removeEmptyStages(svc *Service, next []*api.RolloutStage) bool {
+	if svc.Running() != nil || len(next) >= len(svc.Spec.Stages) {
+		return false
+	}
+	var kept []*api.RolloutStage
+	removed := make([]bool, len(svc.Stages))
+	for i, stage := range svc.Spec.Stages {
+		stays := slices.ContainsFunc(next, func(n *api.RolloutStage) bool { return sameStageName(n, stage) })
+		if removed[i] = i > 0 && !stays && s.HostsIn(svc, i).IsEmpty(); !removed[i] {
+			kept = append(kept, stage)
+		}
+	}
+	if len(next) == 0 && len(kept) == 1 {
+		svc.Stages = svc.Stages[:1]
+		svc.Stages[0].Hosts = nil
+		return true
+	}
+	if !slices.EqualFunc(kept, next, sameStageName) {
+		return false
+	}
+	var records []*api.StageRecord
+	for i, gate := range svc.Stages {
+		if !removed[i] {
+			records = append(records, gate)
+		} else if i < svc.lastStage() {
+			for _, w := range gate.Waiting {
+				joinGate(svc.Stages[i+1], w.Release, w.Since)
+			}
+		}
+	}
+	svc.Stages = records
+	return true
+}
+
+// checkNewStages rejects a change to the stages that would take a release to hosts that no rollout has counted.
+func (svc *Service) checkNewStages(next []*api.RolloutStage) error {
+	sameHosts := func(a, b *api.RolloutStage) bool { return sameStageName(a, b) && proto.Equal(a.Hosts, b.Hosts) }
+	if r := svc.Running(); r != nil && !slices.EqualFunc(svc.Spec.Stages, next, sameHosts) {
+		return reject(Conflict, "the stages of %s cannot change while rollout %s is counting their hosts: "+
+			"freeze the service, and wait for it or abort it", svc.Name(), r.Id)
+	}
+	for i := range svc.Stages {
+		if svc.StableIn(i).GetId() != svc.Stable().GetId() && !slices.EqualFunc(svc.Spec.Stages, next, sameStageName) {
+			return reject(Conflict, "stages cannot be added to %s, removed or renamed while they run different releases: "+
+				"let the newest reach the last stage, or roll it back (a later stage can be removed once its hosts are retired)", svc.Name())
+		}
+	}
+	return nil
+}
+
+// setStages gives the service a record for each of these stages. New stages all begin with the last one's good releases.
+func (svc *Service) setStages(next []*api.RolloutStage) {
+	if len(svc.Stages) == max(1, len(next)) && slices.EqualFunc(svc.Spec.Stages, next, sameStageName) {
+		return
+	}
+	good := svc.goodIn(svc.lastStage())
+	svc.Stages = nil
+	for range max(1, len(next)) {
+		svc.Stages = append(svc.Stages, &api.StageRecord{Good: slices.Clone(good)})
+	}
+}
+
+// stageAssignment gives some of a stage's hosts its stable release.
+func (svc *Service) stageAssignment(stage int, hosts []byte) *api.Assignment {
+	return &api.Assignment{
+		Hosts: hosts, Group: svc.StageGroup(stage), Good: svc.goodIfAhead(stage),
+		Release: svc.StableIn(stage), Fallback: at(svc.goodIn(stage), 1),
+	}
+}
+
+// goodIfAhead returns what an assignment must say about a stage's good releases. The goal itself has the last stage's.
+func (svc *Service) goodIfAhead(stage int) *api.GoodReleases {
+	if stage == svc.lastStage() {
+		return nil
+	}
+	return &api.GoodReleases{Stable: svc.StableIn(stage), Fallback: at(svc.goodIn(stage), 1)}
+}
+
+// waveAssignment gives the running rollout's release to the hosts of its open waves.
+func (svc *Service) waveAssignment(r *api.Rollout) *api.Assignment {
+	stage := int(r.StageIndex)
+	a := svc.stageAssignment(stage, svc.WaveHosts)
+	a.Release, a.Fallback = r.Release, svc.StableIn(stage)
+	if InLastWave(r) && stage < svc.lastStage() {
+		a.Hosts = svc.Stages[stage].Hosts
+	} else {
+		a.AllHosts = InLastWave(r)
+	}
+	return a
+}
+
+// recordSuccess makes a release the stable one of its rollout's stage, and sends it on to the next gate. Older releases at
+// the gate behind it are done with, since it carries their changes.
+func (svc *Service) recordSuccess(r *api.Rollout) {
+	stage := int(r.StageIndex)
+	svc.Stages[stage].Good = slices.Insert(slices.DeleteFunc(svc.goodIn(stage), sameRelease(r.Release)), 0, r.Release)
+	svc.leaveGate(r)
+	if stage < svc.lastStage() {
+		joinGate(svc.Stages[stage+1], r.Release, r.Ending.Ended)
+	}
+}
+
+// joinGate makes a release wait at a gate. It must be newer than those that wait there already. Any of those that failed its
+// soak can never finish it now, and leaves.
+func joinGate(gate *api.StageRecord, release *api.Release, since *api.Stamp) {
+	gate.Waiting = slices.DeleteFunc(gate.Waiting, (*api.WaitingRelease).GetFailedSoak)
+	if len(gate.Waiting) >= maxWaiting {
+		// The newcomer replaces the newest that nobody has approved. The oldest stay, or no soak would ever end.
+		drop := 0
+		for i, w := range gate.Waiting {
+			if w.ApprovedBy == "" {
+				drop = i
+			}
+		}
+		gate.Waiting = slices.Delete(gate.Waiting, drop, drop+1)
+	}
+	gate.Waiting = append(gate.Waiting, &api.WaitingRelease{Release: release, Since: since})
+}
+
+// restartSoak starts the soak of the newest release at a gate again. The older ones that have not finished theirs have been soaking
+// as a part of it.
+func (s *State) restartSoak(svc *Service, stage int) error {
+	waiting := at(svc.Stages, stage).GetWaiting()
+	for i, w := range waiting {
+		if i == len(waiting)-1 || s.data.Now.FleetMs < svc.SoakEndsMs(stage, w) {
+			w.Since, w.FailedSoak = s.data.Now, true
+		}
+	}
+	return nil
+}
+
+// leaveGate takes a rollout's release, and the older ones, away from the gate of its stage.
+func (svc *Service) leaveGate(r *api.Rollout) {
+	if r.StageIndex > 0 {
+		gate := svc.Stages[r.StageIndex]
+		gate.Waiting = slices.DeleteFunc(gate.Waiting, func(w *api.WaitingRelease) bool { return w.Release.Sequence <= r.Release.Sequence })
+	}
+}
+
+// NeedsApproval reports whether a release at a stage's gate has yet to be approved.
+func (svc *Service) NeedsApproval(stage int, w *api.WaitingRelease) bool {
+	return svc.Spec.Stages[stage].Approval && w.ApprovedBy == ""
+}
+
+// SoakEndsMs returns the earliest fleet time at which a release at a stage's gate may have soaked for long enough.
+func (svc *Service) SoakEndsMs(stage int, w *api.WaitingRelease) int64 {
+	return w.Since.FleetMs + svc.Spec.Stages[stage].SoakMs
+}
+
+// enterStage starts a rollout of a release that has passed a gate. The window is left to the leader, because controllers
+// of different versions may have different rules for a time zone.
+func (s *State) enterStage(svc *Service, enter *api.EnterStage) (*api.Rollout, error) {
+	stage := int(enter.Stage)
+	waiting := at(svc.Stages, stage).GetWaiting()
+	w := at(waiting, slices.IndexFunc(waiting, func(w *api.WaitingRelease) bool { return w.Release.Sequence == enter.Sequence }))
+	switch {
+	case w == nil || svc.NeedsApproval(stage, w) || s.data.Now.FleetMs < svc.SoakEndsMs(stage, w):
+		return nil, reject(Conflict, "release %d of %s has not passed the gate of stage %d", enter.Sequence, svc.Name(), stage+1)
+	case svc.Running() != nil || svc.FrozenBecause != "":
+		return nil, reject(Conflict, "%s is frozen, or has a running rollout", svc.Name())
+	}
+	r, err := s.newRollout(svc, stage, "stages", proto.CloneOf(w.Release))
+	if err != nil {
+		return nil, err
+	}
+	r.ApprovedBy = w.ApprovedBy
+	r.ChosenBecause = "it succeeded in stage " + svc.Spec.Stages[stage-1].Name + suffix(", and was approved by ", w.ApprovedBy)
+	svc.Rollouts = append(svc.Rollouts, r)
+	return r, nil
+}
+
+// ShippedAs returns the sequence of the first release that brought a commit to the first stage. It is zero if that was too
+// long ago.
+func (svc *Service) ShippedAs(c *api.Commit) uint64 {
+	return svc.rollout(c.ShippedIn).GetRelease().GetSequence()
+}
+
+func (svc *Service) rollout(id string) *api.Rollout {
+	return at(svc.Rollouts, slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == id }))
+}
+
+func (s *State) approve(svc *Service, by string, req *api.ApproveRequest) (*api.Rollout, error) {
+	stage, w, err := svc.findUnapproved(req)
+	if err != nil {
+		return nil, err
+	}
+	w.ApprovedBy = by
+	s.record(by, "approved %s%s of %s for stage %s%s", fleet.DescribeRelease(w.Release, svc.StableIn(stage)),
+		suffix(", of commit ", fleet.Short(w.Release.Commit)), svc.Name(), svc.Spec.Stages[stage].Name, suffix(": ", req.Reason))
+	return cmp.Or(svc.rollout(w.Release.Rollout), svc.Latest()), nil
+}
+
+// findUnapproved returns the waiting release that an approval is about, and the stage that it is waiting for.
+func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *api.WaitingRelease, err error) {
+	if _, err := svc.stageNamed(req.Stage); err != nil && req.Stage != "" {
+		return 0, nil, err
+	}
+	var commit *api.Commit
+	if req.Commit != "" {
+		if commit, err = svc.FindCommit(req.Commit); err != nil {
+			return 0, nil, err
+		}
+	}
+	for i, gate := range svc.Stages {
+		w := at(gate.Waiting, slices.IndexFunc(gate.Waiting, func(w *api.WaitingRelease) bool {
+			hasCommit := commit == nil || commit.ShippedIn != "" && svc.ShippedAs(commit) <= w.Release.Sequence
+			return svc.NeedsApproval(i, w) && hasCommit &&
+				strings.HasPrefix(w.Release.Build, req.Build) && strings.HasPrefix(w.Release.Rollout, req.Rollout)
+		}))
+		switch name := at(svc.Spec.Stages, i).GetName(); {
+		case w == nil || req.Stage != "" && req.Stage != name:
+		case found != nil:
+			return 0, nil, reject(Conflict, "stages %s and %s of %s both wait for an approval: choose one with --stage",
+				svc.Spec.Stages[stage].Name, name, svc.Name())
+		default:
+			stage, found = i, w
+		}
+	}
+	if found == nil {
+		return 0, nil, reject(Conflict, "no such release of %[1]s is waiting for an approval: see `fleetwave status %[1]s`", svc.Name())
+	}
+	return stage, found, nil
+}
+
+// trimGoodReleases applies the retention policy to every stage. A stage keeps whatever the later ones have or wait for, so
+// the first stage's list has every release that the service may still run. One that has left that list was withdrawn or
+// barred, and so leaves the others too.
+func (svc *Service) trimGoodReleases() {
+	gone := func(r *api.Release) bool {
+		return !slices.ContainsFunc(svc.goodIn(0), sameRelease(r))
+	}
+	neededLater := map[string]bool{}
+	for stage := svc.lastStage(); stage >= 0; stage-- {
+		var kept []*api.Release
+		for _, r := range svc.goodIn(stage) {
+			if !gone(r) && (len(kept) < keptGoodReleases || neededLater[r.Id]) {
+				kept, neededLater[r.Id] = append(kept, r), true
+			}
+		}
+		svc.Stages[stage].Good = kept
+		if stage > 0 {
+			gate := svc.Stages[stage]
+			gate.Waiting = slices.DeleteFunc(gate.Waiting, func(w *api.WaitingRelease) bool { return gone(w.Release) })
+			for _, w := range gate.Waiting {
+				neededLater[w.Release.Id] = true
+			}
+		}
+	}
+}
+
+// laterReleases returns what the stages after the first run or are waiting for, oldest first.
+func (svc *Service) laterReleases() (releases []*api.Release) {
+	for stage := svc.lastStage(); stage > 0; stage-- {
+		if stable := svc.StableIn(stage); stable != nil {
+			releases = append(releases, stable)
+		}
+		for _, w := range svc.Stages[stage].Waiting {
+			releases = append(releases, w.Release)
+		}
+	}
+	return releases
+}

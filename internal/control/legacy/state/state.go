@@ -1,0 +1,370 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/legacy/fleet"
+)
+
+const (
+	// format is the version of the snapshot's layout.
+	format = 2
+
+	keptReceipts     = 10_000
+	keptAuditRecords = 10_000
+	// maxSentenceBytes limits the text of a receipt or an audit record, since both quote what an operator sent.
+	maxSentenceBytes = 2000
+
+	// serialJump is added to the serial after an election that may have lost entries. It exceeds the number of changes
+	// that can be lost, so no epoch or version is ever used twice.
+	serialJump = 1 << 24
+	// wallSlack is how far two wall clocks may disagree before one of them is taken to be wrong.
+	wallSlack = 5 * time.Second
+)
+
+// State is the result of applying the log's commands in order.
+type State struct {
+	data *api.Snapshot
+
+	// The remaining fields are indexes over data, and are rebuilt when a snapshot is restored.
+	*directory
+	services map[string]*Service
+	receipts map[receiptKey]*api.OrderReceipt
+}
+
+type receiptKey struct{ by, key string }
+
+// A Result is the answer to a command.
+type Result struct {
+	// Err is a *Rejection if the command changed nothing.
+	Err error
+	// Rollout is the id of the rollout that the command started, steered or undid.
+	Rollout string
+	// Enrolled has an entry for each enrolment in the command.
+	Enrolled []Enrolled
+}
+
+// New returns the state before any command.
+func New() *State {
+	return index(&api.Snapshot{Format: format, Now: &api.Stamp{}, MemberList: &api.MemberList{}})
+}
+
+// Restore reads what Snapshot wrote.
+func Restore(snapshot []byte) (*State, error) {
+	data := &api.Snapshot{}
+	if err := proto.Unmarshal(snapshot, data); err != nil {
+		return nil, fmt.Errorf("reading a snapshot: %w", err)
+	}
+	if data.Format != format {
+		return nil, fmt.Errorf("the snapshot has format %d and this program reads format %d: "+
+			"run the version that wrote it", data.Format, format)
+	}
+	if err := CheckKnown(data); err != nil {
+		return nil, fmt.Errorf("the snapshot was written by a newer controller (%w): upgrade this one", err)
+	}
+	return index(data), nil
+}
+
+func index(data *api.Snapshot) *State {
+	s := &State{
+		data:      data,
+		directory: newDirectory(data.Nodes),
+		services:  map[string]*Service{},
+		receipts:  map[receiptKey]*api.OrderReceipt{},
+	}
+	data.Nodes = nil
+	for _, record := range data.Services {
+		s.services[record.GetSpec().GetName()] = newService(record)
+	}
+	for _, r := range data.Receipts {
+		s.receipts[receiptKey{r.By, r.Key}] = r
+	}
+	return s
+}
+
+// Snapshot serialises the state. Equal states give equal bytes.
+func (s *State) Snapshot() ([]byte, error) {
+	s.data.Nodes = s.Nodes()
+	defer func() { s.data.Nodes = nil }()
+	return proto.MarshalOptions{Deterministic: true}.Marshal(s.data)
+}
+
+// Index is the position in the log of the last command applied.
+func (s *State) Index() uint64 { return s.data.Index }
+
+// DecidedIndex is the position of the last command that did more than carry the clock forward.
+func (s *State) DecidedIndex() uint64 { return s.data.DecidedIndex }
+
+// Now is the time of the last command.
+func (s *State) Now() *api.Stamp { return s.data.Now }
+
+// Serial rises with every change.
+func (s *State) Serial() uint64 { return s.data.Serial }
+
+// Audit returns the most recent orders, oldest first.
+func (s *State) Audit() []*api.AuditRecord { return s.data.Audit }
+
+// Apply carries out the command at the given position in the log, or rejects it and changes nothing.
+func (s *State) Apply(index uint64, cmd *api.Command) Result {
+	s.data.Index = index
+	s.advanceClock(cmd.At)
+	if cmd.Kind == nil {
+		return Result{}
+	}
+	if result, ok := s.Answered(cmd); ok {
+		return result
+	}
+	s.data.DecidedIndex = index
+	s.data.Serial++
+	result := s.carryOut(cmd)
+	s.keepReceipt(cmd, result)
+	return result
+}
+
+// ExtendsPermits reports whether extended permits may be granted. While it is false, none is alive.
+func (s *State) ExtendsPermits() bool { return s.data.ExtendsPermits }
+
+func (s *State) advanceClock(to *api.Stamp) {
+	s.data.Now = &api.Stamp{FleetMs: max(s.data.Now.GetFleetMs(), to.GetFleetMs()), WallUnixMs: to.GetWallUnixMs()}
+}
+
+func (s *State) carryOut(cmd *api.Command) Result {
+	_, err := s.AdmitCaller(cmd.UnknownCaller, cmd)
+	if err != nil {
+		return Result{Err: err}
+	}
+	switch kind := cmd.Kind.(type) {
+	case *api.Command_BeginTerm:
+		s.beginTerm(kind.BeginTerm)
+	case *api.Command_Enrol:
+		return Result{Enrolled: s.enrolAll(kind.Enrol.GetEnrolments())}
+	case *api.Command_Introduce:
+		s.introduce(kind.Introduce)
+	case *api.Command_MoveNode:
+		err = s.moveNode(kind.MoveNode)
+	case *api.Command_ChangeNode:
+		err = s.changeNode(cmd.By, kind.ChangeNode)
+	case *api.Command_Leave:
+		err = s.leave(kind.Leave)
+	case *api.Command_ChangeController:
+		err = s.changeController(cmd.By, kind.ChangeController)
+	case *api.Command_CreateToken:
+		err = s.createToken(cmd.By, kind.CreateToken)
+	case *api.Command_RevokeTokens:
+		s.data.Tokens = nil
+		s.reissueMemberList(func(r *api.MemberList) { r.TokenRevocations++ })
+		s.record(cmd.By, "revoked every token")
+	case *api.Command_SetAccess:
+		err = s.setAccess(cmd.By, kind.SetAccess)
+	case *api.Command_SetLimits:
+		err = s.setLimits(cmd.By, kind.SetLimits)
+	case *api.Command_RotateKeys:
+		err = s.rotateKeys(cmd.By, kind.RotateKeys)
+	case *api.Command_RetireKeys:
+		err = s.retireKeys(cmd.By, kind.RetireKeys)
+	case *api.Command_SetSecret:
+		err = s.setSecret(cmd, kind.SetSecret)
+	case *api.Command_DeleteSecret:
+		err = s.deleteSecret(cmd.By, kind.DeleteSecret)
+	case *api.Command_ExtendPermits:
+		s.data.ExtendsPermits = kind.ExtendPermits
+	case *api.Command_Note:
+		s.record(cmd.By, "%s", kind.Note)
+	default:
+		if err = s.checkDrained(cmd); err == nil {
+			return s.changeService(cmd)
+		}
+	}
+	return Result{Err: err}
+}
+
+// changeService applies a command about one service, and then updates that service's goal.
+func (s *State) changeService(cmd *api.Command) Result {
+	var svc *Service
+	var rollout *api.Rollout
+	var err error
+	if spec := cmd.GetApplyService(); spec != nil {
+		svc, err = s.applyService(cmd, spec)
+	} else if svc, err = s.Service(cmd.Service); err == nil {
+		rollout, err = s.dispatch(svc, cmd)
+	}
+	if err != nil {
+		return Result{Err: err}
+	}
+	s.refresh(svc)
+	return Result{Rollout: rollout.GetId()}
+}
+
+func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
+	switch kind := cmd.Kind.(type) {
+	case *api.Command_DeleteService:
+		s.deleteService(svc, cmd)
+		return nil, nil
+	case *api.Command_Freeze:
+		return nil, s.freeze(svc, cmd.By, kind.Freeze.GetReason())
+	case *api.Command_Thaw:
+		s.thaw(svc, cmd.By, kind.Thaw.GetReason())
+		return nil, nil
+	case *api.Command_RegisterBuild:
+		return nil, s.registerBuild(svc, cmd.By, kind.RegisterBuild)
+	case *api.Command_BuildStored:
+		return nil, s.buildStored(svc, kind.BuildStored)
+	case *api.Command_ObserveCommits:
+		return nil, s.observeCommits(svc, kind.ObserveCommits)
+	case *api.Command_FinishCommit:
+		return nil, s.finishCommit(svc, cmd.By, kind.FinishCommit)
+	case *api.Command_FinishRevert:
+		return nil, s.finishRevert(svc, cmd.By, kind.FinishRevert)
+	case *api.Command_Publish:
+		return nil, s.publish(svc, cmd.By, kind.Publish)
+	case *api.Command_ForgeReport:
+		s.takeForgeReport(svc, kind.ForgeReport)
+		return nil, nil
+	case *api.Command_Rebuild:
+		return nil, s.rebuild(svc, cmd.By, kind.Rebuild)
+	case *api.Command_PrefetchNext:
+		return nil, s.prefetchNext(svc, kind.PrefetchNext)
+	case *api.Command_Depart:
+		return s.depart(svc, kind.Depart)
+	case *api.Command_RollOutSettings:
+		return s.rollOutSettings(svc, kind.RollOutSettings)
+	case *api.Command_StartRollout:
+		return s.startRollout(svc, cmd, kind.StartRollout)
+	case *api.Command_OpenWave:
+		return nil, s.openWave(svc, kind.OpenWave)
+	case *api.Command_ReachWave:
+		return nil, s.reachWave(svc, kind.ReachWave)
+	case *api.Command_Succeed:
+		return nil, s.succeed(svc, cmd, kind.Succeed)
+	case *api.Command_BeginIncident:
+		hosts, err := fleet.DecodeHosts(kind.BeginIncident.FailedHosts)
+		if err == nil {
+			s.beginIncident(svc, api.Incident_KIND_PROGRAMS, kind.BeginIncident.Reason, s.RegionsOf(hosts), s.HostNames(hosts))
+		}
+		return nil, err
+	case *api.Command_Fail:
+		return nil, s.fail(svc, cmd, kind.Fail)
+	case *api.Command_Rollback:
+		return s.rollback(svc, cmd, kind.Rollback)
+	case *api.Command_Approve:
+		return s.approve(svc, cmd.By, kind.Approve)
+	case *api.Command_EnterStage:
+		return s.enterStage(svc, kind.EnterStage)
+	case *api.Command_RegroupStages:
+		s.regroup(svc, svc.Running())
+		return nil, nil
+	case *api.Command_LiftBar:
+		return nil, s.liftBarOnOrder(svc, cmd.By, kind.LiftBar)
+	case *api.Command_Steer:
+		return s.steer(svc, cmd, kind.Steer)
+	case *api.Command_GroupCanaries:
+		return nil, s.groupCanaries(svc, kind.GroupCanaries)
+	case *api.Command_StartCanaryRound:
+		return nil, s.startCanaryRound(svc, kind.StartCanaryRound)
+	case *api.Command_OpenCanaryRound:
+		return nil, s.openCanaryRound(svc, kind.OpenCanaryRound)
+	case *api.Command_EndCanaryRound:
+		return nil, s.endCanaryRound(svc, cmd, kind.EndCanaryRound)
+	case *api.Command_RestartSoak:
+		return nil, s.restartSoak(svc, int(kind.RestartSoak))
+	case *api.Command_LetSwitch:
+		return nil, s.letSwitch(svc, kind.LetSwitch)
+	case *api.Command_IgnoreHosts:
+		return nil, s.ignoreHosts(svc, kind.IgnoreHosts)
+	case *api.Command_Notified:
+		svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return n.Id == kind.Notified })
+		return nil, nil
+	}
+	return nil, reject(Invalid, "this controller does not know the command %T: upgrade it", cmd.Kind)
+}
+
+// beginTerm applies a leader's first command, which repairs the state if the election may have lost entries.
+//
+// The rollback at a rollout's deadline is the only decision that is published before it is durable. If it was among
+// the lost entries, operators have seen a rollback that this state lacks, and the rollout must not go on. The fleet's
+// time (see Clock) cannot rule that out, because the entries that advanced it may be lost too. So a running rollout is
+// rolled back if the wall clock says that its deadline has passed, or is too far behind the fleet's time to be trusted.
+func (s *State) beginTerm(begin *api.BeginTerm) {
+	if len(s.data.MemberList.Servers) == 0 {
+		for _, founder := range begin.GetFounders() {
+			s.introduce(founder)
+		}
+	}
+	if !begin.GetLostEntries() {
+		return
+	}
+	s.data.Serial = max(s.data.Serial+serialJump, begin.GetMinSerial())
+	s.data.JumpedTo = s.data.Serial
+	s.data.ExtendsPermits = true // A lost entry may have said so.
+	s.recoverMemberList(begin.GetMemberList())
+	s.data.SpentHostNumbers = max(s.data.MemberList.HostNumberLimit, begin.GetMemberList().GetHostNumberLimit())
+	s.reissueMemberList(func(r *api.MemberList) { r.HostNumberLimit = s.data.SpentHostNumbers })
+	for _, svc := range s.Services() {
+		if r := svc.Running(); r != nil {
+			byWall := fleet.Millis(s.data.Now.WallUnixMs - r.Accepted.WallUnixMs)
+			byFleet := fleet.Millis(s.data.Now.FleetMs - r.Accepted.FleetMs)
+			r.LostMs = max(r.LostMs, (byWall - byFleet).Milliseconds())
+			if s.now() >= GiveUpAt(r) || byWall < byFleet-wallSlack {
+				s.endRolledBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE,
+					"the deadline may have passed while too few controllers were up to keep time")
+			}
+		}
+		for _, b := range svc.Builds {
+			s.setStores(b, b.Stores) // The recovered member list may have shut some out.
+		}
+		svc.Goal = nil
+		s.refresh(svc)
+	}
+}
+
+// Answered returns the stored result if an order with the same author and key has been applied before.
+func (s *State) Answered(cmd *api.Command) (Result, bool) {
+	r, ok := s.receipts[receiptKey{cmd.By, cmd.Key}]
+	switch {
+	case !ok:
+		return Result{}, false
+	case r.Rejection != "":
+		err := reject(RejectionKind(r.RejectionKind), "%s (this key's first answer: a new try needs a new key)", r.Rejection)
+		return Result{Err: err}, true
+	}
+	return Result{Rollout: r.Rollout}, true
+}
+
+// keepReceipt stores an order's result under its key. Rejections are stored too, so that a delayed copy of a rejected
+// order cannot succeed.
+func (s *State) keepReceipt(cmd *api.Command, result Result) {
+	if cmd.Key == "" {
+		return
+	}
+	r := &api.OrderReceipt{By: cmd.By, Key: cmd.Key, Rollout: result.Rollout}
+	if rejection, ok := result.Err.(*Rejection); ok {
+		r.RejectionKind, r.Rejection = uint32(rejection.Kind), rejection.Message
+	}
+	s.receipts[receiptKey{r.By, r.Key}] = r
+	s.data.Receipts = append(s.data.Receipts, r)
+	if len(s.data.Receipts) > keptReceipts {
+		oldest := s.data.Receipts[0]
+		delete(s.receipts, receiptKey{oldest.By, oldest.Key})
+		s.data.Receipts = s.data.Receipts[1:]
+	}
+}
+
+func (s *State) record(by, format string, args ...any) {
+	entry := &api.AuditRecord{At: s.data.Now, By: by, What: fleet.Line(fmt.Sprintf(format, args...), maxSentenceBytes)}
+	s.data.Audit = newest(append(s.data.Audit, entry), keptAuditRecords)
+}
+
+// newest returns the last n entries of a list.
+func newest[T any](list []T, n int) []T {
+	if len(list) <= n {
+		return list
+	}
+	return slices.Delete(list, 0, len(list)-n)
+}

@@ -1,0 +1,48 @@
+// Code generated from version 0.1.0, by leaving out what applying an entry does not need. DO NOT EDIT.
+
+package state
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// CheckKnown returns an error if a message has a field or an enum value that this version does not know. Protobuf
+// ignores those silently, and a controller that applied the rest of the command would permanently diverge from a newer
+// one.
+func CheckKnown(m proto.Message) error { return checkKnown(m.ProtoReflect()) }
+
+func checkKnown(m protoreflect.Message) (err error) {
+	if len(m.GetUnknown()) > 0 {
+		return fmt.Errorf("%s has a field that this version of Fleetwave does not know", m.Descriptor().Name())
+	}
+	m.Range(func(field protoreflect.FieldDescriptor, v protoreflect.Value) bool {
+		switch {
+		case field.IsMap():
+			v.Map().Range(func(_ protoreflect.MapKey, v protoreflect.Value) bool {
+				err = checkValue(field.MapValue(), v)
+				return err == nil
+			})
+		case field.IsList():
+			for i := 0; i < v.List().Len() && err == nil; i++ {
+				err = checkValue(field, v.List().Get(i))
+			}
+		default:
+			err = checkValue(field, v)
+		}
+		return err == nil
+	})
+	return err
+}
+
+func checkValue(field protoreflect.FieldDescriptor, v protoreflect.Value) error {
+	switch {
+	case field.Message() != nil:
+		return checkKnown(v.Message())
+	case field.Enum() != nil && field.Enum().Values().ByNumber(v.Enum()) == nil:
+		return fmt.Errorf("%s is %d, which this version of Fleetwave does not know", field.FullName(), v.Enum())
+	}
+	return nil
+}
