@@ -723,7 +723,10 @@ type Node struct {
 	// Set for an operator whose role is limited to some services. The field role is then the highest that it has for any.
 	Scope *Scope `protobuf:"bytes,21,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Set for an operator who signed in through an identity provider. The replicated state has no record of such a node.
-	Session       *Session `protobuf:"bytes,22,opt,name=session,proto3" json:"session,omitempty"`
+	Session *Session `protobuf:"bytes,22,opt,name=session,proto3" json:"session,omitempty"`
+	// Stands for the node's key in MemberList.revoked_serials, and is never given to another key. A host's first key has
+	// none, and goes by the host's number. Other keys without one are revoked by value.
+	KeySerial     uint64 `protobuf:"varint,23,opt,name=key_serial,json=keySerial,proto3" json:"key_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +873,13 @@ func (x *Node) GetSession() *Session {
 	return nil
 }
 
+func (x *Node) GetKeySerial() uint64 {
+	if x != nil {
+		return x.KeySerial
+	}
+	return 0
+}
+
 type Scope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The role for all other services, and for the fleet itself. It may be unspecified.
@@ -973,7 +983,8 @@ type MemberList struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Controllers, relays and stores.
-	Servers     []*Node  `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
+	Servers []*Node `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
+	// The revoked keys that have no serial. The latest of the others are here too, for version 0.1.0, which reads only this.
 	RevokedKeys [][]byte `protobuf:"bytes,3,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
 	Limits      *Limits  `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
 	// No host has a higher number. It rises in steps, and tells a restored log which numbers may be in certificates.
@@ -983,9 +994,11 @@ type MemberList struct {
 	// How often tokens have been revoked, so that a restore does not bring them back.
 	TokenRevocations uint32 `protobuf:"varint,21,opt,name=token_revocations,json=tokenRevocations,proto3" json:"token_revocations,omitempty"`
 	// How often all sessions have been ended. A session that began at a lower count is over.
-	SignOuts      uint32 `protobuf:"varint,22,opt,name=sign_outs,json=signOuts,proto3" json:"sign_outs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SignOuts uint32 `protobuf:"varint,22,opt,name=sign_outs,json=signOuts,proto3" json:"sign_outs,omitempty"`
+	// The serials of the revoked keys, as a 64-bit roaring bitmap. See Node.key_serial.
+	RevokedSerials []byte `protobuf:"bytes,23,opt,name=revoked_serials,json=revokedSerials,proto3" json:"revoked_serials,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberList) Reset() {
@@ -1072,6 +1085,13 @@ func (x *MemberList) GetSignOuts() uint32 {
 		return x.SignOuts
 	}
 	return 0
+}
+
+func (x *MemberList) GetRevokedSerials() []byte {
+	if x != nil {
+		return x.RevokedSerials
+	}
+	return nil
 }
 
 // The progress of the rotation of the fleet's keys. The keys that the fleet was created with are generation 0.
@@ -5319,7 +5339,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05Stamp\x12\x19\n" +
 	"\bfleet_ms\x18\x01 \x01(\x03R\afleetMs\x12 \n" +
 	"\fwall_unix_ms\x18\x02 \x01(\x03R\n" +
-	"wallUnixMs\"\xc0\x04\n" +
+	"wallUnixMs\"\xdf\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x16\n" +
@@ -5340,7 +5360,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\x12\x13\n" +
 	"\x04left\x18\xa1\x01 \x01(\bR\x04left\x12)\n" +
 	"\x05scope\x18\x15 \x01(\v2\x13.fleetwave.v1.ScopeR\x05scope\x12/\n" +
-	"\asession\x18\x16 \x01(\v2\x15.fleetwave.v1.SessionR\asession\x1a9\n" +
+	"\asession\x18\x16 \x01(\v2\x15.fleetwave.v1.SessionR\asession\x12\x1d\n" +
+	"\n" +
+	"key_serial\x18\x17 \x01(\x04R\tkeySerial\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x01\n" +
@@ -5353,7 +5375,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x05value:\x028\x01\"&\n" +
 	"\aSession\x12\x1b\n" +
-	"\tsign_outs\x18\x01 \x01(\rR\bsignOuts\"\xc3\x02\n" +
+	"\tsign_outs\x18\x01 \x01(\rR\bsignOuts\"\xec\x02\n" +
 	"\n" +
 	"MemberList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
@@ -5363,7 +5385,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x11host_number_limit\x18\x05 \x01(\rR\x0fhostNumberLimit\x12&\n" +
 	"\x04keys\x18\x14 \x01(\v2\x12.fleetwave.v1.KeysR\x04keys\x12+\n" +
 	"\x11token_revocations\x18\x15 \x01(\rR\x10tokenRevocations\x12\x1b\n" +
-	"\tsign_outs\x18\x16 \x01(\rR\bsignOuts\"\xf4\x01\n" +
+	"\tsign_outs\x18\x16 \x01(\rR\bsignOuts\x12'\n" +
+	"\x0frevoked_serials\x18\x17 \x01(\fR\x0erevokedSerials\"\xf4\x01\n" +
 	"\x04Keys\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +

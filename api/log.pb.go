@@ -100,6 +100,7 @@ type Command struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
+	//	*Command_MergeMemberList
 	//	*Command_Enrol
 	//	*Command_Introduce
 	//	*Command_MoveNode
@@ -268,6 +269,15 @@ func (x *Command) GetBeginTerm() *BeginTerm {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_BeginTerm); ok {
 			return x.BeginTerm
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetMergeMemberList() *MemberList {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_MergeMemberList); ok {
+			return x.MergeMemberList
 		}
 	}
 	return nil
@@ -749,6 +759,11 @@ type Command_BeginTerm struct {
 	BeginTerm *BeginTerm `protobuf:"bytes,10,opt,name=begin_term,json=beginTerm,proto3,oneof"`
 }
 
+type Command_MergeMemberList struct {
+	// A member list that a relay or a store has kept from before a restore, and that has something which the state lacks.
+	MergeMemberList *MemberList `protobuf:"bytes,260,opt,name=merge_member_list,json=mergeMemberList,proto3,oneof"`
+}
+
 type Command_Enrol struct {
 	Enrol *Enrolments `protobuf:"bytes,11,opt,name=enrol,proto3,oneof"`
 }
@@ -971,6 +986,8 @@ type Command_RestartSoak struct {
 }
 
 func (*Command_BeginTerm) isCommand_Kind() {}
+
+func (*Command_MergeMemberList) isCommand_Kind() {}
 
 func (*Command_Enrol) isCommand_Kind() {}
 
@@ -2201,7 +2218,8 @@ type Snapshot struct {
 	ExtendsPermits bool `protobuf:"varint,15,opt,name=extends_permits,json=extendsPermits,proto3" json:"extends_permits,omitempty"`
 	// Names the unbroken run of the log that this state belongs to. It is chosen anew when the fleet is founded, and whenever
 	// entries may have been lost. It is empty if neither has happened since version 0.1.0.
-	History       string `protobuf:"bytes,30,opt,name=history,proto3" json:"history,omitempty"`
+	History       string      `protobuf:"bytes,30,opt,name=history,proto3" json:"history,omitempty"`
+	KeyRecords    *KeyRecords `protobuf:"bytes,16,opt,name=key_records,json=keyRecords,proto3" json:"key_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2360,6 +2378,13 @@ func (x *Snapshot) GetHistory() string {
 		return x.History
 	}
 	return ""
+}
+
+func (x *Snapshot) GetKeyRecords() *KeyRecords {
+	if x != nil {
+		return x.KeyRecords
+	}
+	return nil
 }
 
 type ServiceRecord struct {
@@ -3472,6 +3497,79 @@ func (x *OrderReceipt) GetDigest() []byte {
 	return nil
 }
 
+// What the controllers know of nodes' keys, beyond the member list.
+type KeyRecords struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last Node.key_serial given out.
+	LastSerial uint64 `protobuf:"varint,1,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"`
+	// The keys that the member list revokes by their serials.
+	Revoked [][]byte `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// Those of them that the member list names by value too, oldest first: the keys of hosts that have left, been retired or
+	// enrolled again, and all others.
+	ListedDepartures [][]byte `protobuf:"bytes,3,rep,name=listed_departures,json=listedDepartures,proto3" json:"listed_departures,omitempty"`
+	ListedOthers     [][]byte `protobuf:"bytes,4,rep,name=listed_others,json=listedOthers,proto3" json:"listed_others,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *KeyRecords) Reset() {
+	*x = KeyRecords{}
+	mi := &file_log_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRecords) ProtoMessage() {}
+
+func (x *KeyRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
+func (*KeyRecords) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *KeyRecords) GetLastSerial() uint64 {
+	if x != nil {
+		return x.LastSerial
+	}
+	return 0
+}
+
+func (x *KeyRecords) GetRevoked() [][]byte {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+func (x *KeyRecords) GetListedDepartures() [][]byte {
+	if x != nil {
+		return x.ListedDepartures
+	}
+	return nil
+}
+
+func (x *KeyRecords) GetListedOthers() [][]byte {
+	if x != nil {
+		return x.ListedOthers
+	}
+	return nil
+}
+
 type StartCanaryRound_Side struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the stable release.
@@ -3484,7 +3582,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3594,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3645,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3657,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3625,7 +3723,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3637,7 +3735,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3692,7 +3790,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xc8\x1a\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x91\x1b\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -3706,7 +3804,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05rules\x18\b \x01(\rR\x05rules\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
-	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x120\n" +
+	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x12G\n" +
+	"\x11merge_member_list\x18\x84\x02 \x01(\v2\x18.fleetwave.v1.MemberListH\x00R\x0fmergeMemberList\x120\n" +
 	"\x05enrol\x18\v \x01(\v2\x18.fleetwave.v1.EnrolmentsH\x00R\x05enrol\x122\n" +
 	"\tintroduce\x18\f \x01(\v2\x12.fleetwave.v1.NodeH\x00R\tintroduce\x121\n" +
 	"\tmove_node\x18\r \x01(\v2\x12.fleetwave.v1.NodeH\x00R\bmoveNode\x12B\n" +
@@ -3875,7 +3974,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\xd2\x05\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\x8d\x06\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05rules\x18( \x01(\rR\x05rules\x12\x14\n" +
@@ -3896,7 +3995,9 @@ const file_log_proto_rawDesc = "" +
 	"\x06access\x18\x0e \x01(\v2\x14.fleetwave.v1.AccessR\x06access\x12,\n" +
 	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\x12'\n" +
 	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\x12\x18\n" +
-	"\ahistory\x18\x1e \x01(\tR\ahistory\"\x80\v\n" +
+	"\ahistory\x18\x1e \x01(\tR\ahistory\x129\n" +
+	"\vkey_records\x18\x10 \x01(\v2\x18.fleetwave.v1.KeyRecordsR\n" +
+	"keyRecords\"\x80\v\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -4008,7 +4109,14 @@ const file_log_proto_rawDesc = "" +
 	"\x0erejection_kind\x18\x04 \x01(\rR\rrejectionKind\x12\x1c\n" +
 	"\trejection\x18\x05 \x01(\tR\trejection\x12\x14\n" +
 	"\x05order\x18\x06 \x01(\tR\x05order\x12\x16\n" +
-	"\x06digest\x18\a \x01(\fR\x06digestB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\x06digest\x18\a \x01(\fR\x06digest\"\x99\x01\n" +
+	"\n" +
+	"KeyRecords\x12\x1f\n" +
+	"\vlast_serial\x18\x01 \x01(\x04R\n" +
+	"lastSerial\x12\x18\n" +
+	"\arevoked\x18\x02 \x03(\fR\arevoked\x12+\n" +
+	"\x11listed_departures\x18\x03 \x03(\fR\x10listedDepartures\x12#\n" +
+	"\rlisted_others\x18\x04 \x03(\fR\flistedOthersB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -4023,7 +4131,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -4055,169 +4163,172 @@ var file_log_proto_goTypes = []any{
 	(*Notice)(nil),                  // 27: fleetwave.v1.Notice
 	(*Bar)(nil),                     // 28: fleetwave.v1.Bar
 	(*OrderReceipt)(nil),            // 29: fleetwave.v1.OrderReceipt
-	nil,                             // 30: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 31: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 32: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 33: fleetwave.v1.CanaryRound.Side
-	nil,                             // 34: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 35: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 36: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 37: fleetwave.v1.Node
-	(*ChangeNodeRequest)(nil),       // 38: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 39: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 40: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 41: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 42: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 43: fleetwave.v1.Keys
-	(*Service)(nil),                 // 44: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 45: fleetwave.v1.ServiceOrder
-	(*Secret)(nil),                  // 46: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 47: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 48: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 49: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 50: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 51: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 52: fleetwave.v1.RebuildRequest
-	(*PublishRequest)(nil),          // 53: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 54: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 55: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 56: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 57: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 58: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 59: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 60: fleetwave.v1.Done
-	(*MemberList)(nil),              // 61: fleetwave.v1.MemberList
-	(Role)(0),                       // 62: fleetwave.v1.Role
-	(*Selector)(nil),                // 63: fleetwave.v1.Selector
-	(Cause)(0),                      // 64: fleetwave.v1.Cause
-	(*Run)(nil),                     // 65: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 66: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 67: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 68: fleetwave.v1.Access
-	(*Goal)(nil),                    // 69: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 70: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 71: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 72: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 73: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 74: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 75: fleetwave.v1.Proposal
-	(*Release)(nil),                 // 76: fleetwave.v1.Release
-	(CanaryRun_Result)(0),           // 77: fleetwave.v1.CanaryRun.Result
+	(*KeyRecords)(nil),              // 30: fleetwave.v1.KeyRecords
+	nil,                             // 31: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 32: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 33: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 34: fleetwave.v1.CanaryRound.Side
+	nil,                             // 35: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 36: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 37: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 38: fleetwave.v1.Node
+	(*MemberList)(nil),              // 39: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 40: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 41: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 42: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 43: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 44: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 45: fleetwave.v1.Keys
+	(*Service)(nil),                 // 46: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 47: fleetwave.v1.ServiceOrder
+	(*Secret)(nil),                  // 48: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 49: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 50: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 51: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 52: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 53: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 54: fleetwave.v1.RebuildRequest
+	(*PublishRequest)(nil),          // 55: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 56: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 57: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 58: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 59: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 60: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 61: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 62: fleetwave.v1.Done
+	(Role)(0),                       // 63: fleetwave.v1.Role
+	(*Selector)(nil),                // 64: fleetwave.v1.Selector
+	(Cause)(0),                      // 65: fleetwave.v1.Cause
+	(*Run)(nil),                     // 66: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 67: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 68: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 69: fleetwave.v1.Access
+	(*Goal)(nil),                    // 70: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 71: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 72: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 73: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 74: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 75: fleetwave.v1.Incident
+	(*Proposal)(nil),                // 76: fleetwave.v1.Proposal
+	(*Release)(nil),                 // 77: fleetwave.v1.Release
+	(CanaryRun_Result)(0),           // 78: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	35,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	35,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	36,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	37,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	36,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	36,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	37,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	38,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	2,   // 4: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	3,   // 5: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	37,  // 6: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	37,  // 7: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	38,  // 8: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
-	5,   // 9: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	39,  // 10: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	40,  // 11: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	41,  // 12: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	42,  // 13: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	43,  // 14: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	44,  // 15: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	45,  // 16: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	45,  // 17: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	45,  // 18: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	46,  // 19: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	47,  // 20: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	48,  // 21: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	6,   // 22: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	49,  // 23: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	50,  // 24: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	51,  // 25: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	7,   // 26: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
-	7,   // 27: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	52,  // 28: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	53,  // 29: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	11,  // 30: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	54,  // 31: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	21,  // 32: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	55,  // 33: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	8,   // 34: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	9,   // 35: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	10,  // 36: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	11,  // 37: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	56,  // 38: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	57,  // 39: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	58,  // 40: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	12,  // 41: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	13,  // 42: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	14,  // 43: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	37,  // 44: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	59,  // 45: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	24,  // 46: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	60,  // 47: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	37,  // 48: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	61,  // 49: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 50: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	37,  // 51: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	62,  // 52: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	35,  // 53: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	63,  // 54: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	35,  // 55: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	30,  // 56: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	64,  // 57: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	31,  // 58: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	32,  // 59: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	13,  // 60: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	33,  // 61: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	35,  // 62: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	35,  // 63: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	65,  // 64: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	66,  // 65: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 66: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	35,  // 67: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	37,  // 68: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 69: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	61,  // 70: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	19,  // 71: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	29,  // 72: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	67,  // 73: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	46,  // 74: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	68,  // 75: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	44,  // 76: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	69,  // 77: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	70,  // 78: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	71,  // 79: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	49,  // 80: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	28,  // 81: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	72,  // 82: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	7,   // 83: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	27,  // 84: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	17,  // 85: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	26,  // 86: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	16,  // 87: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	73,  // 88: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	15,  // 89: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	74,  // 90: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	25,  // 91: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	22,  // 92: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	20,  // 93: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	75,  // 94: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	34,  // 95: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	75,  // 96: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	76,  // 97: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	23,  // 98: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	76,  // 99: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	35,  // 100: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	73,  // 101: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	74,  // 102: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	64,  // 103: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	35,  // 104: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	77,  // 105: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	73,  // 106: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	76,  // 107: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	39,  // 5: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	3,   // 6: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
+	38,  // 7: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	38,  // 8: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	40,  // 9: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	5,   // 10: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
+	41,  // 11: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	42,  // 12: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	43,  // 13: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	44,  // 14: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	45,  // 15: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	46,  // 16: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	47,  // 17: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	47,  // 18: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	47,  // 19: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	48,  // 20: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	49,  // 21: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	50,  // 22: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	6,   // 23: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	51,  // 24: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	52,  // 25: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	53,  // 26: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	7,   // 27: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
+	7,   // 28: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	54,  // 29: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	55,  // 30: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	11,  // 31: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	56,  // 32: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	21,  // 33: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	57,  // 34: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	8,   // 35: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	9,   // 36: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	10,  // 37: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	11,  // 38: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	58,  // 39: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	59,  // 40: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	60,  // 41: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	12,  // 42: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	13,  // 43: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	14,  // 44: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	38,  // 45: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	61,  // 46: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	24,  // 47: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	62,  // 48: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	38,  // 49: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	39,  // 50: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 51: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	38,  // 52: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	63,  // 53: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	36,  // 54: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	64,  // 55: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	36,  // 56: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	31,  // 57: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	65,  // 58: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	32,  // 59: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	33,  // 60: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	13,  // 61: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	34,  // 62: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	36,  // 63: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	36,  // 64: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	66,  // 65: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	67,  // 66: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 67: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	36,  // 68: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	38,  // 69: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 70: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	39,  // 71: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	19,  // 72: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	29,  // 73: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	68,  // 74: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	48,  // 75: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	69,  // 76: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	30,  // 77: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	46,  // 78: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	70,  // 79: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	71,  // 80: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	72,  // 81: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	51,  // 82: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	28,  // 83: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	73,  // 84: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	7,   // 85: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	27,  // 86: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	17,  // 87: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	26,  // 88: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	16,  // 89: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	74,  // 90: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	15,  // 91: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	75,  // 92: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	25,  // 93: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	22,  // 94: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	20,  // 95: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	76,  // 96: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	35,  // 97: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	76,  // 98: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	77,  // 99: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	23,  // 100: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	77,  // 101: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	36,  // 102: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	74,  // 103: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	75,  // 104: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	65,  // 105: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	36,  // 106: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	78,  // 107: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	74,  // 108: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	77,  // 109: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -4230,6 +4341,7 @@ func file_log_proto_init() {
 	file_fleet_proto_init()
 	file_log_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_BeginTerm)(nil),
+		(*Command_MergeMemberList)(nil),
 		(*Command_Enrol)(nil),
 		(*Command_Introduce)(nil),
 		(*Command_MoveNode)(nil),
@@ -4289,7 +4401,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,11 +12,13 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 )
 
 const (
-	// MaxCommandBytes is the most that Commit takes.
-	MaxCommandBytes = 2 << 20
+	// MaxCommandBytes is the most that Commit takes. After a restore, a term's first command carries a whole member list, so
+	// this has room for any list that can reach a controller.
+	MaxCommandBytes = guardcall.MaxFrameBytes + 1<<20
 	// maxProposals bounds the uncommitted tail that a deposed leader can be left with.
 	maxProposals = 1024
 
@@ -28,6 +30,8 @@ const (
 var (
 	// ErrNotProposed means that a command never was and never will be applied. After any other error it may be.
 	ErrNotProposed = errors.New("the command was not proposed")
+	// ErrTooLarge is an ErrNotProposed that trying again cannot mend.
+	ErrTooLarge = fmt.Errorf("%w, because it is too large", ErrNotProposed)
 	// ErrDeposed means that the term is over.
 	ErrDeposed = errors.New("this controller no longer leads")
 	// ErrNoMajority means that too few controllers answered in time.
@@ -95,7 +99,7 @@ func (t *Term) Context() context.Context { return t.ctx }
 // term, or not at all.
 func (t *Term) Commit(ctx context.Context, command []byte) (result any, index uint64, err error) {
 	if len(command) > MaxCommandBytes {
-		return nil, 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrNotProposed, len(command), MaxCommandBytes)
+		return nil, 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrTooLarge, len(command), MaxCommandBytes)
 	}
 	o, err := t.propose(ctx, command, false)
 	return o.result, o.index, err

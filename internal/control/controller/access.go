@@ -178,7 +178,7 @@ func (c *controller) authorise(r *http.Request) (who *api.Node, forwarded bool, 
 	switch {
 	case !known:
 		return nil, false, wire.Refusal(connect.CodeUnimplemented, fmt.Errorf("a controller has no call %.100s", r.URL.Path))
-	case who != nil && c.Identity.Revoked(who.PublicKey):
+	case who != nil && c.Identity.Revokes(who):
 		return nil, false, wire.Refusal(connect.CodeUnauthenticated,
 			fmt.Errorf("the key of %s has been revoked: enrol again", who.Name))
 	case !slices.Contains(allowed, who.GetRole()):

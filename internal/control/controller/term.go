@@ -41,6 +41,8 @@ type term struct {
 	enrolments chan *enrolment
 	// changingControllers keeps one order from giving back the vote that another is taking away.
 	changingControllers sync.Mutex
+	// oversized spaces out the lines about commands that the log cannot take.
+	oversized rate.Sometimes
 
 	// The rest is under the machine's lock.
 	state    *state.State
@@ -62,13 +64,14 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	defer c.machine.Unlock()
 	c.machine.leading = elected.Context()
 	begin := &api.BeginTerm{LostEntries: elected.LostEntries, Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER)}
-	if elected.LostEntries {
-		begin.MemberList = c.Identity.MemberList()
+	if own := c.Identity.MemberList(); elected.LostEntries && own.GetVersion() > c.machine.current().MemberList().GetVersion() {
+		begin.MemberList = own
 	}
 	t := &term{
 		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.current(),
 		step: make(chan struct{}, 1), enrolments: make(chan *enrolment), statuses: newStatuses(),
 		moves: map[string]*rate.Limiter{}, totals: startTotals(c.machine.current()), forges: map[string]*forgeWorker{},
+		oversized: rate.Sometimes{Interval: time.Minute},
 	}
 	t.driver = leaderdriver.New(environment{t}, elected.Number, t.state,
 		rollout.Config{Begin: begin, Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader})
@@ -156,6 +159,9 @@ func (t *term) appendToLog(cmd *api.Command) leaderdriver.Outcome {
 		return leaderdriver.Outcome{Err: err}
 	}
 	applied, index, err := t.raft.Commit(t.ctx, data)
+	if errors.Is(err, consensus.ErrTooLarge) {
+		t.oversized.Do(func() { t.Log.Error("cannot propose a command", "service", cmd.Service, "err", err) })
+	}
 	result, _ := applied.(state.Result)
 	return leaderdriver.Outcome{
 		Result: result, Index: index, Err: err, InDoubt: err != nil && !errors.Is(err, consensus.ErrNotProposed),

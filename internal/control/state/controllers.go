@@ -41,7 +41,7 @@ func (s *State) changeController(by string, change *api.ChangeControllerRequest)
 		s.record(by, "gave controller %s a vote", n.Name)
 	case change.Action == api.ChangeControllerRequest_ACTION_REMOVE:
 		n.Retired = true
-		s.revoke(n)
+		s.revoke(n, departed)
 		s.putNode(n)
 		s.record(by, "removed controller %s", n.Name)
 	default:
@@ -77,6 +77,7 @@ func (s *State) recoverMemberList(newer *api.MemberList) {
 	}
 	s.reissueMemberList(func(r *api.MemberList) {
 		r.SignOuts = max(r.SignOuts, newer.SignOuts)
-		r.RevokedKeys, r.TokenRevocations, r.Limits, r.Keys = newer.RevokedKeys, newer.TokenRevocations, newer.Limits, newer.Keys
+		r.TokenRevocations, r.Limits, r.Keys = newer.TokenRevocations, newer.Limits, newer.Keys
 	})
+	s.adoptRevocations(newer)
 }

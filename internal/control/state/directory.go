@@ -15,6 +15,8 @@ import (
 type directory struct {
 	byName   map[string]*api.Node
 	byNumber []*api.Node // hosts; entry 0 is unused
+	// serialsOf has, by key, fleet.KeySerial of each node with that key. Several names can enrol with one key.
+	serialsOf map[string][]uint64
 	// changes has every node in order of version, and also nodes that have since been replaced.
 	changes []*api.Node
 
@@ -36,7 +38,7 @@ type Rack struct {
 }
 
 func newDirectory(nodes []*api.Node) *directory {
-	d := &directory{byName: map[string]*api.Node{}, byNumber: make([]*api.Node, 1), excluded: roaring.New()}
+	d := &directory{byName: map[string]*api.Node{}, byNumber: make([]*api.Node, 1), serialsOf: map[string][]uint64{}, excluded: roaring.New()}
 	for _, n := range nodes {
 		d.put(n)
 	}
@@ -47,6 +49,9 @@ func newDirectory(nodes []*api.Node) *directory {
 func (d *directory) put(n *api.Node) {
 	old := d.byName[n.Name]
 	d.byName[n.Name] = n
+	if key := string(n.PublicKey); old == nil || string(old.PublicKey) != key {
+		d.serialsOf[key] = append(d.serialsOf[key], fleet.KeySerial(n))
+	}
 	d.changes = append(d.changes, n)
 	if len(d.changes) > 2*len(d.byName) {
 		d.changes = d.Nodes()

@@ -146,6 +146,7 @@ func (s *State) Revokes(cmd *api.Command) []fleet.Scope {
 			Services: []*api.ServiceRecord{scratch.ServiceRecord},
 		},
 		directory: s.directory,
+		revoked:   s.revoked,
 		services:  map[string]*Service{cmd.Service: scratch},
 	}
 	dryRun.advanceClock(cmd.At)

@@ -156,8 +156,8 @@ func (s *State) enrol(n *api.Node) *api.Node {
 	case old != nil && bytes.Equal(old.PublicKey, n.PublicKey):
 		return old
 	case old != nil:
-		s.revoke(old)
-		n.Number, n.ExcludedBecause = old.Number, old.ExcludedBecause
+		s.revoke(old, departed)
+		n.Number, n.ExcludedBecause, n.KeySerial = old.Number, old.ExcludedBecause, s.nextKeySerial()
 		s.record(n.Name, "enrolled again with a new key")
 	case n.Role == api.Role_ROLE_HOST:
 		n.Number = s.nextNumber()
@@ -168,6 +168,7 @@ func (s *State) enrol(n *api.Node) *api.Node {
 			})
 		}
 	default:
+		n.KeySerial = s.nextKeySerial()
 		s.record(n.Name, "enrolled as %s", fleet.RoleName(n.Role))
 	}
 	s.putNode(n)
@@ -225,7 +226,9 @@ func (s *State) introduce(n *api.Node) {
 	if s.byName[n.GetName()] != nil || n.GetRole() == api.Role_ROLE_HOST {
 		return
 	}
-	s.putNode(proto.CloneOf(n))
+	n = proto.CloneOf(n)
+	n.KeySerial = 0 // The certificate may be forged, and name the serial of another's key.
+	s.putNode(n)
 	if n.GetRole() == api.Role_ROLE_ADMIN && n.Name != firstAdmin {
 		s.record(n.Name, "enrolled as admin without a token, by ordering a rotation")
 	}
@@ -271,10 +274,10 @@ func (s *State) changeNode(by string, change *api.ChangeNodeRequest) error {
 		did, n.ExcludedBecause = "included", ""
 	case api.ChangeNodeRequest_ACTION_RETIRE:
 		did, n.Retired = "retired", true
-		s.revoke(n)
+		s.revoke(n, departed)
 	case api.ChangeNodeRequest_ACTION_REVOKE:
 		did = "revoked the key of"
-		s.revoke(n)
+		s.revoke(n, distrusted)
 	case api.ChangeNodeRequest_ACTION_LABEL:
 		return s.relabel(by, n, change)
 	case api.ChangeNodeRequest_ACTION_ALLOW_LEAVE:
@@ -317,20 +320,6 @@ func (s *State) putNode(n *api.Node) {
 				r.Servers = append(r.Servers, n)
 			}
 		})
-	}
-}
-
-// Revoked reports whether a key has been revoked.
-func (s *State) Revoked(key []byte) bool {
-	return slices.ContainsFunc(s.data.MemberList.RevokedKeys, func(k []byte) bool { return bytes.Equal(k, key) })
-}
-
-func (s *State) revoke(n *api.Node) {
-	if !s.Revoked(n.PublicKey) {
-		s.reissueMemberList(func(r *api.MemberList) { r.RevokedKeys = append(r.RevokedKeys, n.PublicKey) })
-	}
-	if n.Role == api.Role_ROLE_STORE {
-		s.forgetStore(n.Name)
 	}
 }
 

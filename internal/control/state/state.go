@@ -57,6 +57,7 @@ type State struct {
 
 	// The remaining fields are indexes over data, and are rebuilt when a snapshot is restored.
 	*directory
+	revoked  *revocations
 	services map[string]*Service
 	receipts map[receiptKey]*api.OrderReceipt
 }
@@ -96,6 +97,7 @@ func index(data *api.Snapshot) *State {
 	s := &State{
 		data:      data,
 		directory: newDirectory(data.Nodes),
+		revoked:   newRevocations(data),
 		services:  map[string]*Service{},
 		receipts:  map[receiptKey]*api.OrderReceipt{},
 	}
@@ -333,6 +335,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	s.data.JumpedTo = s.data.Serial
 	s.data.ExtendsPermits = true // A lost entry may have said so.
 	s.recoverMemberList(begin.GetMemberList())
+	s.skipLostKeySerials()
 	s.data.SpentHostNumbers = max(s.data.MemberList.HostNumberLimit, begin.GetMemberList().GetHostNumberLimit())
 	s.reissueMemberList(func(r *api.MemberList) { r.HostNumberLimit = s.data.SpentHostNumbers })
 	for _, svc := range s.Services() {

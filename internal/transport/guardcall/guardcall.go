@@ -32,8 +32,9 @@ const (
 	MaxBodyBytes = 1 << 30
 	// PartBytes is the size of the parts of a large call. They are acknowledged one by one, so that a slow link is not
 	// mistaken for a dead one.
-	PartBytes     = 64 << 10
-	maxFrameBytes = 16 << 20 // a part and a member list
+	PartBytes = 64 << 10
+	// MaxFrameBytes has room for a part and a member list.
+	MaxFrameBytes = 16 << 20
 	maxCallBytes  = MaxBodyBytes + PartBytes
 	maxOpenCalls  = 256
 )
@@ -153,7 +154,7 @@ func (s *session) run() {
 	defer watchdog.Stop()
 	for {
 		reply := new(api.GuardReply)
-		if s.conn.Receive(reply, maxFrameBytes) != nil {
+		if s.conn.Receive(reply, MaxFrameBytes) != nil {
 			return
 		}
 		watchdog.Reset(MaxSilence)
@@ -245,7 +246,7 @@ func Serve(ctx context.Context, c Conn, id *identity.Identity, inOrder bool, han
 	var previous chan struct{}
 	for {
 		call := new(api.GuardCall)
-		if c.Receive(call, maxFrameBytes) != nil || len(body)+len(call.Raft) > maxCallBytes {
+		if c.Receive(call, MaxFrameBytes) != nil || len(body)+len(call.Raft) > maxCallBytes {
 			return
 		}
 		watchdog.Reset(2 * MaxSilence)

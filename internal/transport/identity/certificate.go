@@ -22,7 +22,8 @@ const (
 	// An operator whose role is limited has "scope.search=deploy" for each service, and "scope.=view" for all others.
 	scopePrefix = "scope."
 	// sessionField marks a certificate that comes from a sign-in, and holds Session.SignOuts.
-	sessionField = "session"
+	sessionField   = "session"
+	keySerialField = "key"
 )
 
 func describe(n *api.Node) *url.URL {
@@ -34,6 +35,9 @@ func describe(n *api.Node) *url.URL {
 	}
 	if n.Number != 0 {
 		query.Set("number", strconv.FormatUint(uint64(n.Number), 10))
+	}
+	if n.KeySerial != 0 {
+		query.Set(keySerialField, strconv.FormatUint(n.KeySerial, 10))
 	}
 	for key, value := range n.Labels {
 		query.Set(labelPrefix+key, value)
@@ -77,6 +81,11 @@ func PeerOf(cert *x509.Certificate) (*api.Node, error) {
 			return nil, fmt.Errorf("in the certificate: %w", err)
 		}
 		n.Number = uint32(number)
+	}
+	if query.Has(keySerialField) {
+		if n.KeySerial, err = strconv.ParseUint(query.Get(keySerialField), 10, 64); err != nil {
+			return nil, fmt.Errorf("in the certificate: %w", err)
+		}
 	}
 	for field := range query {
 		if label, ok := strings.CutPrefix(field, labelPrefix); ok {

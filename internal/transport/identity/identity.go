@@ -126,7 +126,11 @@ func (id *Identity) Verify(cert *x509.Certificate) (*api.Node, error) {
 
 // StillGood repeats the checks whose answers can change, for a certificate that has been verified.
 func (id *Identity) StillGood(cert *x509.Certificate) error {
-	if key, _ := cert.PublicKey.(ed25519.PublicKey); id.Revoked(key) {
+	holder, err := PeerOf(cert)
+	if err != nil {
+		return err
+	}
+	if id.Revokes(holder) {
 		return fmt.Errorf("the key of %s is %w: it must enrol again, with a new token", cert.Subject.CommonName, ErrRevoked)
 	}
 	if err := id.CheckSession(cert); err != nil {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -145,7 +146,7 @@ func TestMemberListOnlyMovesForwardAndSurvivesARestart(t *testing.T) {
 		t.Error("took another fleet's member list")
 	}
 	for _, id := range []*identity.Identity{id, check(identity.Load(dir + "/admin"))(t)} {
-		if id.MemberList().Version != 5 || !id.Revoked([]byte("stolen")) {
+		if id.MemberList().Version != 5 || !id.Revokes(&api.Node{PublicKey: []byte("stolen")}) {
 			t.Errorf("the member list is %v", id.MemberList())
 		}
 	}
@@ -156,8 +157,8 @@ func TestRevocationTakesEffectWhenTheDiskFails(t *testing.T) {
 	id := check(identity.Load(dir + "/c1"))(t)
 	os.RemoveAll(dir)
 	err := id.AdoptMemberList(id.Authority().Sign(&api.MemberList{Version: 1, RevokedKeys: [][]byte{{1}}}))
-	if err == nil || !id.Revoked([]byte{1}) {
-		t.Errorf("revoked: %v, error: %v", id.Revoked([]byte{1}), err)
+	if err == nil || !id.Revokes(&api.Node{PublicKey: []byte{1}}) {
+		t.Errorf("revoked: %v, error: %v", id.Revokes(&api.Node{PublicKey: []byte{1}}), err)
 	}
 }
 
@@ -239,4 +240,27 @@ func FuzzAdoptMemberList(f *testing.F) {
 			t.Fatalf("it now has generation %d, and the member list %v", id.Generation(), id.MemberList())
 		}
 	})
+}
+
+func TestACertificateIsRevokedByItsKeysSerial(t *testing.T) {
+	authority := identity.NewAuthority()
+	member := func(n *api.Node) *identity.Identity {
+		id, err := authority.NewIdentity(n, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return id
+	}
+	first := member(&api.Node{Name: "h7", Role: api.Role_ROLE_HOST, Number: 7})
+	second := member(&api.Node{Name: "h7", Role: api.Role_ROLE_HOST, Number: 7, KeySerial: 1 << 40})
+	third := member(&api.Node{Name: "h7", Role: api.Role_ROLE_HOST, Number: 7, KeySerial: 1<<40 + 1})
+	serials, _ := roaring64.BitmapOf(7, 1<<40).ToBytes()
+	if err := third.AdoptMemberList(authority.Sign(&api.MemberList{Version: 1, RevokedSerials: serials})); err != nil {
+		t.Fatal(err)
+	}
+	for id, want := range map[*identity.Identity]error{first: identity.ErrRevoked, second: identity.ErrRevoked, third: nil} {
+		if _, err := third.Verify(id.Certificate().Leaf); !errors.Is(err, want) {
+			t.Errorf("%v got %v", id.Node(), err)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -18,6 +19,7 @@ type memberList struct {
 	*api.MemberList
 	signed   *api.Signed
 	revoked  map[string]bool
+	serials  *roaring64.Bitmap // of revoked keys
 	replaced chan struct{}
 }
 
@@ -46,8 +48,8 @@ func (id *Identity) Servers(role api.Role) []*api.Node {
 	return nodes
 }
 
-// Revoked reports whether the member list revokes a public key.
-func (id *Identity) Revoked(key []byte) bool { return id.memberList.Load().revoked[string(key)] }
+// Revokes reports whether the member list revokes the key of a certificate's holder.
+func (id *Identity) Revokes(holder *api.Node) bool { return id.memberList.Load().revokes(holder) }
 
 // AdoptMemberList verifies a member list and, if it is the newest so far, keeps it and hangs up on the peers that it revokes.
 // It takes effect even if it cannot be saved, because a full disk must not keep a stolen key alive.
@@ -65,6 +67,9 @@ func (id *Identity) AdoptMemberList(signed *api.Signed) error {
 	}
 	for _, key := range next.RevokedKeys {
 		next.revoked[string(key)] = true
+	}
+	if next.serials, err = fleet.RevokedSerials(next.MemberList); err != nil {
+		return fmt.Errorf("reading the member list's revocations: %w", err)
 	}
 
 	id.saving.Lock()
@@ -95,8 +100,12 @@ func (id *Identity) AdoptMemberList(signed *api.Signed) error {
 	return errors.Join(err, id.saveMemberList(signed))
 }
 
+func (r *memberList) revokes(holder *api.Node) bool {
+	return r.revoked[string(holder.PublicKey)] || r.serials != nil && r.serials.Contains(fleet.KeySerial(holder))
+}
+
 func (r *memberList) shutsOut(peer *api.Node) bool {
-	return r.revoked[string(peer.PublicKey)] || peer.Generation < r.Keys.GetOldestTrusted()
+	return r.revokes(peer) || peer.Generation < r.Keys.GetOldestTrusted()
 }
 
 // AfterRevoked calls f in a goroutine of its own once the peer's key is revoked or its root retired, or at once if it
