@@ -3538,7 +3538,11 @@ type Goal struct {
 	// If this is set, hosts report their requests, and relays compare those of each candidate with the stable release's.
 	Traffic *TrafficPolicy `protobuf:"bytes,70,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// The epoch at which the goal was last issued anew to every host, as it is when the fleet's keys are rotated.
-	Reissued      uint64 `protobuf:"varint,100,opt,name=reissued,proto3" json:"reissued,omitempty"`
+	Reissued uint64 `protobuf:"varint,100,opt,name=reissued,proto3" json:"reissued,omitempty"`
+	// The service's rollback deadline. Zero stands for the default.
+	RollbackDeadlineMs int64 `protobuf:"varint,12,opt,name=rollback_deadline_ms,json=rollbackDeadlineMs,proto3" json:"rollback_deadline_ms,omitempty"`
+	// The service has an incident, in which sound programs fail too.
+	Incident      bool `protobuf:"varint,13,opt,name=incident,proto3" json:"incident,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3662,6 +3666,20 @@ func (x *Goal) GetReissued() uint64 {
 		return x.Reissued
 	}
 	return 0
+}
+
+func (x *Goal) GetRollbackDeadlineMs() int64 {
+	if x != nil {
+		return x.RollbackDeadlineMs
+	}
+	return 0
+}
+
+func (x *Goal) GetIncident() bool {
+	if x != nil {
+		return x.Incident
+	}
+	return false
 }
 
 // Tells a set of hosts which release to run. Policies such as waves produce assignments; hosts and relays only follow them.
@@ -5653,7 +5671,7 @@ const file_fleet_proto_rawDesc = "" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
-	"\tfor_group\x18d \x01(\bR\bforGroup\"\x8a\x05\n" +
+	"\tfor_group\x18d \x01(\bR\bforGroup\"\xd8\x05\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -5668,7 +5686,9 @@ const file_fleet_proto_rawDesc = "" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
 	"\adeleted\x18\v \x01(\bR\adeleted\x125\n" +
 	"\atraffic\x18F \x01(\v2\x1b.fleetwave.v1.TrafficPolicyR\atraffic\x12\x1a\n" +
-	"\breissued\x18d \x01(\x04R\breissued\x1aA\n" +
+	"\breissued\x18d \x01(\x04R\breissued\x120\n" +
+	"\x14rollback_deadline_ms\x18\f \x01(\x03R\x12rollbackDeadlineMs\x12\x1a\n" +
+	"\bincident\x18\r \x01(\bR\bincident\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf3\x02\n" +

@@ -47,7 +47,16 @@ func (svc *Service) deriveGoal() *api.Goal {
 		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
 		Assignments: svc.assignments(), Stable: svc.StableIn(svc.lastStage()), Fallback: at(svc.goodIn(svc.lastStage()), 1),
 		Stage: svc.prefetches(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
+		RollbackDeadlineMs: svc.shortenedRollbackDeadline(), Incident: svc.Incident(api.Incident_KIND_PROGRAMS) != nil,
 	}
+}
+
+// shortenedRollbackDeadline is zero if the service has the default.
+func (svc *Service) shortenedRollbackDeadline() int64 {
+	if ms := svc.Spec.Policy.GetRollbackDeadlineMs(); ms < fleet.MaxRollbackDeadline.Milliseconds() {
+		return ms
+	}
+	return 0
 }
 
 // trafficPolicy keeps the requests counted for a running rollout, even if the service file no longer asks for that.

@@ -109,7 +109,11 @@ func (m *Machine) start() {
 	}
 
 	if old := m.serving(); old != nil && exclusive(old.Release, r) {
-		m.makeWay(old, r, ends)
+		m.makeWay(old, r, ends, "the two must not run at once")
+		return
+	} else if old != nil && m.isInTheWay(old) {
+		delete(m.failedAt, r.Rollout) // Its failures beside that program call for no pause.
+		m.makeWay(old, r, ends, "a start beside it has failed")
 		return
 	}
 

@@ -10,9 +10,10 @@
 //  3. A start or a switch carries the end of a permit for this very goal. The one exception is the last good build, on a
 //     host that has had a permit before, has nothing healthy, and can get no permit from any region.
 //  4. Every failure is counted. It counts against the release only if the program ran, and either nothing is wrong with
-//     the host or the host has already been blamed maxExcuses times. The exception is a spare program: see fallback.go.
+//     the host or the host has already been blamed maxExcuses times. The exceptions are a spare program (fallback.go), and one
+//     that an unhealthy predecessor may have kept from starting (crowding.go).
 //  5. A program of a stop-first release never runs beside another. The one that serves is stopped for its successor only
-//     when that could be started at once.
+//     when that could be started at once. The same holds for one that is in the way of its successor.
 //
 // Start reading at Machine.Step and advance. choose.go decides which release to run, record.go counts failures, permit.go
 // asks for permits, and cutoff.go decides when none can be had.
@@ -103,6 +104,7 @@ type Machine struct {
 	temporaryFallback temporaryFallback
 	challenges        []challenge
 	turn              turn
+	crowding          crowding
 	warmUp            warmUp
 
 	// The outcome of the last step.
@@ -172,6 +174,7 @@ func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration)
 		m.blockedStarts = 0
 	}
 	if m.supervisorIsCurrent() {
+		m.reviewCrowding()
 		m.countFailures()
 		m.reviewFallbackCheck()
 		m.save()

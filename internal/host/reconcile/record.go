@@ -120,6 +120,9 @@ func (m *Machine) damagedAt(build string, failure time.Duration) (damaged, known
 // noteFailure counts a failure, and blames either the host or the release. A program that never began to run is always
 // the host's fault, however often that happens.
 func (m *Machine) noteFailure(r *api.Release, p *api.Program, why string, excusable bool) {
+	if m.noteCrowding(p) {
+		return
+	}
 	if excusable && m.served() {
 		m.answerForFallback(p, api.Record_FALLBACK_STARTS)
 	}

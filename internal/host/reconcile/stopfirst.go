@@ -16,19 +16,19 @@ func exclusive(a, b *api.Release) bool {
 // program which has processes and is not serving, since stopUnwanted stops all of those.
 func (m *Machine) awaitsExit(r *api.Release) bool {
 	return m.program(func(p *api.Program) bool {
-		return p.Phase != api.Program_PHASE_SERVING && p.Phase != api.Program_PHASE_ENDED && exclusive(p.Release, r)
+		return p.Phase != api.Program_PHASE_SERVING && p.Phase != api.Program_PHASE_ENDED && (exclusive(p.Release, r) || m.wasInTheWay(p))
 	}) != nil
 }
 
-// makeWay stops the serving program for a stop-first successor that is verified and has a permit. The permit is
+// makeWay stops the serving program for a successor that is verified and has a permit. The permit is
 // discarded, because the old program may take long to exit. The start asks for a new one.
-func (m *Machine) makeWay(old *api.Program, next *api.Release, permitEnds time.Duration) {
+func (m *Machine) makeWay(old *api.Program, next *api.Release, permitEnds time.Duration, why string) {
 	if m.uncounted(old) {
 		return // the supervisor forgets a program that it has stopped, and its failure with it
 	}
 	m.permits.discard()
 	mayTake := fleet.Millis(old.Release.GetRun().GetDrainMs()) + m.verifyTakes + m.startTimeout(next)
-	m.order("stop "+name(old.Release)+": "+name(next)+" is to start, and the two must not run at once", &api.SupervisorOrder{
+	m.order("stop "+name(old.Release)+": "+name(next)+" is to start, and "+why, &api.SupervisorOrder{
 		Order:   &api.SupervisorOrder_Stop{Stop: old.Id},
 		MakeWay: &api.MakeWay{ByNs: int64(permitEnds), HoldClientsMs: mayTake.Milliseconds()},
 	})

@@ -109,7 +109,7 @@ func (w *world) do(words []string) {
 	verb, args := words[0], append(words[1:], "", "")
 	switch verb {
 	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [stage-large=A]
-		// [withdrawn=A] [leaving=A] [follows=A] [canary] [deleted]
+		// [withdrawn=A] [leaving=A] [follows=A] [canary] [incident] [deleted]
 		goal := parseGoal(words[1:])
 		if body, _ := proto.Marshal(goal); !w.m.Goal(&api.Signed{Body: body}, goal) {
 			w.say("(ignored)")
@@ -126,7 +126,7 @@ func (w *world) do(words []string) {
 		w.touched[args[0]] = true
 	case "reads-take": // DURATION, all of which passes in the event that sets one off
 		w.readTakes = w.duration(args[0])
-	case "habit": // BUILD is slow | crashes | never-ready | port-in-use | loses-port | fine, when it is started
+	case "habit": // BUILD is slow | needs-room | crashes | never-ready | port-in-use | loses-port | fine, when it is started
 		w.habits[args[0]] = args[1]
 	case "disk", "controllers", "supervisor": // disk slow | full | fine; controllers down | holding | empty | up; supervisor frozen | unresponsive | fine
 		w.set[verb] = args[0]
@@ -264,6 +264,8 @@ func parseGoal(words []string) *api.Goal {
 			goal.Assignments[0].Follows = release.Id
 		case "canary":
 			goal.Assignments[0].AllHosts, goal.Assignments[0].Group = true, fleet.CanaryPermitGroup(1)
+		case "incident":
+			goal.Incident = true
 		case "deleted":
 			goal.Deleted = true
 		case "withdrawn":
@@ -384,6 +386,12 @@ func (w *world) obey(order *api.SupervisorOrder) {
 		}
 		switch w.habits[p.Release.Build] {
 		case "slow":
+		case "needs-room":
+			if slices.ContainsFunc(w.supervisor.Programs, func(other *api.Program) bool { return other != p && other.Phase != api.Program_PHASE_ENDED }) {
+				w.end(p, api.Program_FAULT_CRASHED, "crashed")
+			} else {
+				w.ready(p)
+			}
 		case "crashes":
 			w.end(p, api.Program_FAULT_CRASHED, "crashed")
 		case "never-ready":

@@ -24,6 +24,8 @@ type attempt struct {
 	// failedAt is zero unless it has failed. cause is then empty if the build itself was at fault.
 	began, failedAt time.Duration
 	cause           string
+	// successorFailed says that a later program on the host has failed to start while this one was serving.
+	successorFailed bool
 }
 
 // A spell is a time in which something was so. An open one has no end.
@@ -63,6 +65,11 @@ func (c *checker) noteAttempt(e world.ProgramEvent) {
 	} else if start := c.attempts[e.Program]; e.Fails() && start != nil && start.failedAt == 0 {
 		if start.failedAt, start.cause = c.w.now(), e.Cause; hasBadSettings(e.Program.Release) {
 			start.cause = badSettings
+		}
+		for _, old := range e.Supervisor.Programs {
+			if old.Phase == api.Program_PHASE_SERVING && e.Program.Phase == api.Program_PHASE_STARTING {
+				c.attempts[old].successorFailed = true
+			}
 		}
 	}
 }

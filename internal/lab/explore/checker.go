@@ -314,7 +314,7 @@ func (c *checker) ProgramChanging(e world.ProgramEvent) {
 		c.checkActivation(h, p.Release, known.goal, known.cutOff)
 		c.nowServing(h, p.Release)
 	case e.Change == world.IsStopped && e.Order.MakeWay != nil:
-		c.checkMakingWay(h, p, known.cutOff)
+		c.checkMakingWay(h, e.Program, known)
 	case e.Change == world.IsStopped:
 		c.checkStop(h, p, known.goal)
 	}

@@ -25,14 +25,18 @@ func (c *checker) checkAlone(s *world.Supervisor, started *world.Program) {
 // checkMakingWay looks at a stop for the sake of a successor, as it happens. The committed goal must assign one that
 // the host holds and that cannot run beside the old program, unless the host is cut off with nothing healthy. A program that is
 // unhealthy may be its own successor, and so may one that has recovered while the order to stop it was on its way.
-func (c *checker) checkMakingWay(h *host, old *api.Program, cutOff bool) {
+func (c *checker) checkMakingWay(h *host, old *world.Program, known knowledge) {
 	c.w.counts[StopsFirst]++
 	periods := c.periods[h]
 	justRecovered := old.FaultNs != 0 && len(periods) > 0 && c.w.now() < periods[len(periods)-1].from+fleet.ExtendedPermitDrain
+	// A program may be in its successor's way if a start beside it has failed, and it is unhealthy or has been rolled back.
+	rolledBack := !slices.ContainsFunc(allowed(known.goal, h), func(r *api.Release) bool { return r.GetId() == old.Release.Id })
+	inTheWay := c.attempts[old].successorFailed && (!old.Healthy || justRecovered || rolledBack)
 	succeeds := func(r *api.Release) bool {
-		return r != nil && h.disk.find(r.Build) != nil && mustRunApart(old.Release, r) && (r.Id != old.Release.Id || !old.Healthy || justRecovered)
+		return r != nil && h.disk.find(r.Build) != nil && (mustRunApart(old.Release, r) || inTheWay) &&
+			(r.Id != old.Release.Id || !old.Healthy || justRecovered)
 	}
-	if !cutOff && !slices.ContainsFunc(allowed(c.w.service().Goal, h), succeeds) {
+	if !known.cutOff && !slices.ContainsFunc(allowed(c.w.service().Goal, h), succeeds) {
 		c.w.violate("P3", "%s stopped the program that was serving, with no successor that needed that", h.Name)
 	}
 }

@@ -1,0 +1,80 @@
+package reconcile
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A program can use up something that its successor needs, such as threads, connections or a lock. No successor then starts beside it.
+// So after one has failed to, a program that is unhealthy or has been rolled back is stopped first, as under stop-first. Its successor
+// may equally have failed because of an outage, in which the old program is better than none. The more that is worth, the longer it stays.
+
+// An unhealthy program of a good release stays for sickPatience. If its successor ran and only failed its checks, as it does in
+// an outage, it stays for outagePatience.
+const sickPatience, outagePatience = 20 * time.Second, 5 * time.Minute
+
+// crowding is what the host knows of one serving program.
+type crowding struct {
+	program uint64
+	// rolledBackAt is when the host learnt that the program's release has been rolled back, or zero.
+	rolledBackAt time.Duration
+	// successor is how the last program that was started beside it failed, if it did.
+	successor api.Program_Fault
+}
+
+func sick(p *api.Program) bool { return faulty(p) && !p.Healthy }
+
+// reviewCrowding runs in each step. It remembers a program that has been stopped until another one serves.
+func (m *Machine) reviewCrowding() {
+	old := m.serving()
+	if old == nil {
+		return
+	}
+	if m.crowding.program != old.Id {
+		m.crowding = crowding{program: old.Id}
+	}
+	if includes(m.known(), old.Release) {
+		m.crowding.rolledBackAt = 0
+	} else {
+		m.crowding.rolledBackAt = cmp.Or(m.crowding.rolledBackAt, m.now)
+	}
+}
+
+// noteCrowding takes note of a failure. It reports whether that says nothing of the release, which is to be tried alone at once.
+func (m *Machine) noteCrowding(p *api.Program) (crowdedOut bool) {
+	old := m.serving()
+	if old == nil || old.Id >= p.Id || p.ReadyNs != 0 {
+		return false
+	}
+	good := includes(m.good(), old.Release)
+	if !good && runs(p, old.Release) || !sick(old) && m.crowding.rolledBackAt == 0 {
+		return false // A candidate is to blame if it keeps itself from restarting, and a sound program never is.
+	}
+	m.crowding.successor = p.Fault
+	return !good && sick(old)
+}
+
+// isInTheWay reports whether to stop the serving program before the next try of another.
+func (m *Machine) isInTheWay(old *api.Program) bool {
+	c := m.crowding
+	switch {
+	case c.successor == api.Program_FAULT_UNSPECIFIED:
+		return false
+	case !sick(old):
+		deadline := cmp.Or(fleet.Millis(m.goal.RollbackDeadlineMs), fleet.MaxRollbackDeadline)
+		return c.rolledBackAt != 0 && !m.goal.Incident && includes(m.good(), m.want) && m.reached(c.rolledBackAt+deadline/2)
+	case !includes(m.good(), old.Release):
+		return true
+	case c.successor == api.Program_FAULT_NEVER_READY:
+		return m.reached(max(m.startedAt, m.servedUntil) + outagePatience)
+	}
+	return m.reached(max(m.startedAt, m.servedUntil) + sickPatience)
+}
+
+// wasInTheWay reports whether the program is one beside which another has failed to start.
+func (m *Machine) wasInTheWay(p *api.Program) bool {
+	return p.Id == m.crowding.program && m.crowding.successor != api.Program_FAULT_UNSPECIFIED
+}
