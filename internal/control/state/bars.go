@@ -44,9 +44,7 @@ func (s *State) bar(svc *Service, release *api.Release, bar *api.Bar) {
 		// Hosts may remember this as a good build and start it when they are cut off, so the goal must tell them not to.
 		svc.Withdrawn = newest(append(svc.Withdrawn, bar.Build), keptWithdrawals)
 	}
-	for _, stage := range svc.Stages {
-		stage.Good = slices.DeleteFunc(stage.Good, func(r *api.Release) bool { return r.Build == bar.Build })
-	}
+	svc.dropReleases(func(r *api.Release) bool { return r.Build == bar.Build })
 }
 
 // BarredUnderOther returns the builds that were barred under other settings than these, oldest first.

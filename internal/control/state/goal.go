@@ -45,7 +45,7 @@ func (s *State) refresh(svc *Service) {
 func (svc *Service) deriveGoal() *api.Goal {
 	return &api.Goal{
 		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
-		Assignments: svc.assignments(), Stable: svc.StableIn(svc.lastStage()), Fallback: at(svc.goodIn(svc.lastStage()), 1),
+		Assignments: svc.assignments(), Stable: svc.StableIn(svc.lastStage()), Fallback: svc.fallbackIn(svc.lastStage()),
 		Stage: svc.prefetches(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
 		RollbackDeadlineMs: svc.shortenedRollbackDeadline(), Incident: svc.Incident(api.Incident_KIND_PROGRAMS) != nil,
 	}

@@ -43,7 +43,7 @@ const (
 
 // forgetOldRecords applies the retention policy to all but builds. It never takes a commit or a change that has not shipped.
 func (svc *Service) forgetOldRecords() {
-	svc.Rollouts = newest(svc.Rollouts, keptRollouts)
+	svc.forgetOldRollouts()
 	svc.Commits = newest(svc.Commits, len(svc.Queue())+keptShippedCommits)
 	if len(svc.Bars) > keptBars {
 		delete(svc.bars, svc.Bars[0].Build)
@@ -63,6 +63,17 @@ func (svc *Service) forgetOldRecords() {
 		svc.Changes = slices.Concat(slices.DeleteFunc(svc.Changes[:i], func(c *api.SettingsChange) bool {
 			return sameSubject(c, change) && (old || cameBack(c))
 		}), svc.Changes[i:])
+	}
+}
+
+// forgetOldRollouts never takes the rollouts of a good release, since a rollback or an approval may be about them.
+func (svc *Service) forgetOldRollouts() {
+	if old := len(svc.Rollouts) - keptRollouts; old > 0 {
+		kept := slices.DeleteFunc(svc.Rollouts[:old], func(r *api.Rollout) bool {
+			return r.Ending.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED ||
+				!slices.ContainsFunc(svc.Good(), func(good *api.Release) bool { return good.Sequence == r.Release.Sequence })
+		})
+		svc.Rollouts = slices.Delete(svc.Rollouts, len(kept), old)
 	}
 }
 

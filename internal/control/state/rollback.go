@@ -50,16 +50,16 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 	if err != nil {
 		return nil, err
 	}
-	covers := svc.containing(svc.origin(bad))
+	f := svc.faultOf(bad, true)
 	for i, stage := range svc.Stages {
-		if len(stage.Good) > 0 && len(slices.DeleteFunc(slices.Clone(stage.Good), covers)) == 0 {
+		if len(stage.Good) > 0 && len(slices.DeleteFunc(slices.Clone(stage.Good), f.covers)) == 0 {
 			return nil, reject(Conflict, "%s has no earlier good build to return to%s: ship one",
 				svc.Name(), suffix(" in stage ", at(svc.Spec.Stages, i).GetName()))
 		}
-		if stable := svc.StableIn(i); stable != nil && covers(stable) && stable.Sequence < svc.before(bad).GetSequence() {
+		if stable := svc.StableIn(i); stable.GetId() == f.origin.Id && stable.Sequence < f.before.GetSequence() {
 			return nil, reject(Conflict, "stage %[1]s ran this very release before rollout %[2]s, and would lose it too: to do that on purpose, "+
 				"add --stage %[1]s; otherwise freeze %[3]s, and ship build %[4]s with --despite-freeze",
-				svc.Spec.Stages[i].Name, bad.Id, svc.Name(), fleet.Short(svc.before(bad).Build))
+				svc.Spec.Stages[i].Name, bad.Id, svc.Name(), fleet.Short(f.before.Build))
 		}
 	}
 	s.withdraw(svc, withdrawal{
@@ -114,32 +114,64 @@ func sameRelease(r *api.Release) func(*api.Release) bool {
 	return func(other *api.Release) bool { return other.Id == r.Id }
 }
 
-// before returns the release that a rollout's stage returns to if the rollout is undone, or nil.
-func (svc *Service) before(r *api.Rollout) *api.Release {
-	good := svc.goodIn(min(int(r.StageIndex), svc.lastStage())) // The stages may have been removed since a success.
-	return at(good, slices.IndexFunc(good, func(good *api.Release) bool { return good.Sequence < r.Release.Sequence }))
+// A fault is what a verdict or an operator objects to in a rollout. It lies in what made the difference: the build if that was new,
+// and otherwise the changes to the settings. An operator objects to both.
+type fault struct {
+	// before is the release that the rollout's stage returns to, or nil. Neither it nor anything older has the fault.
+	before *api.Release
+	// origin is the release with which the fault began. A later stage may take several releases at once, so it is the oldest
+	// of those with the rollout's build.
+	origin   *api.Release
+	newBuild bool
+	// olderBuilds are the other builds that had succeeded before the origin.
+	olderBuilds map[string]bool
+	// changes are the changes that are at fault. They made the difference between the settings from and to.
+	changes  []*api.SettingsChange
+	from, to *api.Run
 }
 
-// origin returns the release with which a rollout's fault began. A later stage may take several releases at once, so that is the
-// oldest of those with the rollout's build.
-func (svc *Service) origin(r *api.Rollout) *api.Release {
-	origin, after := r.Release, svc.before(r).GetSequence()
-	for _, good := range svc.Good() {
-		if good.Build == origin.Build && good.Sequence > after && good.Sequence < origin.Sequence {
-			origin = good
+// faultOf returns the fault of a rollout that is running or has succeeded.
+func (svc *Service) faultOf(bad *api.Rollout, byOperator bool) fault {
+	good := svc.goodIn(min(int(bad.StageIndex), svc.lastStage())) // The stages may have been removed since a success.
+	f := fault{origin: bad.Release, olderBuilds: map[string]bool{}}
+	f.before = at(good, slices.IndexFunc(good, func(r *api.Release) bool {
+		// To undo a success is to undo the ones that it merely repeated.
+		return r.Sequence < bad.Release.Sequence && (bad.Ending == nil || r.Id != bad.Release.Id)
+	}))
+	for _, r := range svc.Good() {
+		if r.Build == bad.Release.Build && r.Id != f.before.GetId() && r.Sequence > f.before.GetSequence() && r.Sequence < f.origin.Sequence {
+			f.origin = r
 		}
 	}
-	return origin
+	var preceding *api.Release
+	for _, r := range svc.Good() {
+		if r.Sequence < f.origin.Sequence {
+			f.olderBuilds[r.Build], preceding = r.Build != f.origin.Build, cmp.Or(preceding, r)
+		}
+	}
+	switch f.newBuild = f.origin.Build != f.before.GetBuild(); {
+	case !f.newBuild:
+		f.changes, f.from, f.to = svc.changesIn(f.before.Sequence, bad.Release), f.before.Run, bad.Release.Run
+	case byOperator && f.before != nil:
+		f.changes, f.from, f.to = svc.changesIn(f.origin.Sequence-1, f.origin), cmp.Or(preceding, f.before).Run, f.origin.Run
+	}
+	return f
 }
 
-// containing returns a test for the releases that have a bad release's fault. Every later one is taken to have it,
-// unless it goes back to a build that is older than the bad one.
-func (svc *Service) containing(bad *api.Release) func(*api.Release) bool {
-	older := map[string]bool{}
-	for _, r := range slices.Concat(svc.Good(), svc.laterReleases()) {
-		older[r.Build] = older[r.Build] || r.Sequence < bad.Sequence && r.Build != bad.Build
+// covers reports whether a release has the fault. Every one from the origin on is taken to have it, unless it goes back to an older
+// build and has none of the changes.
+func (f fault) covers(r *api.Release) bool {
+	repeated := r.Id == f.origin.Id && r.Sequence > f.before.GetSequence() // Retention may have taken it off the lists.
+	if repeated || r.Sequence >= f.origin.Sequence && !f.olderBuilds[r.Build] {
+		return true
 	}
-	return func(r *api.Release) bool { return r.Id == bad.Id || r.Sequence > bad.Sequence && !older[r.Build] }
+	return slices.ContainsFunc(f.changes, func(change *api.SettingsChange) bool {
+		if change.Secret != nil {
+			return r.Sequence >= change.Sequence && slices.ContainsFunc(fleet.SecretRefs(r.Run), refersTo(change.Secret.Id))
+		}
+		kept, _ := keptChanges(f.from, f.to, r.Run)
+		return r.Sequence >= change.Sequence && kept > 0
+	})
 }
 
 // A withdrawal is the decision to undo a release.
@@ -153,29 +185,24 @@ type withdrawal struct {
 	by, comment string
 }
 
-// withdraw carries out a withdrawal. The failure lands on what made the difference: the build if that was new, and otherwise the
-// changes to the settings. An operator rejects both.
+// withdraw carries out a withdrawal. It takes from no stage a release that is as old as the one that the failing stage returns to, so a
+// verdict leaves the last stage with what it was running.
 func (s *State) withdraw(svc *Service, w withdrawal) {
-	byOperator, origin, before := w.cause == api.Cause_CAUSE_OPERATOR, svc.origin(w.bad), svc.before(w.bad)
-	newBuild, covers := origin.Build != before.GetBuild(), svc.containing(origin)
-	var rejected []*api.SettingsChange
-	switch {
-	case !byOperator && w.bad.Release.Id == svc.StableIn(svc.lastStage()).GetId(), !byOperator && w.bad.Release.Id == before.GetId():
+	byOperator := w.cause == api.Cause_CAUSE_OPERATOR
+	f := svc.faultOf(w.bad, byOperator)
+	origin, before, newBuild, covers := f.origin, f.before, f.newBuild, f.covers
+	if id := w.bad.Release.Id; !byOperator && (id == svc.StableIn(svc.lastStage()).GetId() || id == before.GetId()) {
 		// These hosts, or all, have run this very release, and a verdict never withdraws such a one.
 		s.endRolledBack(svc, w.decided, w.cause, w.reason)
 		svc.leaveGate(w.bad)
 		if !newBuild && w.bad.StageIndex == 0 && w.bad.Release.Id != before.Id {
-			svc.rejectChanges(svc.changesIn(before.Sequence, w.bad.Release), w.bad, false)
+			svc.rejectChanges(f.changes, w.bad, false)
 		}
 		return
-	case !newBuild:
-		rejected = svc.changesIn(before.Sequence, w.bad.Release)
-	case byOperator && before != nil:
-		rejected = svc.changesIn(origin.Sequence-1, origin)
 	}
 
 	releases := slices.DeleteFunc(slices.Clone(svc.Good()), func(r *api.Release) bool { return !covers(r) })
-	anySuccess := slices.ContainsFunc(releases, func(r *api.Release) bool { return r.Sequence >= origin.Sequence })
+	anySuccess := len(releases) > 0
 	if r := svc.Running(); r != nil && covers(r.Release) && (newBuild || r.Release.Build == origin.Build) {
 		releases = append(releases, r.Release)
 		s.endRolledBack(svc, w.decided, w.cause, w.reason)
@@ -184,13 +211,13 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 	}
 	s.removeFromStages(svc, covers, w.decided)
 	if anySuccess {
-		s.markSuccessesWithdrawn(svc, w, before, covers)
+		s.markSuccessesWithdrawn(svc, w, covers)
 		svc.markWithdrawn(func(r *api.Release) bool { return covers(r) || r.Sequence > svc.Stable().GetSequence() })
 	}
-	svc.rejectChanges(rejected, w.bad, byOperator)
+	svc.rejectChanges(f.changes, w.bad, byOperator)
 	if newBuild {
 		s.bar(svc, w.bad.Release, &api.Bar{Cause: w.cause, Reason: w.reason, Stage: w.bad.StageIndex})
-		for _, r := range releases {
+		for _, r := range slices.DeleteFunc(releases, func(r *api.Release) bool { return f.olderBuilds[r.Build] }) {
 			reason := fmt.Sprintf("withdrawn because it came after build %s (%s)", fleet.Short(origin.Build), w.reason)
 			s.bar(svc, r, &api.Bar{Cause: w.cause, Reason: reason, Stage: w.bad.StageIndex, Inherited: true})
 		}
@@ -214,9 +241,8 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 func (s *State) removeFromStages(svc *Service, covers func(*api.Release) bool, decided *api.Stamp) {
 	var undone []*api.Rollout
 	hosts := map[*api.Rollout]*roaring.Bitmap{}
-	for i, stage := range svc.Stages {
+	for i := range svc.Stages {
 		stable := svc.StableIn(i)
-		stage.Good = slices.DeleteFunc(stage.Good, covers)
 		r := svc.rollout(stable.GetRollout())
 		if r == nil || !covers(stable) {
 			continue
@@ -227,12 +253,12 @@ func (s *State) removeFromStages(svc *Service, covers func(*api.Release) bool, d
 		}
 		hosts[r].Or(s.HostsIn(svc, i))
 	}
+	svc.dropReleases(covers)
 	for _, r := range undone {
 		s.recall(svc, r, fleet.EncodeHosts(hosts[r]), decided)
 	}
 	// A release leaves a gate when a newer one carries it. If that one is gone now, it has to go through by itself after all.
 	for i, gate := range svc.Stages[1:] {
-		gate.Waiting = slices.DeleteFunc(gate.Waiting, func(w *api.WaitingRelease) bool { return covers(w.Release) })
 		newest := cmp.Or(at(gate.Waiting, len(gate.Waiting)-1).GetRelease(), svc.StableIn(i+1))
 		if ahead := svc.StableIn(i); ahead.GetSequence() > newest.GetSequence() {
 			joinGate(gate, ahead, s.data.Now)
@@ -241,10 +267,10 @@ func (s *State) removeFromStages(svc *Service, covers func(*api.Release) bool, d
 }
 
 // markSuccessesWithdrawn replaces the rollouts instead of changing them, since a dry run shares them with the real state.
-func (s *State) markSuccessesWithdrawn(svc *Service, w withdrawal, before *api.Release, covers func(*api.Release) bool) {
+func (s *State) markSuccessesWithdrawn(svc *Service, w withdrawal, covers func(*api.Release) bool) {
 	for i, r := range svc.Rollouts {
 		succeeded := r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED
-		if succeeded && r.Withdrawal == nil && r.Release.Sequence > before.GetSequence() && covers(r.Release) {
+		if succeeded && r.Withdrawal == nil && covers(r.Release) {
 			r = proto.CloneOf(r)
 			r.Withdrawal = &api.Withdrawal{Ordered: cmp.Or(w.decided, s.data.Now), Committed: s.data.Now, OrderedBy: w.by, Reason: w.comment}
 			svc.Rollouts[i] = r

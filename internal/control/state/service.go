@@ -43,6 +43,7 @@ func newService(record *api.ServiceRecord) *Service {
 	svc.forgetMembers()
 	svc.setCanaryRuns(record.CanaryRuns)
 	svc.indexBars()
+	svc.restoreEarlierSuccesses()
 	svc.deriveLine()
 	return svc
 }
@@ -72,7 +73,7 @@ func (svc *Service) Running() *api.Rollout {
 func (svc *Service) Stable() *api.Release { return svc.StableIn(0) }
 
 // fallback returns the good release before the stable one, or nil.
-func (svc *Service) fallback() *api.Release { return at(svc.Good(), 1) }
+func (svc *Service) fallback() *api.Release { return svc.fallbackIn(0) }
 
 // at returns an entry of a list, or nil if there is none there.
 func at[T any](list []*T, i int) *T {
@@ -136,6 +137,9 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 				"freeze the service, and wait for it or abort it", spec.Name, r.Id)
 		}
 	}
+	if err := svc.checkSecretsUsable(spec.Run); err != nil {
+		return nil, err
+	}
 	if !s.removeEmptyStages(svc, spec.Stages) {
 		if err := svc.checkNewStages(spec.Stages); err != nil {
 			return nil, err
@@ -162,9 +166,7 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	if svc.Running() != nil {
 		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, cmd.By+" deleted the service")
 	}
-	for _, stage := range svc.Stages {
-		stage.Good = nil
-	}
+	svc.dropReleases(func(*api.Release) bool { return true })
 	svc.Deleted, svc.Builds, svc.FrozenBecause = true, nil, ""
 	svc.Commits, svc.Head, svc.Next, svc.Forge = nil, "", nil, nil
 	svc.ShippedSeq, svc.ThawedSeq = 0, 0

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -114,8 +115,13 @@ func (svc *Service) settingsWith(changes []*api.SettingsChange) *api.Run {
 		return svc.Spec.Run
 	}
 	for _, change := range changes {
-		// A secret keeps its version through a change of the run section. One that is new there gets its newest.
-		versions := slices.Concat(fleet.SecretRefs(svc.Spec.Run), fleet.SecretRefs(run))
+		// A secret keeps its version through a change of the run section. One that is new there gets its newest that
+		// has not been rejected.
+		versions := fleet.SecretRefs(svc.Spec.Run)
+		for i, newest := range versions {
+			versions[i] = cmp.Or(svc.usableVersion(newest), newest)
+		}
+		versions = append(versions, fleet.SecretRefs(run)...)
 		if change.Run != nil {
 			run = change.Run
 		} else {
@@ -131,6 +137,35 @@ func (svc *Service) settingsWith(changes []*api.SettingsChange) *api.Run {
 		}
 	}
 	return run
+}
+
+// usableVersion takes the newest version of a secret, and returns it unless it has been rejected. Otherwise it returns the version in the
+// newest good release that has another, or nil.
+func (svc *Service) usableVersion(newest *api.SecretRef) *api.SecretRef {
+	if !slices.ContainsFunc(svc.Changes, func(c *api.SettingsChange) bool {
+		return c.State == api.SettingsChange_STATE_REJECTED && c.Secret.GetId() == newest.Id
+	}) {
+		return newest
+	}
+	for _, r := range svc.Good() {
+		for _, ref := range fleet.SecretRefs(r.Run) {
+			if ref.Name == newest.Name && ref.Id != newest.Id {
+				return ref
+			}
+		}
+	}
+	return nil
+}
+
+// checkSecretsUsable rejects a run section that uses a secret of which only a rejected version is left.
+func (svc *Service) checkSecretsUsable(run *api.Run) error {
+	for _, ref := range fleet.SecretRefs(run) {
+		if svc.usableVersion(ref) == nil {
+			return reject(Conflict, "version %d of secret %s was rejected, and no good release has another: run `fleetwave secret set %s %[2]s` first",
+				ref.Version, ref.Name, svc.Name())
+		}
+	}
+	return nil
 }
 
 // PendingSettings describes the newest settings, if they neither run nor are rolling out. Otherwise it returns nil.
@@ -198,19 +233,26 @@ func (svc *Service) rejectChanges(changes []*api.SettingsChange, r *api.Rollout,
 			continue
 		}
 		change.State, change.Rollout = api.SettingsChange_STATE_REJECTED, r.Id
-		// A file that was applied meanwhile goes too if it still has any of what was rejected.
-		if latest := svc.latestApplied(); change.Run != nil && latest != change && keepsChanges(r.Previous.GetRun(), r.Release.Run, latest.Run) {
-			latest.State, latest.Rollout = api.SettingsChange_STATE_REJECTED, r.Id
+		// A file that was applied meanwhile goes too if it has all of what has failed, or any of what an operator objects to.
+		if latest := svc.latestApplied(); change.Run != nil && latest != change {
+			if kept, of := keptChanges(r.Previous.GetRun(), r.Release.Run, latest.Run); kept > 0 && (kept == of || byOperator) {
+				latest.State, latest.Rollout = api.SettingsChange_STATE_REJECTED, r.Id
+			}
 		}
 	}
 }
 
-// keepsChanges reports whether the latest settings still have any of the differences between two earlier versions. A
+// keptChanges counts the differences between two versions of the settings, and those of them that a later version still has. A
 // secret's version is no part of the file.
-func keepsChanges(before, changed, latest *api.Run) bool {
-	before, changed, latest = unpinned(before), unpinned(changed), unpinned(latest)
-	changedSince := fleet.ChangedSettings(changed, latest)
-	return slices.ContainsFunc(fleet.ChangedSettings(before, changed), func(key string) bool { return !slices.Contains(changedSince, key) })
+func keptChanges(before, changed, later *api.Run) (kept, of int) {
+	before, changed, later = unpinned(before), unpinned(changed), unpinned(later)
+	differences, changedSince := fleet.ChangedSettings(before, changed), fleet.ChangedSettings(changed, later)
+	for _, key := range differences {
+		if !slices.Contains(changedSince, key) {
+			kept++
+		}
+	}
+	return kept, len(differences)
 }
 
 func unpinned(run *api.Run) *api.Run {

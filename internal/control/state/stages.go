@@ -19,7 +19,8 @@ import (
 // maxWaiting limits the releases at one gate, because every member keeps their builds on its disk.
 const maxWaiting = 3
 
-// goodIn returns the releases that succeeded in a stage and were not withdrawn, newest first.
+// goodIn returns the releases that succeeded in a stage and were not withdrawn, newest first. A success is known by its sequence.
+// Two of them have the same id if the same build and settings went out twice, and a later stage still has the first.
 func (svc *Service) goodIn(stage int) []*api.Release { return svc.Stages[stage].Good }
 
 // Good returns the first stage's good releases, which include those of all the others.
@@ -27,6 +28,12 @@ func (svc *Service) Good() []*api.Release { return svc.goodIn(0) }
 
 // StableIn returns the release that a stage runs between rollouts, or nil.
 func (svc *Service) StableIn(stage int) *api.Release { return at(svc.goodIn(stage), 0) }
+
+// fallbackIn returns the newest good release of a stage that differs from its stable one, or nil.
+func (svc *Service) fallbackIn(stage int) *api.Release {
+	good := svc.goodIn(stage)
+	return at(good, slices.IndexFunc(good, func(r *api.Release) bool { return r.Id != good[0].Id }))
+}
 
 func (svc *Service) lastStage() int { return len(svc.Stages) - 1 }
 
@@ -183,7 +190,7 @@ func (svc *Service) setStages(next []*api.RolloutStage) {
 func (svc *Service) stageAssignment(stage int, hosts []byte) *api.Assignment {
 	return &api.Assignment{
 		Hosts: hosts, Group: svc.StageGroup(stage), Good: svc.goodIfAhead(stage),
-		Release: svc.StableIn(stage), Fallback: at(svc.goodIn(stage), 1),
+		Release: svc.StableIn(stage), Fallback: svc.fallbackIn(stage),
 	}
 }
 
@@ -192,7 +199,7 @@ func (svc *Service) goodIfAhead(stage int) *api.GoodReleases {
 	if stage == svc.lastStage() {
 		return nil
 	}
-	return &api.GoodReleases{Stable: svc.StableIn(stage), Fallback: at(svc.goodIn(stage), 1)}
+	return &api.GoodReleases{Stable: svc.StableIn(stage), Fallback: svc.fallbackIn(stage)}
 }
 
 // waveAssignment gives the running rollout's release to the hosts of its open waves.
@@ -212,7 +219,7 @@ func (svc *Service) waveAssignment(r *api.Rollout) *api.Assignment {
 // the gate behind it are done with, since it carries their changes.
 func (svc *Service) recordSuccess(r *api.Rollout) {
 	stage := int(r.StageIndex)
-	svc.Stages[stage].Good = slices.Insert(slices.DeleteFunc(svc.goodIn(stage), sameRelease(r.Release)), 0, r.Release)
+	svc.Stages[stage].Good = slices.Insert(svc.goodIn(stage), 0, r.Release)
 	svc.leaveGate(r)
 	if stage < svc.lastStage() {
 		joinGate(svc.Stages[stage+1], r.Release, r.Ending.Ended)
@@ -341,27 +348,45 @@ func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *a
 	return stage, found, nil
 }
 
-// trimGoodReleases applies the retention policy to every stage. A stage keeps whatever the later ones have or wait for, so
-// the first stage's list has every release that the service may still run. One that has left that list was withdrawn or
-// barred, and so leaves the others too.
-func (svc *Service) trimGoodReleases() {
-	gone := func(r *api.Release) bool {
-		return !slices.ContainsFunc(svc.goodIn(0), sameRelease(r))
+// dropReleases takes some releases out of every stage, and away from every gate.
+func (svc *Service) dropReleases(drop func(*api.Release) bool) {
+	for _, stage := range svc.Stages {
+		stage.Good = slices.DeleteFunc(stage.Good, drop)
+		stage.Waiting = slices.DeleteFunc(stage.Waiting, func(w *api.WaitingRelease) bool { return drop(w.Release) })
 	}
-	neededLater := map[string]bool{}
-	for stage := svc.lastStage(); stage >= 0; stage-- {
+}
+
+// trimGoodReleases applies the retention policy to every stage. A stage keeps the newest success of each of its last few releases, and
+// whatever the later stages have or wait for. So the first stage's list has every success that the service may still run.
+func (svc *Service) trimGoodReleases() {
+	neededLater := map[uint64]bool{}
+	for _, stage := range slices.Backward(svc.Stages) {
 		var kept []*api.Release
-		for _, r := range svc.goodIn(stage) {
-			if !gone(r) && (len(kept) < keptGoodReleases || neededLater[r.Id]) {
-				kept, neededLater[r.Id] = append(kept, r), true
+		ids := map[string]bool{}
+		for _, r := range stage.Good {
+			if neededLater[r.Sequence] || !ids[r.Id] && len(ids) < keptGoodReleases {
+				kept, ids[r.Id], neededLater[r.Sequence] = append(kept, r), true, true
 			}
 		}
-		svc.Stages[stage].Good = kept
-		if stage > 0 {
-			gate := svc.Stages[stage]
-			gate.Waiting = slices.DeleteFunc(gate.Waiting, func(w *api.WaitingRelease) bool { return gone(w.Release) })
-			for _, w := range gate.Waiting {
-				neededLater[w.Release.Id] = true
+		stage.Good = kept
+		for _, w := range stage.Waiting {
+			neededLater[w.Release.Sequence] = true
+		}
+	}
+}
+
+// restoreEarlierSuccesses gives each stage the successes that the next one has or waits for. It changes only a record of version 0.1.0,
+// in which a stage forgot a success as soon as it had repeated the release.
+func (svc *Service) restoreEarlierSuccesses() {
+	for i := svc.lastStage(); i > 0; i-- {
+		earlier, needed := svc.Stages[i-1], slices.Clone(svc.goodIn(i))
+		for _, w := range svc.Stages[i].Waiting {
+			needed = append(needed, w.Release)
+		}
+		for _, r := range needed {
+			place, found := slices.BinarySearchFunc(earlier.Good, r, func(a, b *api.Release) int { return cmp.Compare(b.Sequence, a.Sequence) })
+			if !found && slices.ContainsFunc(earlier.Good[:place], sameRelease(r)) {
+				earlier.Good = slices.Insert(earlier.Good, place, r)
 			}
 		}
 	}

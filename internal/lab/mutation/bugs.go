@@ -64,7 +64,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "keep-the-later-builds", Promise: "P5", What: "a bad build leaves every stage, but the later builds that contain it stay",
-		Edits: []Edit{{"internal/control/state/rollback.go", "r.Sequence > bad.Sequence && !older[r.Build]", "false"}},
+		Edits: []Edit{{"internal/control/state/rollback.go", "r.Sequence >= f.origin.Sequence && !f.olderBuilds[r.Build]", "r.Id == f.origin.Id"}},
 		Check: []string{"explore", "--with", "stages", "--seeds", "40"},
 	},
 	{
