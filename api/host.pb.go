@@ -1165,9 +1165,10 @@ type Program struct {
 	Ran bool `protobuf:"varint,20,opt,name=ran,proto3" json:"ran,omitempty"`
 	// Preparing it has used up its permit, and it will be started as soon as it is given another.
 	AwaitsPermit bool `protobuf:"varint,21,opt,name=awaits_permit,json=awaitsPermit,proto3" json:"awaits_permit,omitempty"`
-	// It replaces an unhealthy program on a shared socket, and its own check cannot be made until that one has gone. So although it is
-	// healthy enough to serve, it does not show yet that anything has been cured.
-	Unchecked     bool `protobuf:"varint,22,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// Its check cannot be made, because its predecessor still shares its socket or the host lacks what the check needs. So although it
+	// may be healthy enough to serve, it shows nothing about its release.
+	Unchecked     bool   `protobuf:"varint,22,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	WhyUnchecked  string `protobuf:"bytes,23,opt,name=why_unchecked,json=whyUnchecked,proto3" json:"why_unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1299,13 @@ func (x *Program) GetUnchecked() bool {
 		return x.Unchecked
 	}
 	return false
+}
+
+func (x *Program) GetWhyUnchecked() string {
+	if x != nil {
+		return x.WhyUnchecked
+	}
+	return ""
 }
 
 // What an agent keeps on disk about one service.
@@ -1618,7 +1626,7 @@ const file_host_proto_rawDesc = "" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xae\x05\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xd3\x05\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -1635,7 +1643,8 @@ const file_host_proto_rawDesc = "" +
 	"\x03pid\x18\v \x01(\x05R\x03pid\x12\x10\n" +
 	"\x03ran\x18\x14 \x01(\bR\x03ran\x12#\n" +
 	"\rawaits_permit\x18\x15 \x01(\bR\fawaitsPermit\x12\x1c\n" +
-	"\tunchecked\x18\x16 \x01(\bR\tunchecked\"{\n" +
+	"\tunchecked\x18\x16 \x01(\bR\tunchecked\x12#\n" +
+	"\rwhy_unchecked\x18\x17 \x01(\tR\fwhyUnchecked\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +

@@ -2,12 +2,16 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 
 	"github.com/pires/go-proxyproto"
+	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -33,7 +37,7 @@ type Backend struct {
 // NewBackend returns the backend of a program with the given settings.
 func NewBackend(address string, run *api.Run) *Backend {
 	b := &Backend{Address: address, run: run, byAddress: map[string]*Backend{}}
-	b.Connect = func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", address) }
+	b.Connect = func(ctx context.Context) (net.Conn, error) { return connect(ctx, address) }
 	b.upgrades, b.http2 = b.newTransport(), b.newTransport()
 	b.http2.Protocols = new(http.Protocols)
 	b.http2.Protocols.SetUnencryptedHTTP2(true)
@@ -64,6 +68,24 @@ func (b *Backend) CloseIdleConnections() {
 
 // TCP keep-alive is off, because programs are on this machine and cannot vanish unnoticed.
 var dialer = net.Dialer{KeepAlive: -1}
+
+// connect connects to a program. One address of this machine can have only as many connections to it as there are ephemeral ports, so
+// further ones come from 127.0.0.2 and so on.
+func connect(ctx context.Context, address string) (net.Conn, error) {
+	conn, first := dialer.DialContext(ctx, "tcp", address)
+	for err, last := first, byte(2); errors.Is(err, unix.EADDRNOTAVAIL) && last < math.MaxUint8; last++ {
+		other := dialer
+		other.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, last)}
+		other.Control = func(_, _ string, raw syscall.RawConn) error {
+			// The port is then chosen when the destination is known, so other destinations can use it too.
+			return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
+		}
+		if conn, err = other.DialContext(ctx, "tcp", address); err == nil {
+			return conn, nil
+		}
+	}
+	return conn, first
+}
 
 type clientKey struct{}
 

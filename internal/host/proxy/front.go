@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,10 +35,44 @@ type Front struct {
 	http     *httpServer  // nil until the kind has been FRONT_HTTP; its clients may outlast a change of kind
 }
 
-// Listen opens a front. Clients wait in the socket's backlog until SetKind is called.
-func Listen(address string, router *Router) (*Front, error) {
+// Listen opens a front. Clients wait in the socket's backlog until SetKind is called. The address may overlap those of the other
+// fronts that are given, as 127.0.0.1:80 overlaps :80.
+func Listen(address string, router *Router, others ...*Front) (*Front, error) {
+	f, err := listen(address, router, false)
+	if !errors.Is(err, unix.EADDRINUSE) || len(others) == 0 {
+		return f, err
+	}
+	// Two sockets can overlap if both have SO_REUSEPORT. They have it only for this moment, so that no third can join them.
+	for _, other := range others {
+		other.setReusePort(1)
+		defer other.setReusePort(0)
+	}
+	if f, err = listen(address, router, true); err == nil {
+		f.setReusePort(0)
+	}
+	return f, err
+}
+
+func (f *Front) setReusePort(on int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_ = unix.SetsockoptInt(f.socket, unix.SOL_SOCKET, unix.SO_REUSEPORT, on)
+}
+
+// Overlaps reports whether some client could reach either of two different fronts.
+func (f *Front) Overlaps(other *Front) bool {
+	a, b := f.Addr, other.Addr
+	return f != other && a.Port == b.Port && (a.IP.IsUnspecified() || b.IP.IsUnspecified() || a.IP.Equal(b.IP))
+}
+
+func listen(address string, router *Router, reusePort bool) (*Front, error) {
 	var config net.ListenConfig
 	config.SetMultipathTCP(false) // a program that inherits the socket expects plain TCP
+	if reusePort {
+		config.Control = func(_, _ string, raw syscall.RawConn) error {
+			return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+		}
+	}
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
@@ -49,6 +85,33 @@ func Listen(address string, router *Router) (*Front, error) {
 	f := &Front{Addr: listener.Addr().(*net.TCPAddr), router: router}
 	closed := raw.Control(func(fd uintptr) { f.socket, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	return f, errors.Join(closed, err)
+}
+
+// SocketName returns what the socket is called in /proc/PID/fd, or "" once the front is closed.
+func (f *Front) SocketName() string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	name, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", f.socket))
+	return name
+}
+
+// KeepListening makes the socket listen again if a program that has inherited it has shut it down, and reports whether that was so.
+func (f *Front) KeepListening() (wasShut bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if listens, err := unix.GetsockoptInt(f.socket, unix.SOL_SOCKET, unix.SO_ACCEPTCONN); err != nil || listens != 0 {
+		return false
+	}
+	_ = unix.Listen(f.socket, math.MaxInt32) // The kernel lowers this to net.core.somaxconn.
+	return true
+}
+
+// Withdraw is Close, and takes the address from the programs that have inherited the socket too.
+func (f *Front) Withdraw() {
+	f.mu.Lock()
+	_ = unix.Shutdown(f.socket, unix.SHUT_RD)
+	f.mu.Unlock()
+	f.Close()
 }
 
 // File returns a copy of the socket, which the caller closes.

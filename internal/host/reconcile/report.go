@@ -81,6 +81,8 @@ func (m *Machine) trouble() string {
 		return "the supervisor does not answer; unless it wakes, it will be killed and replaced"
 	case release == nil:
 		return ""
+	case runs(serving, release) && serving.Healthy && serving.WhyUnchecked != "":
+		return fmt.Sprintf("cannot check %s: %s", name(release), serving.WhyUnchecked)
 	case runs(serving, release) && serving.Healthy && m.record(release).GetStrikes() > 0:
 		return cmp.Or(m.fetchTrouble(), fmt.Sprintf("restarted %s: it %s", name(release), m.record(release).LastFailure))
 	case runs(serving, release) && serving.Healthy:

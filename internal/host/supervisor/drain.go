@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// unreadyDrain is the drain of a program that inherits the socket and is stopped before it is ready. It may have
+	// unreadyDrain is the least drain of a program that inherits the socket and is stopped before it is ready. It may have
 	// accepted a client already.
 	unreadyDrain = 500 * time.Millisecond
 
@@ -29,25 +30,36 @@ const (
 // drain lets a program finish its work before it is killed. It first waits for the program's clients to leave, for up to
 // half of the time, because an unmodified program may drop them when it is signalled. The program gets the rest of the
 // time to exit. That is measured from the signal, so that a slow first half on a starved host cannot use it up.
-func (p *program) drain(wasReady bool) {
-	limit := fleet.Millis(p.run.GetDrainMs())
-	if !wasReady {
-		if !p.inherits() {
-			return
-		}
-		limit = min(limit, unreadyDrain)
+func (s *supervisor) drain(p *program, wasReady bool) {
+	if p.process.started.Err() == nil {
+		return // It is still the starter.
 	}
+	mending, stopMending := context.WithCancel(context.Background())
+	defer stopMending()
+	go s.keepSocketListening(mending, p)
 
+	limit := fleet.Millis(p.run.GetDrainMs())
 	began := time.Now()
 	if p.backend != nil {
 		p.awaitClients(limit / 2)
 		p.backend.CloseIdleConnections()
 	}
+	if p.inherits() {
+		p.notifier.ForgetReady()
+	}
 	p.process.signal(p.stopSignal())
 
 	ctx, cancel := withRunningTimeout(p.grace, limit-min(time.Since(began), limit/2))
 	defer cancel()
-	if !p.process.awaitGone(ctx) && p.inherits() {
+	if p.inherits() && !wasReady {
+		first, cancel := withRunningTimeout(ctx, unreadyDrain)
+		defer cancel()
+		p.process.awaitGone(first)
+		p.awaitExitOrServing(ctx)
+	} else {
+		p.process.awaitGone(ctx)
+	}
+	if p.inherits() && len(p.process.container.Processes()) > 0 {
 		p.freezeWhenIdle()
 	}
 }

@@ -92,3 +92,63 @@ func TestASupervisorThatIsExitingRefusesNewClientsAndFinishesWithTheOthers(t *te
 		conn.Close()
 	})
 }
+
+// savesSlowly never gets ready. When it is signalled it takes longer than unreadyDrain to save its work.
+var savesSlowly = []string{"sh", "-c", `trap 'sleep 1; echo saved; exit' TERM; echo running; while :; do sleep 0.05; done`}
+
+func TestAProgramThatIsStillStartingGetsItsSignalAndItsDrain(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		r.run.Replace, r.run.DrainMs = api.Run_REPLACE_STOP_FIRST, time.Hour.Milliseconds()
+		id := r.start(savesSlowly)
+		supervisortest.Eventually(r, "it runs", func() bool {
+			return strings.Contains(r.log(), "running") && strings.Contains(r.log(), "started as process")
+		})
+		r.stop(id)
+		r.await(id, forgotten)
+		if !strings.Contains(r.log(), "saved") {
+			r.Errorf("the log has:\n%s", r.log())
+		}
+	})
+}
+
+func TestAProgramThatIsNotReadyInTimeGetsItsSignalAndItsDrain(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.Health.StartTimeoutMs, r.run.DrainMs = 3000, time.Hour.Milliseconds()
+	r.awaitFault(r.start(savesSlowly), api.Program_FAULT_NEVER_READY, "within 3s")
+	if !strings.Contains(r.log(), "saved") {
+		t.Errorf("the log has:\n%s", r.log())
+	}
+}
+
+func TestAProgramThatGetsReadyAfterItWasStoppedTakesNoTraffic(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		r.run.DrainMs = time.Hour.Milliseconds()
+		r.serve(supervisortest.Command("good"))
+		id := r.start(append([]string{"sh", "-c", `trap '' TERM; echo stubborn; until [ -e go ]; do sleep 0.01; done; exec "$@"`, "sh"},
+			supervisortest.Command("bad")...))
+		supervisortest.Eventually(r, "it runs", func() bool {
+			return strings.Contains(r.log(), "stubborn") && strings.Count(r.log(), "started as process") == 2
+		})
+		r.stop(id)
+		if r.run.Front == api.Run_FRONT_INHERIT {
+			r.await(id, forgotten) // Nothing else could keep it from accepting.
+			return
+		}
+		r.touch("go")
+		supervisortest.Eventually(r, "it listens", func() bool { return strings.Contains(r.log(), "bad is listening") })
+		r.switchBy(longPermit(), id)
+		r.expect("/", "good")
+	})
+}
+
+func TestAStatefulProgramThatInheritsIsKilledIfItGetsReadyAfterItWasStopped(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	r.run.Replace, r.run.DrainMs = api.Run_REPLACE_STOP_FIRST, time.Hour.Milliseconds()
+	id := r.start(append([]string{"sh", "-c", `trap 'exec "$@"' TERM; echo stubborn; while :; do sleep 0.01; done`, "sh"},
+		supervisortest.Command("bad")...))
+	supervisortest.Eventually(t, "it runs", func() bool {
+		return strings.Contains(r.log(), "stubborn") && strings.Contains(r.log(), "started as process")
+	})
+	r.stop(id)
+	r.await(id, forgotten)
+}

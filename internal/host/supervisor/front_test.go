@@ -125,3 +125,27 @@ func mustDial(r *rig) net.Conn {
 	r.Cleanup(func() { conn.Close() })
 	return conn
 }
+
+func TestAServiceCanMoveToAnotherAddressWithTheSamePort(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		reserved, err := new(claims).reservePort(0) // No other test may use this port, on any address.
+		if err != nil {
+			r.Fatal(err)
+		}
+		defer reserved.release()
+		port := fmt.Sprint(reserved.number)
+		narrow := "127.0.0.1:" + port
+		for i, address := range []string{"0.0.0.0:" + port, narrow, ":" + port, "0.0.0.0:" + port} {
+			r.address = address
+			r.serve(supervisortest.Command(fmt.Sprint("v", i)))
+			supervisortest.Eventually(r, "the new program answers", func() bool { return supervisortest.Get(narrow, "/") == fmt.Sprint("v", i) })
+			supervisortest.Eventually(r, "only the new address is open", func() bool {
+				conn, err := net.Dial("tcp", "127.0.0.99:"+port)
+				if err == nil {
+					conn.Close()
+				}
+				return (err != nil) == (address == narrow)
+			})
+		}
+	})
+}

@@ -8,9 +8,12 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/health"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -18,7 +21,15 @@ const (
 	// A starting program is checked every firstPoll at first, and then less often: the pause is 2% of the time so far.
 	firstPoll    = 4 * time.Millisecond
 	pollFraction = 50
+
+	awakeEvery = time.Second
 )
+
+// A notMade is the error of a check that could not be made, which is neither a pass nor a failure.
+type notMade struct{ error }
+
+// hostLacks has the errors with which the supervisor is refused what it needs to make a check.
+var hostLacks = []error{unix.EADDRNOTAVAIL, unix.EMFILE, unix.ENFILE, unix.ENOBUFS, unix.ENOMEM}
 
 // awaitReady returns nil once the program may have the traffic.
 func (s *supervisor) awaitReady(ctx context.Context, p *program) error {
@@ -46,18 +57,22 @@ func (s *supervisor) awaitReady(ctx context.Context, p *program) error {
 		if ctx.Err() != nil {
 			break
 		}
-		if err == nil {
+		// A program that shares its socket can be checked only after the switch, so its own word has to do until then.
+		if err == nil || err == errSharesSocket {
 			s.prepareSteering(p)
-			s.update(func() { p.markReady(s.now()) })
+			s.update(func() { p.markReady(s.now(), err) })
 			return nil
 		}
 		why = err
 		wait.Sleep(ctx, min(max(time.Since(began)/pollFraction, firstPoll), interval))
 	}
+	if errors.As(why, new(notMade)) {
+		return hostError{fmt.Errorf("could not be checked within %v: %w", limit, why)}
+	}
 	return fmt.Errorf("was not ready within %v: %w", limit, why)
 }
 
-func (p *program) markReady(now time.Duration) {
+func (p *program) markReady(now time.Duration, skipped error) {
 	if p.draining() {
 		return
 	}
@@ -65,12 +80,24 @@ func (p *program) markReady(now time.Duration) {
 	p.status.Phase = api.Program_PHASE_READY
 	p.status.Healthy = true
 	p.status.ReadyNs = int64(now)
+	p.skipped = skipped != nil
+	p.setUnchecked(skipped)
+}
+
+func (p *program) setUnchecked(why error) {
+	p.status.Unchecked, p.status.WhyUnchecked = why != nil, ""
+	if why != nil {
+		p.status.WhyUnchecked = why.Error()
+	}
 }
 
 // monitor checks a ready program until the context ends.
 func (s *supervisor) monitor(ctx context.Context, p *program) {
 	for wait.Sleep(ctx, fleet.Millis(p.run.GetHealth().GetIntervalMs())) {
-		err := p.explainWithLimits(s.check(ctx, p))
+		err := s.check(ctx, p)
+		if !errors.As(err, new(notMade)) {
+			err = p.explainWithLimits(err)
+		}
 		s.mu.Lock()
 		becameUnhealthy := ctx.Err() == nil && s.recordCheck(p, err)
 		s.mu.Unlock()
@@ -86,9 +113,20 @@ func (s *supervisor) monitor(ctx context.Context, p *program) {
 // recordCheck counts the result of a check, and reports whether the program has become unhealthy.
 func (s *supervisor) recordCheck(p *program, err error) (becameUnhealthy bool) {
 	now := s.now()
+	s.noteAwake(now)
+	if errors.As(err, new(notMade)) {
+		// A program that has passed a check stays healthy while its successor starts beside it, though it proves nothing meanwhile.
+		if err != errSharesSocket && !p.status.Unchecked {
+			p.setUnchecked(err)
+			s.notifyAgent()
+		}
+		p.skipped = true
+		return false
+	}
 	if err == nil {
-		if !p.status.Healthy || p.checkIsStale(now) {
-			p.healthySince, p.status.Healthy = now, true
+		if !p.status.Healthy || s.hasLapsed(p) {
+			p.healthySince, p.status.Healthy, p.skipped = now, true, false
+			p.setUnchecked(nil)
 			s.notifyAgent()
 		}
 		p.failures, p.passedAt = 0, now
@@ -99,15 +137,36 @@ func (s *supervisor) recordCheck(p *program, err error) (becameUnhealthy bool) {
 		return false
 	}
 	p.status.Healthy = false
-	s.recordFault(p, api.Program_FAULT_UNHEALTHY, fmt.Sprintf("failed %d checks in a row: %v", p.failures, err))
+	s.recordFailure(p, api.Program_FAULT_UNHEALTHY, fmt.Sprintf("failed %d checks in a row: %v", p.failures, err))
 	s.notifyAgent()
 	return true
 }
 
-// checkIsStale reports whether the last passed check is so old that the host must have been frozen. The program is not
-// at fault, but the time since then does not count as healthy.
-func (p *program) checkIsStale(now time.Duration) bool {
-	return now-p.passedAt > fleet.Millis(p.run.GetHealth().GetIntervalMs())+fleet.ReportLife
+// noteAwake finds out whether the host has been frozen, from the time since it was last called. The programs are not at fault for
+// that, but their healthy time starts again. The caller holds mu.
+func (s *supervisor) noteAwake(now time.Duration) {
+	if now-s.awakeAt > fleet.ReportLife {
+		s.thawedAt = now
+	}
+	s.awakeAt = now
+}
+
+// stayAwake calls noteAwake often enough that only a freeze makes a gap.
+func (s *supervisor) stayAwake() {
+	for wait.Sleep(s.finished, awakeEvery) {
+		s.mu.Lock()
+		s.noteAwake(s.now())
+		s.mu.Unlock()
+	}
+}
+
+// hasLapsed reports whether, since the program last passed, a check could not be made or the host was frozen.
+func (s *supervisor) hasLapsed(p *program) bool { return p.skipped || p.passedAt < s.thawedAt }
+
+// isPassing reports whether the program has been passing its checks up to now. A check that takes far longer than the last may be failing.
+func (s *supervisor) isPassing(p *program, now time.Duration) bool {
+	overdue := now-p.passedAt > fleet.Millis(p.run.GetHealth().GetIntervalMs())+p.checkTook+fleet.ReportLife
+	return p.status.Healthy && p.failures == 0 && !s.hasLapsed(p) && !overdue
 }
 
 // checksFor returns the checks that the program's settings ask for. All must pass for it to be healthy.
@@ -128,73 +187,46 @@ func (s *supervisor) checksFor(p *program) (checks []health.Check) {
 	return checks
 }
 
-// check runs the program's checks once, within one timeout for them all.
-func (s *supervisor) check(ctx context.Context, p *program) error {
+// check runs the program's checks once, within one timeout for them all. If none fails and one cannot be made, the error is a notMade.
+func (s *supervisor) check(ctx context.Context, p *program) (skipped error) {
 	ctx, cancel := withRunningTimeout(ctx, fleet.Millis(p.run.GetHealth().GetTimeoutMs()))
 	defer cancel()
-	for _, check := range s.checksFor(p) {
-		if err := check(ctx); errors.Is(err, errNotItsListener) {
+	checks := s.checksFor(p)
+	if p.inherits() {
+		checks = slices.Insert(checks, 0, s.stillAccepts(p))
+	}
+	began, refusals := s.now(), contain.Refusals(p.process.container)
+	for _, check := range checks {
+		err := check(ctx)
+		switch {
+		case err == nil:
+			continue
+		case errors.Is(err, errNotItsListener):
 			return err
-		} else if err != nil {
-			// An error can quote what the program answered.
-			return cmp.Or(context.Cause(ctx), errors.New(p.template.secrets.Hide(err.Error())))
+		case err == errSharesSocket:
+			skipped = cmp.Or(skipped, err)
+			continue
+		}
+		// An error can quote what the program answered.
+		failure := cmp.Or(context.Cause(ctx), errors.New(p.template.secrets.Hide(err.Error())))
+		if errors.As(err, new(hostError)) || slices.ContainsFunc(hostLacks, func(lack error) bool { return errors.Is(err, lack) }) {
+			skipped = notMade{failure}
+		} else if shortage := p.shortageSince(refusals); shortage != nil {
+			skipped = notMade{fmt.Errorf("%w: %w", shortage, failure)}
+		} else {
+			return failure
 		}
 	}
-	return nil
-}
-
-// whenAlone skips a check while another program shares the socket. Either could answer then, and one program must not
-// be blamed for the other's failure.
-func (s *supervisor) whenAlone(p *program, check health.Check) health.Check {
-	return func(ctx context.Context) error {
-		if s.alone(p) {
-			if err := check(ctx); s.alone(p) {
-				s.noteChecked(p, err)
-				return err
-			}
-		}
-		return s.skipCheck(p)
-	}
-}
-
-func (s *supervisor) noteChecked(p *program, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err == nil && p.status.Unchecked {
-		p.status.Unchecked = false
-		s.notifyAgent()
-	}
-}
-
-// skipCheck stands in for a check that cannot be made. It passes, unless that would make an unhealthy program healthy again.
-func (s *supervisor) skipCheck(p *program) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	unhealthy := func(q *program) bool {
-		return q.front == p.front && q.status.Fault == api.Program_FAULT_UNHEALTHY && !q.status.Healthy && q.status.Phase != api.Program_PHASE_ENDED
-	}
-	if unhealthy(p) {
-		return errors.New("it cannot be checked while another program shares its socket")
-	}
-	if p.status.Phase == api.Program_PHASE_STARTING {
-		p.status.Unchecked = slices.ContainsFunc(s.programs, unhealthy)
-	}
-	return nil
-}
-
-// alone reports whether nothing but the program accepts from its socket.
-func (s *supervisor) alone(p *program) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return !slices.ContainsFunc(s.programs, func(q *program) bool {
-		return q != p && q.front == p.front && q.status.Phase != api.Program_PHASE_ENDED
-	})
+	p.checkTook = min(s.now()-began, fleet.Millis(p.run.GetHealth().GetTimeoutMs()))
+	return skipped
 }
 
 func (s *supervisor) runHealthCommand(ctx context.Context, p *program, args []string) error {
 	command, err := s.startBeside(p, p.template.command(args))
 	if err != nil {
-		return fmt.Errorf("the health command %w", err)
+		return hostError{fmt.Errorf("the health command %w", err)}
 	}
 	defer command.killWithin(ctx)
 	if !wait.For(ctx, command.exited.Done()) {

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -82,5 +83,53 @@ func TestAMissingRuncIsSaidPlainly(t *testing.T) {
 	r.disconnect()
 	if err := Stop(t.Context(), r.dir); err != nil {
 		t.Error(err)
+	}
+}
+
+// crowd puts the rig's supervisor under a limit on processes, of which others have taken the given number, and leaves 40 to spare.
+func (r *rig) crowd(others int) {
+	memberships, _ := os.ReadFile("/proc/self/cgroup")
+	_, own, _ := strings.Cut(string(memberships), ":pids:")
+	own, _, _ = strings.Cut(own, "\n")
+	cgroup, err := os.MkdirTemp(filepath.Join("/sys/fs/cgroup/pids", own), "crowded")
+	if err != nil {
+		r.Skip("this needs root, and the pids controller of cgroup v1")
+	}
+	set := func(dir, file string, value int) {
+		_ = os.WriteFile(filepath.Join(dir, file), fmt.Append(nil, value), 0)
+	}
+	r.Cleanup(func() {
+		supervisortest.Eventually(r, "the cgroup is removed", func() bool {
+			pids, _ := os.ReadFile(cgroup + "/cgroup.procs")
+			for pid := range strings.FieldsSeq(string(pids)) {
+				set(filepath.Dir(cgroup), "cgroup.procs", number(r, pid))
+			}
+			return os.Remove(cgroup) == nil
+		})
+	})
+	r.run.User = "no-such-user" // This starts the supervisor, and no program.
+	r.awaitFault(r.start([]string{"true"}), api.Program_FAULT_HOST, "")
+	r.run.User = ""
+	set(cgroup, "cgroup.procs", r.supervisorPID())
+	for range others {
+		other := exec.Command("sleep", "300")
+		if err := other.Start(); err != nil {
+			r.Fatal(err)
+		}
+		r.Cleanup(func() { _, _ = other.Process.Kill(), other.Wait() })
+		set(cgroup, "cgroup.procs", other.Process.Pid)
+	}
+	current, _ := os.ReadFile(cgroup + "/pids.current")
+	set(cgroup, "pids.max", number(r, strings.TrimSpace(string(current)))+40)
+}
+
+func TestAProgramThatOthersHaveLeftTooFewProcessesIsNotBlamed(t *testing.T) {
+	r := newLimitedRig(t, nil)
+	r.crowd(10)
+	r.awaitFault(r.start([]string{"false"}), api.Program_FAULT_CRASHED, "status 1")
+	// The program ends the processes that it got, so that the supervisor is not short of threads itself.
+	greedy := []string{"sh", "-c", "trap 'kill 0' EXIT; for i in $(seq 50); do sleep 600 & done"}
+	if p := r.awaitFault(r.start(greedy), api.Program_FAULT_HOST, "out of threads"); p.Ran {
+		t.Error("it may be taken to have caused the shortage")
 	}
 }

@@ -125,7 +125,7 @@ func (p *program) connect(ctx context.Context, port *port, dial func(context.Con
 	refused := func(why error) error {
 		return &net.OpError{Op: "dial", Net: "tcp", Addr: &net.TCPAddr{IP: loopback[:], Port: port.number}, Err: why}
 	}
-	before, err := findSocket(port.number, 0)
+	before, err := findSocket(port.number, nowhere)
 	if err != nil {
 		return nil, refused(err)
 	}
@@ -137,11 +137,11 @@ func (p *program) connect(ctx context.Context, port *port, dial func(context.Con
 	if err != nil {
 		return nil, err
 	}
-	if after, _ := findSocket(port.number, 0); after.cookie == before.cookie {
+	if after, _ := findSocket(port.number, nowhere); after.cookie == before.cookie {
 		return conn, nil
 	}
 	// A program may close its listening socket as soon as it has accepted a client.
-	if accepted, _ := findSocket(port.number, conn.LocalAddr().(*net.TCPAddr).Port); accepted.inode != 0 && accepted.uid == before.uid {
+	if accepted, _ := findSocket(port.number, conn.LocalAddr().(*net.TCPAddr).AddrPort()); accepted.inode != 0 && accepted.uid == before.uid {
 		return conn, nil
 	}
 	conn.Close()

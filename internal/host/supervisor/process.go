@@ -42,6 +42,7 @@ type process struct {
 	output    tail.Buffer
 	container contain.Container
 	limiter   contain.Limiter
+	refusals  int // contain.Refusals, before the command began
 	untether  func()
 
 	started      context.Context // done once the starter has become the command
@@ -81,6 +82,7 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 	}
 
 	p := &process{pid: starter.Process.Pid, container: container, output: tail.Buffer{MaxBytes: tailBytes}}
+	p.refusals = contain.Refusals(container)
 	// The starter waits for its spec, so it starts nothing that is not contained, limited and tethered.
 	if p.limiter, err = contain.Limit(container, p.pid, s.Limits); err == nil {
 		err = applyFilter(s.portFilter, p.pid)

@@ -20,6 +20,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/image"
 	"github.com/fleetwave/fleetwave/internal/host/health"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 )
 
 // A program is one start of one release.
@@ -52,7 +53,11 @@ type program struct {
 	status       *api.Program
 	failures     uint32 // how many checks in a row have failed
 	passedAt     time.Duration
+	checkTook    time.Duration // how long the last check that did not fail took
 	healthySince time.Duration
+	skipped      bool // since the last pass a check could not be made
+	// The inherited socket has been shut down since the program last showed that it accepts, and another program may have done that.
+	mayHaveStoppedAccepting, lostSocketToAnother bool
 }
 
 func newProgram(order *api.StartProgram, now time.Duration) *program {
@@ -98,11 +103,12 @@ func (s *supervisor) run(p *program) {
 
 	switch {
 	case p.wanted.Err() != nil:
-		p.drain(notReady == nil)
+		s.drain(p, notReady == nil)
 	case p.process.exited.Err() != nil:
 		s.fail(p, api.Program_FAULT_CRASHED, p.exitError())
 	default:
 		s.fail(p, api.Program_FAULT_NEVER_READY, notReady)
+		s.drain(p, false)
 	}
 }
 
@@ -144,6 +150,7 @@ func (s *supervisor) launch(p *program) (err error) {
 			env["GODEBUG"] = strings.TrimSuffix("multipathtcp=0,"+env["GODEBUG"], ",")
 		}
 	case p.inherits():
+		s.mendSocket(p)
 		if p.notifier, err = health.NewNotifier(); err != nil {
 			return fmt.Errorf("was not started: %w", err)
 		}
@@ -203,8 +210,9 @@ func (s *supervisor) fail(p *program, fault api.Program_Fault, cause error) {
 		fault, cause = api.Program_FAULT_HOST, hostCause
 	}
 	s.logf(p, "%v", cause)
+	s.mendSocket(p)
 	s.update(func() {
-		s.recordFault(p, fault, cause.Error())
+		s.recordFailure(p, fault, cause.Error())
 		p.status.Ran = !errors.As(cause, new(hostError))
 		p.status.Healthy = false
 	})
@@ -237,9 +245,26 @@ func (p *program) hostCause(cause error) error {
 		unix.Statfs(p.template.Dir, &disk) == nil && disk.Bavail == 0 {
 		return fmt.Errorf("the disk is full, and it %w", cause)
 	}
+	if shortage := p.shortageSince(p.process.refusals); shortage != nil {
+		return hostError{fmt.Errorf("%w, and it %w", shortage, cause)}
+	}
 	load, _ := os.ReadFile("/proc/loadavg")
 	if limit, _ := os.ReadFile("/proc/sys/kernel/pid_max"); outOfThreads(string(load), string(limit)) {
-		return fmt.Errorf("the host is out of threads (kernel.pid_max), and it %w", cause)
+		err := fmt.Errorf("the host is out of threads (kernel.pid_max), and it %w", cause)
+		if len(p.process.container.Processes()) == 0 {
+			return hostError{err} // None of those threads is the program's.
+		}
+		return err
+	}
+	return nil
+}
+
+// shortageSince returns an error if the host has refused a thread since it had the given count of refusals, and the program is not why.
+func (p *program) shortageSince(refusals int) error {
+	if contain.Refusals(p.process.container) > refusals && !p.process.limiter.OutOfProcesses() {
+		if limit := contain.CrowdedOut(p.process.container); limit != "" {
+			return fmt.Errorf("the host is out of threads (%s)", limit)
+		}
 	}
 	return nil
 }
@@ -259,6 +284,7 @@ func outOfThreads(loadavg, pidMax string) bool {
 func (s *supervisor) end(p *program) {
 	if p.process != nil {
 		p.process.kill()
+		s.mendSocket(p)
 		s.logf(p, "stopped")
 	}
 	p.template.removeSecretFiles()

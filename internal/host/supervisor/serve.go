@@ -75,6 +75,7 @@ func serve(dir string) error {
 	s := newSupervisor(dir)
 	s.containers = openRuntime(dir)
 	removeLeftSecretFiles(dir)
+	go s.stayAwake()
 	go s.acceptAgents(listener.(*net.UnixListener))
 
 	orphanCheck := time.NewTicker(orphanCheckEvery)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"os"
 	"strconv"
 	"sync"
@@ -22,6 +23,9 @@ const (
 )
 
 var loopback = [4]byte{127, 0, 0, 1}
+
+// nowhere is an address from which no connection comes.
+var nowhere = netip.AddrPortFrom(netip.AddrFrom4(loopback), 0)
 
 // A tcpSocket is the kernel's description of one socket.
 type tcpSocket struct {
@@ -64,7 +68,7 @@ func listSockets(port int, states uint32) ([]tcpSocket, error) {
 
 func socketsOf(family uint8, port int, states uint32) (sockets []tcpSocket, err error) {
 	request := nl.NewNetlinkRequest(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP)
-	request.RawData = socketQuery(family, states, port, 0)
+	request.RawData = socketQuery(family, states, port, nowhere)
 	answers, err := request.Execute(unix.NETLINK_SOCK_DIAG, unix.SOCK_DIAG_BY_FAMILY)
 	for _, answer := range answers {
 		// The kernel does not select by port among the sockets that are only bound.
@@ -81,9 +85,9 @@ var finder struct {
 	fd int
 }
 
-// findSocket returns the socket to which the kernel would give a packet for a port of 127.0.0.1, from another port there. If that
-// other port has no connection to it, this is the listening socket.
-func findSocket(port, from int) (_ tcpSocket, err error) {
+// findSocket returns the socket to which the kernel would give a packet for a port of 127.0.0.1, from another loopback address. If that
+// has no connection to it, this is the listening socket.
+func findSocket(port int, from netip.AddrPort) (_ tcpSocket, err error) {
 	request := nl.NewNetlinkRequest(unix.SOCK_DIAG_BY_FAMILY, 0)
 	request.RawData = socketQuery(unix.AF_INET, anyState, port, from)
 	finder.Lock()
@@ -109,14 +113,15 @@ func findSocket(port, from int) (_ tcpSocket, err error) {
 }
 
 // socketQuery returns a struct inet_diag_req_v2. A request for a list looks only at its family, states and ports.
-func socketQuery(family uint8, states uint32, port, from int) []byte {
+func socketQuery(family uint8, states uint32, port int, from netip.AddrPort) []byte {
 	const loopbackDevice, anyCookie = 1, math.MaxUint64
-	var address [16]byte
-	copy(address[:], loopback[:])
+	var local, remote [16]byte
+	copy(local[:], loopback[:])
+	copy(remote[:], from.Addr().Unmap().AsSlice())
 	query := binary.NativeEndian.AppendUint32([]byte{family, unix.IPPROTO_TCP, 0, 0}, states)
 	query = binary.BigEndian.AppendUint16(query, uint16(port))
-	query = binary.BigEndian.AppendUint16(query, uint16(from))
-	query = append(append(query, address[:]...), address[:]...)
+	query = binary.BigEndian.AppendUint16(query, from.Port())
+	query = append(append(query, local[:]...), remote[:]...)
 	query = binary.NativeEndian.AppendUint32(query, loopbackDevice)
 	return binary.NativeEndian.AppendUint64(query, anyCookie)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -55,6 +57,8 @@ type supervisor struct {
 	serving  *program                // the program whose backend the router has, or nil
 	fronts   map[string]*proxy.Front // by address
 	meters   meters
+	awakeAt  time.Duration // when this process was last seen to be running
+	thawedAt time.Duration // when the last freeze ended
 	exiting  bool
 	// leaving is set if the supervisor exits with nothing left to run, and not because the host is being drained.
 	leaving bool
@@ -99,6 +103,10 @@ func (s *supervisor) start(order *api.StartProgram) {
 			s.programs[i].endGrace()
 		}
 	}
+	order.Listen = plainAddress(order.Listen)
+	for name, address := range order.PortListens {
+		order.PortListens[name] = plainAddress(address)
+	}
 	p := newProgram(order, s.now())
 	p.meter = s.meters.of(order.GetRelease())
 	s.programs = append(s.programs, p)
@@ -138,14 +146,39 @@ func (s *supervisor) openFronts(p *program) (err error) {
 }
 
 func (s *supervisor) openFront(address string, named bool) (*proxy.Front, error) {
-	if s.fronts[address] == nil {
-		front, err := proxy.Listen(address, s.router.For(address, named))
-		if err != nil {
-			return nil, err
-		}
-		s.fronts[address] = front
+	if s.fronts[address] != nil {
+		return s.fronts[address], nil
 	}
-	return s.fronts[address], nil
+	front, err := proxy.Listen(address, s.router.For(address, named), slices.Collect(maps.Values(s.fronts))...)
+	if err != nil {
+		return nil, err
+	}
+	if old := s.serving; old != nil && old.front != nil && old.front.Overlaps(front) && !old.inherits() {
+		front.SetKind(old.run.GetFront()) // Some of the serving program's clients come this way from now on.
+	}
+	s.fronts[address] = front
+	return front, nil
+}
+
+// closeOverlappingFronts closes the addresses of earlier settings that would get some of the program's clients.
+func (s *supervisor) closeOverlappingFronts(p *program) {
+	for address, front := range s.fronts {
+		for _, own := range s.fronts {
+			if p.uses(own) && !p.uses(front) && own.Overlaps(front) {
+				front.Withdraw()
+				delete(s.fronts, address)
+				break
+			}
+		}
+	}
+}
+
+// plainAddress gives the ways of writing "every address of this host" one spelling.
+func plainAddress(address string) string {
+	if host, port, err := net.SplitHostPort(address); err == nil && net.ParseIP(host).IsUnspecified() {
+		return ":" + port
+	}
+	return address
 }
 
 // closeFrontsOnFixedPorts gives up the addresses of earlier settings that the program is going to listen on itself.
@@ -192,6 +225,7 @@ func (s *supervisor) switchTo(p *program, permitEnds time.Duration) {
 	if old != nil {
 		s.stop(old)
 	}
+	s.closeOverlappingFronts(p)
 	s.closeUnusedFronts()
 }
 
@@ -241,6 +275,15 @@ func (s *supervisor) recordFault(p *program, fault api.Program_Fault, why string
 	}
 }
 
+// recordFailure is recordFault for a program that has run, and that is excused if another may have taken its socket away.
+func (s *supervisor) recordFailure(p *program, fault api.Program_Fault, why string) {
+	if p.lostSocketToAnother && p.status.Fault == api.Program_FAULT_UNSPECIFIED {
+		fault, why = api.Program_FAULT_HOST, "had its socket shut down while another program shared it, and "+why
+		p.status.Ran = true
+	}
+	s.recordFault(p, fault, why)
+}
+
 // shutDown drains every program, and then the supervisor exits. New clients are refused at once, so that they try another host.
 func (s *supervisor) shutDown() {
 	s.exiting = true
@@ -281,10 +324,11 @@ func (s *supervisor) notifyAgent() {
 
 func (s *supervisor) state() *api.SupervisorState {
 	now := s.now()
+	s.noteAwake(now)
 	state := &api.SupervisorState{Version: protocolVersion, FleetwaveVersion: Version, AtNs: int64(now), Traffic: s.meters.read(now)}
 	for _, p := range s.programs {
 		status := proto.CloneOf(p.status)
-		if p == s.serving && status.Healthy && p.failures == 0 && !p.checkIsStale(now) {
+		if p == s.serving && s.isPassing(p, now) {
 			status.HealthySinceNs = int64(p.healthySince)
 		}
 		state.Programs = append(state.Programs, status)

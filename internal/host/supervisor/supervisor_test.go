@@ -161,15 +161,6 @@ func TestTheStopSignalIsTheServices(t *testing.T) {
 	}
 }
 
-func TestAProgramThatIsStillStartingIsKilledAtOnce(t *testing.T) {
-	r := newRig(t, api.Run_FRONT_HTTP)
-	r.run.DrainMs = time.Hour.Milliseconds()
-	id := r.start([]string{"sh", "-c", "trap '' TERM; echo stubborn; sleep 300"})
-	supervisortest.Eventually(t, "it runs", func() bool { return strings.Contains(r.log(), "stubborn") })
-	r.stop(id)
-	r.await(id, forgotten)
-}
-
 func TestProgramsDieWithTheirSupervisorAndTheNextIsStartedOnDemand(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_INHERIT)
 	p := r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM, supervisortest.HasChild))

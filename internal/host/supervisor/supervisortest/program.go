@@ -23,6 +23,10 @@ const (
 	NeverReady     = "never-ready"
 	IgnoresSIGTERM = "ignores-sigterm"
 	DiesOnSIGTERM  = "dies-on-sigterm"
+	// ShutsItsSocket calls shutdown on its inherited socket when it is signalled.
+	ShutsItsSocket = "shuts-its-socket"
+	// OutlivesItsListener stays alive after accept has failed.
+	OutlivesItsListener = "outlives-its-listener"
 	// HasChild starts a process that outlives it if it can. /child gives its id.
 	HasChild = "has-child"
 	// WaitsForFile does not listen until its folder has a file named "go".
@@ -100,9 +104,15 @@ func serve(name string, has func(string) bool) error {
 	go func() {
 		<-stop
 		leaving.Store(true)
+		if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil && has(ShutsItsSocket) {
+			raw.Control(func(fd uintptr) { syscall.Shutdown(int(fd), syscall.SHUT_RDWR) })
+		}
 		listener.Close()
 	}()
 	_ = server.Serve(listener)
+	for has(OutlivesItsListener) && !leaving.Load() {
+		time.Sleep(5 * time.Millisecond)
+	}
 	open.Wait()
 	return nil
 }

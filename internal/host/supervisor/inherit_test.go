@@ -1,0 +1,74 @@
+package supervisor
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+)
+
+func TestAProgramProvesNothingWhileItsPredecessorMayAnswerForIt(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	r.run.DrainMs = 3 * supervisortest.Patience.Milliseconds()
+	old := r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
+	id := r.serve(supervisortest.Command("v2")).Id
+	before := r.fresh(id)
+	if !before.Unchecked || before.HealthySinceNs != 0 {
+		t.Fatalf("with no check made the program is {%v}", before)
+	}
+	killedAt := r.state.Load().AtNs
+	_ = syscall.Kill(int(old.Pid), syscall.SIGKILL)
+	supervisortest.Eventually(t, "its healthy time starts with its first check", func() bool {
+		p := r.program(id)
+		return !p.Unchecked && p.HealthySinceNs > killedAt
+	})
+}
+
+func TestAProgramIsCheckedOnceItsPredecessorHasClosedTheSocket(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	r.run.DrainMs = 3 * supervisortest.Patience.Milliseconds()
+	old := r.serve(supervisortest.Command("v1"))
+	r.ask(mustDial(r), "/") // The old program lives as long as this client stays.
+	id := r.serve(supervisortest.Command("v2")).Id
+	supervisortest.Eventually(t, "it passes a check", func() bool { return r.program(id).HealthySinceNs != 0 })
+	if !supervisortest.Alive(int(old.Pid)) {
+		t.Error("it was checked only after the old program had gone")
+	}
+}
+
+func TestASecondProgramOfAReleaseThatServesWellIsChecked(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	r.serve(supervisortest.Command("v1"))
+	if spare := r.await(r.start(supervisortest.Command("v1")), api.Program_PHASE_READY); spare.Unchecked {
+		t.Errorf("the second program is {%v}", spare)
+	}
+}
+
+func TestTheSocketOutlivesAProgramThatShutsItDown(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	old := r.serve(supervisortest.Command("v1", supervisortest.ShutsItsSocket))
+	r.stop(old.Id)
+	r.await(old.Id, forgotten)
+	mustDial(r).Close()
+	r.serve(supervisortest.Command("v2"))
+	r.expect("/", "v2")
+}
+
+// The program's accept may or may not fail, since the socket is mended within moments.
+func TestAProgramIsNeitherHealthyNorBlamedIfAnotherHasStoppedItFromAccepting(t *testing.T) {
+	for _, habit := range []string{"exits", supervisortest.OutlivesItsListener} {
+		t.Run(habit, func(t *testing.T) {
+			r := newRig(t, api.Run_FRONT_INHERIT)
+			r.run.Health.HttpPath, r.run.Health.Failures = "", 1
+			old := r.serve(supervisortest.Command("v1", supervisortest.ShutsItsSocket))
+			id := r.serve(supervisortest.Command("v2", habit)).Id
+			r.await(old.Id, forgotten)
+			answer := make(chan string, 1)
+			go func() { answer <- supervisortest.Get(r.address, "/") }()
+			supervisortest.Eventually(t, "it answers, or the host takes the blame", func() bool {
+				return len(answer) > 0 && <-answer == "v2" || r.program(id).Fault == api.Program_FAULT_HOST
+			})
+		})
+	}
+}

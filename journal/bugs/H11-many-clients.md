@@ -1,0 +1,21 @@
+# H11. Enough idle clients made a sound program unhealthy
+
+## How it showed
+
+Behind the `tcp` front, as many idle clients as the host had ephemeral ports made every check fail with "cannot assign requested address". The build was barred.
+
+## Cause
+
+Clients and checks all went from 127.0.0.1 to one port of 127.0.0.1, and a check that could not connect counted as failed.
+
+## Fix
+
+When those ports have run out, the supervisor connects from 127.0.0.2 and so on. A check for which it lacks a port or a descriptor is neither a pass nor a failure.
+
+## Cost
+
+By reasoning: beyond that number each new connection first tries the addresses that are full. A program that trusts only 127.0.0.1 as a proxy should trust 127.0.0.0/8.
+
+## Tests
+
+`TestAProgramCanHaveMoreClientsThanThereAreEphemeralPorts`, `TestACheckThatLacksAFileDescriptorIsNeitherAPassNorAFailure`.

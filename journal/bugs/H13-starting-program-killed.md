@@ -1,0 +1,27 @@
+# H13. A program that was stopped before it was ready got SIGKILL, with no stop signal
+
+## How it showed
+
+A stop-first store took writes on its fixed port while its check was not yet passing. Its rollout was aborted, and an acknowledged write was lost.
+
+## Cause
+
+The drain was skipped for a program that had never been ready, and so was the signal. The same held when `start_timeout` ran out.
+
+## Fix
+
+Every program that has begun to run is signalled and drained. Behind a proxy it gets no traffic meanwhile.
+
+With `inherit` the program has the socket itself, and only a kill can keep it from accepting. If it has closed the socket, it gets the whole drain. If it still
+has it after half a second, it is killed as before, unless it has `run.data` or is stop-first. Such a program gets its drain until it says `READY=1` or is seen with
+a new client. It can therefore answer clients for a moment, if it goes on starting in spite of its signal. That was judged better than losing its data.
+
+## Cost
+
+By reasoning: a stop-first rollback from a program that hangs and ignores its signal takes up to `drain` longer.
+
+## Tests
+
+`TestAProgramThatIsStillStartingIsKilledAtOnce` asserted the bug. It is replaced by `TestAProgramThatIsStillStartingGetsItsSignalAndItsDrain`,
+`TestAProgramThatIsNotReadyInTimeGetsItsSignalAndItsDrain`, `TestAProgramThatGetsReadyAfterItWasStoppedTakesNoTraffic` and
+`TestAStatefulProgramThatInheritsIsKilledIfItGetsReadyAfterItWasStopped`.

@@ -1,0 +1,26 @@
+# H18, F7. Hosts that were short of process ids got a sound build barred
+
+## How it showed
+
+For three seconds two hosts could start no process, so their health commands failed (H18). Two hosts had 25 ids to spare under `pids.max`, and a build needed 40 (F7).
+
+## Cause
+
+A check could only pass or fail. For a start, only `kernel.pid_max` was looked at, and that excuse was accepted only twice.
+
+## Fix
+
+A check that the supervisor could not start, or for which it lacked a descriptor or a port, is *not made*: the program's healthy time starts again, and the host says why. A
+program that could never be checked is the host's fault.
+
+The supervisor also reads the count of refused forks in the cgroups around it. If that rose during a failed check or a failed program's life, and others have left the program
+less than half of the limit, or fewer than 100 threads, then the check was not made, or the failure is the host's however often it happens. A build that uses up the limit by itself is still blamed.
+
+## Cost
+
+A few small files are read at each check. A bad build on such a host is not blamed there, so its rollout may end as stalled. A shortage of memory, or `ulimit -u`, that strikes the
+program itself is not recognised.
+
+## Tests
+
+`TestAHealthCommandThatCannotBeStartedIsNeitherAPassNorAFailure`, `TestAProgramThatCouldNeverBeCheckedIsTheHostsFault`, `TestAProgramThatOthersHaveLeftTooFewProcessesIsNotBlamed`.
