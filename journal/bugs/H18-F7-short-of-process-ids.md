@@ -15,6 +15,7 @@ program that could never be checked is the host's fault.
 
 The supervisor also reads the count of refused forks in the cgroups around it. If that rose during a failed check or a failed program's life, and others have left the program
 less than half of the limit, or fewer than 100 threads, then the check was not made, or the failure is the host's however often it happens. A build that uses up the limit by itself is still blamed.
+The first version counted the threads of the same release's earlier program as others', which excused every restart of a leaking candidate.
 
 ## Cost
 
@@ -23,4 +24,5 @@ program itself is not recognised.
 
 ## Tests
 
-`TestAHealthCommandThatCannotBeStartedIsNeitherAPassNorAFailure`, `TestAProgramThatCouldNeverBeCheckedIsTheHostsFault`, `TestAProgramThatOthersHaveLeftTooFewProcessesIsNotBlamed`.
+`TestAHealthCommandThatCannotBeStartedIsNeitherAPassNorAFailure`, `TestAProgramThatCouldNeverBeCheckedIsTheHostsFault`, `TestAProgramThatOthersHaveLeftTooFewProcessesIsNotBlamed`,
+`TestAReleaseThatCrowdsItselfOutIsBlamed`.

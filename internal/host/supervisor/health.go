@@ -211,7 +211,7 @@ func (s *supervisor) check(ctx context.Context, p *program) (skipped error) {
 		failure := cmp.Or(context.Cause(ctx), errors.New(p.template.secrets.Hide(err.Error())))
 		if errors.As(err, new(hostError)) || slices.ContainsFunc(hostLacks, func(lack error) bool { return errors.Is(err, lack) }) {
 			skipped = notMade{failure}
-		} else if shortage := p.shortageSince(refusals); shortage != nil {
+		} else if shortage := s.shortageSince(p, refusals); shortage != nil {
 			skipped = notMade{fmt.Errorf("%w: %w", shortage, failure)}
 		} else {
 			return failure

@@ -3,7 +3,6 @@ package supervisor
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -86,8 +85,8 @@ func TestAMissingRuncIsSaidPlainly(t *testing.T) {
 	}
 }
 
-// crowd puts the rig's supervisor under a limit on processes, of which others have taken the given number, and leaves 40 to spare.
-func (r *rig) crowd(others int) {
+// crowd puts the rig's supervisor under a limit on processes, with the given number to spare.
+func (r *rig) crowd(spare int) {
 	memberships, _ := os.ReadFile("/proc/self/cgroup")
 	_, own, _ := strings.Cut(string(memberships), ":pids:")
 	own, _, _ = strings.Cut(own, "\n")
@@ -111,25 +110,26 @@ func (r *rig) crowd(others int) {
 	r.awaitFault(r.start([]string{"true"}), api.Program_FAULT_HOST, "")
 	r.run.User = ""
 	set(cgroup, "cgroup.procs", r.supervisorPID())
-	for range others {
-		other := exec.Command("sleep", "300")
-		if err := other.Start(); err != nil {
-			r.Fatal(err)
-		}
-		r.Cleanup(func() { _, _ = other.Process.Kill(), other.Wait() })
-		set(cgroup, "cgroup.procs", other.Process.Pid)
-	}
 	current, _ := os.ReadFile(cgroup + "/pids.current")
-	set(cgroup, "pids.max", number(r, strings.TrimSpace(string(current)))+40)
+	set(cgroup, "pids.max", number(r, strings.TrimSpace(string(current)))+spare)
 }
 
 func TestAProgramThatOthersHaveLeftTooFewProcessesIsNotBlamed(t *testing.T) {
 	r := newLimitedRig(t, nil)
-	r.crowd(10)
+	r.crowd(40)
 	r.awaitFault(r.start([]string{"false"}), api.Program_FAULT_CRASHED, "status 1")
 	// The program ends the processes that it got, so that the supervisor is not short of threads itself.
 	greedy := []string{"sh", "-c", "trap 'kill 0' EXIT; for i in $(seq 50); do sleep 600 & done"}
 	if p := r.awaitFault(r.start(greedy), api.Program_FAULT_HOST, "out of threads"); p.Ran {
 		t.Error("it may be taken to have caused the shortage")
 	}
+}
+
+func TestAReleaseThatCrowdsItselfOutIsBlamed(t *testing.T) {
+	r := newLimitedRig(t, nil)
+	r.crowd(300)
+	leaky := []string{"sh", "-c", "trap 'kill 0' EXIT; for i in $(seq 200); do sleep 600 & done; echo leaked; wait"}
+	r.serve(leaky)
+	supervisortest.Eventually(t, "it has its processes", func() bool { return strings.Contains(r.log(), "leaked") })
+	r.awaitFault(r.start(leaky), api.Program_FAULT_CRASHED, "fork")
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/image"
@@ -206,7 +207,7 @@ func expand(text string, variables map[string]string) string {
 // fail takes a program out of service, blaming the host if that is where the cause lies.
 func (s *supervisor) fail(p *program, fault api.Program_Fault, cause error) {
 	cause = p.explainWithLimits(cause)
-	if hostCause := p.hostCause(cause); hostCause != nil {
+	if hostCause := s.hostCause(p, cause); hostCause != nil {
 		fault, cause = api.Program_FAULT_HOST, hostCause
 	}
 	s.logf(p, "%v", cause)
@@ -228,7 +229,7 @@ func (p *program) exitError() error {
 }
 
 // hostCause returns what is wrong with the host, if that may explain the program's failure.
-func (p *program) hostCause(cause error) error {
+func (s *supervisor) hostCause(p *program, cause error) error {
 	if cause == errDaemon {
 		return nil
 	}
@@ -245,28 +246,40 @@ func (p *program) hostCause(cause error) error {
 		unix.Statfs(p.template.Dir, &disk) == nil && disk.Bavail == 0 {
 		return fmt.Errorf("the disk is full, and it %w", cause)
 	}
-	if shortage := p.shortageSince(p.process.refusals); shortage != nil {
+	if shortage := s.shortageSince(p, p.process.refusals); shortage != nil {
 		return hostError{fmt.Errorf("%w, and it %w", shortage, cause)}
 	}
 	load, _ := os.ReadFile("/proc/loadavg")
 	if limit, _ := os.ReadFile("/proc/sys/kernel/pid_max"); outOfThreads(string(load), string(limit)) {
 		err := fmt.Errorf("the host is out of threads (kernel.pid_max), and it %w", cause)
-		if len(p.process.container.Processes()) == 0 {
-			return hostError{err} // None of those threads is the program's.
+		if !slices.ContainsFunc(s.containersOfRelease(p), func(c contain.Container) bool { return len(c.Processes()) > 0 }) {
+			return hostError{err} // None of those threads is the release's.
 		}
 		return err
 	}
 	return nil
 }
 
-// shortageSince returns an error if the host has refused a thread since it had the given count of refusals, and the program is not why.
-func (p *program) shortageSince(refusals int) error {
+// shortageSince returns an error if the host has refused a thread since it had the given count of refusals, and the release is not why.
+func (s *supervisor) shortageSince(p *program, refusals int) error {
 	if contain.Refusals(p.process.container) > refusals && !p.process.limiter.OutOfProcesses() {
-		if limit := contain.CrowdedOut(p.process.container); limit != "" {
+		if limit := contain.CrowdedOut(s.containersOfRelease(p)); limit != "" {
 			return fmt.Errorf("the host is out of threads (%s)", limit)
 		}
 	}
 	return nil
+}
+
+// containersOfRelease returns the containers of the program, and of the others of its release.
+func (s *supervisor) containersOfRelease(p *program) (containers []contain.Container) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, q := range s.programs {
+		if q.status.Pid != 0 && proto.Equal(q.order.GetRelease(), p.order.GetRelease()) {
+			containers = append(containers, q.process.container)
+		}
+	}
+	return containers
 }
 
 // outOfThreads reports whether the machine has used nine tenths of its process ids. If there are more threads than the

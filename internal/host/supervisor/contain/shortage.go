@@ -55,12 +55,14 @@ func Refusals(c Container) (count int) {
 // leastRoom is how many threads any program may expect to get.
 const leastRoom = 100
 
-// CrowdedOut returns the file of a limit on processes, of which others have left the container less than half, or less than leastRoom.
+// CrowdedOut returns the file of a limit on processes, of which others have left the containers less than half, or less than leastRoom.
 // Otherwise it returns "".
-func CrowdedOut(c Container) string {
+func CrowdedOut(containers []Container) string {
 	own := 0
-	for _, pid := range c.Processes() {
-		own += len(numbersIn(fmt.Sprintf("/proc/%d/task", pid)))
+	for _, c := range containers {
+		for _, pid := range c.Processes() {
+			own += len(numbersIn(fmt.Sprintf("/proc/%d/task", pid)))
+		}
 	}
 	for _, enclosing := range enclosingCgroups() {
 		limit := enclosing.number("pids.max")
