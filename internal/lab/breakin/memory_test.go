@@ -8,14 +8,17 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -27,9 +30,7 @@ const maxGrowthBytes = 200 << 20
 // residentBytes returns the largest resident memory of any controller.
 func (f *target) residentBytes() (largest float64) {
 	for _, n := range f.Of(controller) {
-		statm := must(os.ReadFile(fmt.Sprintf("/proc/%d/statm", f.ProcessID(n.Name))))(f.t)
-		pages := must(strconv.Atoi(strings.Fields(string(statm))[1]))(f.t)
-		largest = max(largest, float64(pages*os.Getpagesize()))
+		largest = max(largest, f.residentBytesOf(n))
 	}
 	return largest
 }
@@ -157,4 +158,52 @@ func TestAStolenRelayCannotFillTheLeadersMemory(t *testing.T) {
 	}
 	f.wantLittleGrowthSince(before)
 	f.ship("v1")
+}
+
+func (f *target) residentBytesOf(n *api.Node) float64 {
+	statm := must(os.ReadFile(fmt.Sprintf("/proc/%d/statm", f.ProcessID(n.Name))))(f.t)
+	return float64(must(strconv.Atoi(strings.Fields(string(statm))[1]))(f.t) * os.Getpagesize())
+}
+
+func TestAViewerWhoSignsInManyTimesHasOneQuota(t *testing.T) {
+	devtest.Long(t)
+	f := newTarget(t)
+	people := f.newProvider(&api.Provider{Name: "people", ClientId: "fleetwave"})
+	f.setAccess([]*api.Provider{people.Provider}, &api.RoleGrant{Users: []string{"olga@example.com"}, Role: view})
+	leader, before := f.leader(), f.residentBytes()
+	for range 20 {
+		id := must(people.signIn(olga))(t)
+		for range 8 {
+			f.stallCalls(leader, id.Certificate(), apiconnect.MembershipEnrolProcedure, membersPadding)
+		}
+	}
+	f.wantLittleGrowthSince(before)
+}
+
+func TestAnswersThatNobodyReadsTakeLittleOfAHostsMemory(t *testing.T) {
+	f, build := newTarget(t), t.TempDir()
+	must(0, os.WriteFile(build+"/run", []byte("#!/bin/sh\nhead -c 2000000 /dev/urandom | base64\nexec sleep 600\n"), 0o755))(t)
+	f.Do(t, "ship", build, "--service", service)
+	victim, viewer := f.Of(host)[0], f.steal(view)
+	before := f.residentBytesOf(victim)
+
+	conn := must(tls.Dial("tcp", victim.Address, &tls.Config{
+		InsecureSkipVerify: true, NextProtos: []string{"h2"}, Certificates: []tls.Certificate{*viewer.Certificate()},
+	}))(t)
+	defer conn.Close()
+	io.WriteString(conn, http2.ClientPreface)
+	framer := http2.NewFramer(conn, conn)
+	framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+	request := must(proto.Marshal(&api.ProgramLogRequest{Service: service, MaxBytes: 2 << 20}))(t)
+	for call := range uint32(250) {
+		beginCall(framer, 2*call+1, apiconnect.HostGetProgramLogProcedure, 0)
+		framer.WriteData(2*call+1, true, request)
+	}
+	// The headers of the answers come until the agent stops making more.
+	for err := error(nil); err == nil; _, err = framer.ReadFrame() {
+		conn.SetReadDeadline(time.Now().Add(3 * time.Second))
+	}
+	if growth := f.residentBytesOf(victim) - before; growth > maxGrowthBytes {
+		t.Errorf("the agent has grown by %.0f MB", growth/1e6)
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -164,10 +163,9 @@ func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if member != nil {
-		end, ok := g.usage.beginCall(member)
-		if !ok {
-			refuse(w, r, connect.CodeUnavailable,
-				fmt.Errorf("%s already has %d calls open here", member.Name, quotaOf(member).calls))
+		end, err := g.usage.beginCall(ctx, member, r.URL.Path)
+		if err != nil {
+			refuse(w, r, connect.CodeUnavailable, err)
 			return
 		}
 		defer end()

@@ -1,18 +1,32 @@
 package wire
 
 import (
+	"context"
+	"fmt"
 	"log/slog"
+	"path"
 	"slices"
+	"strings"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
 )
 
 // A quota bounds what one caller can make a server hold in memory.
 type quota struct {
-	// connections and calls are how many one key may have open at once. All anonymous callers share one allowance of
-	// connections.
+	// connections and calls are how many one name may have open at once, since whoever signs in can get any number of keys. All
+	// anonymous callers share one allowance of connections.
 	connections, calls int
+	// spareCalls are further calls, which only a key that has not taken all the others can have. The shared dashboard gives a
+	// person's orders a key apart from the reads that it makes for everybody.
+	spareCalls int
+	// reads is how many of a name's reads are answered at once. The others wait, so answers that nobody takes cannot fill the
+	// memory, and hold up no order. Zero means no limit.
+	reads int
 	// callsPerConnection is the number of concurrent HTTP/2 streams.
 	callsPerConnection int
 	// requestBytes bounds the body of a request as it is sent. Zero leaves that to the handler.
@@ -33,10 +47,10 @@ var (
 	// A browser needs a stream for each tab, and sends the cookies of its company's whole domain. Public has the other bounds.
 	publicQuota = &quota{callsPerConnection: 100, headerBytes: 16 << 10, receiveBufferBytes: 64 << 10, errorLevel: slog.LevelDebug}
 	// Hosts, relays and stores keep a few streams open, and seldom make a call.
-	nodeQuota = &quota{connections: 64, calls: 64, callsPerConnection: 16,
+	nodeQuota = &quota{connections: 64, calls: 64, reads: 4, callsPerConnection: 16,
 		requestBytes: smallRequestBytes, headerBytes: 8 << 10, receiveBufferBytes: 64 << 10, errorLevel: slog.LevelWarn}
 	// One viewer's or deployer's key may stand behind a shared dashboard, or behind every job of a CI system.
-	operatorQuota = &quota{connections: 1024, calls: 2048, callsPerConnection: 250,
+	operatorQuota = &quota{connections: 1024, calls: 2048, spareCalls: 256, reads: 16, callsPerConnection: 250,
 		requestBytes: smallRequestBytes, headerBytes: 8 << 10, receiveBufferBytes: 64 << 10, errorLevel: slog.LevelWarn}
 	// Controllers, builders and admins are trusted. A controller also passes on the calls of everybody else.
 	trustedQuota = &quota{connections: 1 << 16, calls: 1 << 20, callsPerConnection: 250,
@@ -58,52 +72,103 @@ func quotaOf(peer *api.Node) *quota {
 	return anonymousQuota
 }
 
-// usage is what each member of the fleet has open at one server, by public key.
+// usage is what each member of the fleet has open at one server.
 type usage struct {
-	mu          sync.Mutex
-	connections map[string][]*socket // oldest first
-	calls       map[string]int
+	mu       sync.Mutex
+	accounts map[accountKey]*account
+	// complaints keeps the members that are over their quota from filling the log.
+	complaints rate.Sometimes
 }
 
-func newUsage() *usage { return &usage{connections: map[string][]*socket{}, calls: map[string]int{}} }
+// An accountKey has the quota too, because a person can hold sessions with different roles.
+type accountKey struct {
+	name  string
+	quota *quota
+}
+
+// An account is what one name has open.
+type account struct {
+	connections []*socket // oldest first
+	calls       int
+	callsByKey  map[string]int
+	// reading has an element for each read that is being answered.
+	reading chan struct{}
+}
+
+func newUsage() *usage {
+	return &usage{accounts: map[accountKey]*account{}, complaints: rate.Sometimes{Interval: time.Second}}
+}
+
+// change calls do with a member's account, under the lock. An account exists only while it has something open.
+func (u *usage) change(member *api.Node, do func(*account)) {
+	key := accountKey{member.Name, quotaOf(member)}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	a := u.accounts[key]
+	if a == nil {
+		a = &account{callsByKey: map[string]int{}, reading: make(chan struct{}, key.quota.reads)}
+		u.accounts[key] = a
+	}
+	if do(a); len(a.connections) == 0 && a.calls == 0 {
+		delete(u.accounts, key)
+	}
+}
 
 // addConnection counts a socket until it is closed. A member that is over its quota loses its oldest connection, so
 // that dead connections left by a crash never keep it out.
 func (u *usage) addConnection(sock *socket) {
-	key := string(sock.peer.PublicKey)
-	u.mu.Lock()
-	open := append(u.connections[key], sock)
-	u.connections[key] = open
-	surplus := slices.Clone(open[:max(0, len(open)-quotaOf(sock.peer).connections)])
-	u.mu.Unlock()
-
+	var surplus []*socket
+	u.change(sock.peer, func(a *account) {
+		a.connections = append(a.connections, sock)
+		surplus = slices.Clone(a.connections[:max(0, len(a.connections)-quotaOf(sock.peer).connections)])
+	})
 	sock.onClose(func() {
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		u.connections[key] = slices.DeleteFunc(u.connections[key], func(s *socket) bool { return s == sock })
-		if len(u.connections[key]) == 0 {
-			delete(u.connections, key)
-		}
+		u.change(sock.peer, func(a *account) {
+			a.connections = slices.DeleteFunc(a.connections, func(s *socket) bool { return s == sock })
+		})
 	})
 	for _, oldest := range surplus {
 		oldest.Close()
 	}
 }
 
-// beginCall counts a call until end is called. It returns false if the member is at its quota.
-func (u *usage) beginCall(member *api.Node) (end func(), ok bool) {
-	key := string(member.PublicKey)
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.calls[key] >= quotaOf(member).calls {
-		return nil, false
-	}
-	u.calls[key]++
-	return func() {
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		if u.calls[key]--; u.calls[key] == 0 {
-			delete(u.calls, key)
+// beginCall counts a call until end is called. It fails if the member is at its quota, and a read first waits for its turn.
+func (u *usage) beginCall(ctx context.Context, member *api.Node, procedure string) (end func(), err error) {
+	q, key := quotaOf(member), string(member.PublicKey)
+	var reading chan struct{}
+	u.change(member, func(a *account) {
+		if a.callsByKey[key] < q.calls && a.calls < q.calls+q.spareCalls {
+			a.calls, a.callsByKey[key], reading = a.calls+1, a.callsByKey[key]+1, a.reading
 		}
-	}, true
+	})
+	if reading == nil {
+		u.complaints.Do(func() { slog.Warn("a caller is over its quota of calls", "name", member.Name) })
+		return nil, fmt.Errorf("%s already has %d calls open here", member.Name, q.calls)
+	}
+	uncount := func() {
+		u.change(member, func(a *account) {
+			if a.calls, a.callsByKey[key] = a.calls-1, a.callsByKey[key]-1; a.callsByKey[key] == 0 {
+				delete(a.callsByKey, key)
+			}
+		})
+	}
+	if q.reads == 0 || !isRead(procedure) {
+		return uncount, nil
+	}
+	select {
+	case reading <- struct{}{}:
+		return func() { <-reading; uncount() }, nil
+	case <-ctx.Done():
+		uncount()
+		return nil, ctx.Err()
+	}
+}
+
+// isRead reports whether a call is one of those that are answered at once, and whose answer can be large.
+func isRead(procedure string) bool {
+	if procedure == apiconnect.ControlGetRolloutProcedure {
+		return false // It may wait for the rollout's ending.
+	}
+	method := path.Base(procedure)
+	return strings.HasPrefix(method, "Get") || strings.HasPrefix(method, "List") || method == "Describe"
 }

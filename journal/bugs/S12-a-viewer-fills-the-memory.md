@@ -1,0 +1,23 @@
+# S12. Anybody with `view` could run a controller or a host out of memory
+
+## How it showed
+
+A viewer who signed in 20 times, and left calls unfinished with each key, made the leader grow by 1 GB. One who asked an agent 250 times for 2 MB of a log, and read no answer, made it grow by 530 MB.
+
+## Cause
+
+Quotas were kept for each key, and one ID token gets any number of keys. They also counted a call with a large answer like any other.
+
+## Fix
+
+Quotas are kept for each name. Only 16 of an operator's reads are answered at once, and the others wait until those answers have been taken. So a name holds at most 16 answers, at the
+controller that it called or at the leader behind that. Orders, and calls that follow a rollout, never wait in that line, and a few calls are kept for a name's other keys, since the shared dashboard reads with one key and orders with another.
+The log names a caller who is over the quota of calls.
+
+## Cost
+
+CI jobs that sign in under one name share 1,024 connections to each node, and 16 reads at a time.
+
+## Tests
+
+`breakin.TestAViewerWhoSignsInManyTimesHasOneQuota` and `breakin.TestAnswersThatNobodyReadsTakeLittleOfAHostsMemory`.
