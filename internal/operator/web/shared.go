@@ -1,11 +1,9 @@
 package web
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"html/template"
 	"log/slog"
@@ -20,19 +18,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
-	"github.com/fleetwave/fleetwave/internal/transport/oidc"
 )
 
 const (
-	// Anybody can start a sign-in, so their rate and their life bound what strangers can cost this process, the leader and
-	// the provider.
-	signInsPerSecond, signInBurst = 50, 2000
-	signInLife                    = 10 * time.Minute
-	maxPlaceBytes                 = 1000
-
 	// One person may have so many sessions, and so many requests of each kind open. All kinds together are well within what the
 	// fleet allows one key, so one person can crowd out neither the reads of others nor their own orders.
 	maxSessionsEach, maxRequestsEach = 32, 64
@@ -69,8 +59,9 @@ func ParseURL(text string) (*url.URL, error) {
 // Serve serves the dashboard to everybody who signs in, until ctx ends. Sessions are kept in memory only.
 func Serve(ctx context.Context, listener net.Listener, cfg SharedConfig) error {
 	g := &gate{
-		SharedConfig: cfg, fleet: client.NewAnonymous(cfg.Fleet), pages: pages(), pace: rate.NewLimiter(signInsPerSecond, signInBurst),
-		signIns: map[string]*signIn{}, sessions: map[string]*session{}, audiences: map[string]*audience{},
+		SharedConfig: cfg, fleet: client.NewAnonymous(cfg.Fleet), pages: pages(),
+		key: []byte(rand.Text()), finishing: make(chan struct{}, maxFinishing), failures: rate.Sometimes{First: 100, Interval: time.Second},
+		sessions: map[string]*session{}, audiences: map[string]*audience{},
 		sessionsOf: map[string][]*session{}, open: map[requestKind]int{},
 	}
 	defer g.fleet.Close()
@@ -92,10 +83,15 @@ type gate struct {
 	SharedConfig
 	fleet *client.Anonymous
 	pages *http.ServeMux
-	pace  *rate.Limiter
+
+	// key signs the state of each sign-in, and finishing has a place for each that is being finished.
+	key       []byte
+	finishing chan struct{}
+	site      siteCache
+	// failures keeps strangers from filling the log.
+	failures rate.Sometimes
 
 	mu        sync.Mutex
-	signIns   map[string]*signIn   // by the state that the provider returns
 	sessions  map[string]*session  // by cookie
 	audiences map[string]*audience // by audienceKey
 	// sessionsOf has each person's sessions, oldest first.
@@ -105,16 +101,6 @@ type gate struct {
 
 // A requestKind is one person's requests to one of the handlers.
 type requestKind struct{ person, pattern string }
-
-// A signIn is a browser's visit to the provider.
-type signIn struct {
-	flow *oidc.Flow
-	// browser is a cookie of the browser that began it. No other may finish it, or a link could sign its reader in as
-	// somebody else.
-	browser string
-	// place is the query of the link that the person had followed.
-	place string
-}
 
 func (g *gate) ownOriginOnly(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -160,8 +146,6 @@ func (g *gate) admit(w http.ResponseWriter, r *http.Request) {
 		g.servePages(w, r, s)
 	case r.URL.Path != "/":
 		http.Error(w, "Your session has ended. Reload the page to sign in.", http.StatusUnauthorized)
-	case !g.pace.Allow():
-		showNotice(w, http.StatusTooManyRequests, "Too many people are signing in at once. Try again in a moment.", r.URL.RawQuery)
 	default:
 		g.beginSignIn(w, r)
 	}
@@ -187,72 +171,6 @@ func (g *gate) count(kind requestKind, change int) int {
 		delete(g.open, kind)
 	}
 	return g.open[kind]
-}
-
-func (g *gate) beginSignIn(w http.ResponseWriter, r *http.Request) {
-	flow, err := g.newFlow(r.Context())
-	if err != nil {
-		showNotice(w, http.StatusServiceUnavailable, "You cannot sign in now: "+client.Message(err), r.URL.RawQuery)
-		return
-	}
-	// The browser keeps its cookie, so that several tabs can sign in at once.
-	begun := &signIn{flow: flow, browser: cmp.Or(g.cookieIn(r, "browser"), rand.Text())}
-	if len(r.URL.RawQuery) <= maxPlaceBytes {
-		begun.place = strings.Clone(r.URL.RawQuery)
-	}
-	g.mu.Lock()
-	g.signIns[flow.State] = begun
-	g.mu.Unlock()
-	time.AfterFunc(signInLife, func() { g.takeSignIn(flow.State) })
-	http.SetCookie(w, g.cookie("browser", begun.browser))
-	http.Redirect(w, r, flow.Link, http.StatusSeeOther)
-}
-
-func (g *gate) newFlow(ctx context.Context) (*oidc.Flow, error) {
-	list, err := g.fleet.ListProviders(ctx, &api.ListProvidersRequest{})
-	if err != nil {
-		return nil, err
-	}
-	i := slices.IndexFunc(list.Providers, func(p *api.Provider) bool { return p.ClientId != "" && cmp.Or(g.Provider, p.Name) == p.Name })
-	if i < 0 {
-		return nil, errors.New("the fleet has no such identity provider for people: an admin can add one with `fleetwave access apply`")
-	}
-	return oidc.Begin(ctx, list.Providers[i], g.URL.String()+"/callback")
-}
-
-func (g *gate) takeSignIn(state string) *signIn {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	begun := g.signIns[state]
-	delete(g.signIns, state)
-	return begun
-}
-
-func (g *gate) finishSignIn(w http.ResponseWriter, r *http.Request) {
-	begun := g.takeSignIn(r.URL.Query().Get("state"))
-	if begun == nil || !same(begun.browser, g.cookieIn(r, "browser")) {
-		showNotice(w, http.StatusForbidden, "This sign-in is too old, or was begun in another browser or on another server.", "")
-		return
-	}
-	var id, reader *identity.Identity
-	idToken, err := begun.flow.Finish(r.Context(), r.URL.Query())
-	if err == nil {
-		id, err = g.fleet.StartSession(r.Context(), idToken)
-	}
-	if err == nil {
-		reader, err = g.fleet.StartSession(r.Context(), idToken)
-	}
-	if err == nil && audienceKey(reader.Node()) != audienceKey(id.Node()) {
-		err = errors.New("the fleet's access changed meanwhile")
-	}
-	if err != nil {
-		g.Log.Warn("a sign-in failed", "err", err)
-		showNotice(w, http.StatusForbidden, "You are not signed in: "+client.Message(err), begun.place)
-		return
-	}
-	g.Log.Info("signed in", "name", id.Node().Name, "until", id.Expires())
-	http.SetCookie(w, g.cookie("session", g.keep(newSession(id, reader))))
-	http.Redirect(w, r, link(begun.place), http.StatusSeeOther)
 }
 
 // keep gives a session its audience, remembers it until it ends, and returns its cookie.

@@ -3,7 +3,10 @@ package oidc
 import (
 	"cmp"
 	"context"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
@@ -26,18 +29,31 @@ type Flow struct {
 	codeVerifier, nonce string
 }
 
-// Begin starts a sign-in that will return to redirectURL.
-func Begin(ctx context.Context, provider *api.Provider, redirectURL string) (*Flow, error) {
+// A Site begins the sign-ins that return to one redirect URL. It has the provider's details, so beginning one costs no request.
+type Site struct {
+	provider    *api.Provider
+	found       *gooidc.Provider
+	redirectURL string
+}
+
+// NewSite asks a provider for its details.
+func NewSite(ctx context.Context, provider *api.Provider, redirectURL string) (*Site, error) {
 	found, _, err := discover(ctx, provider)
-	if err != nil {
-		return nil, err
+	return &Site{provider, found, redirectURL}, err
+}
+
+// Flow returns the sign-in with this state. All else about it follows from the state and a secret key, so a server can make it
+// again when the browser comes back, and need keep nothing meanwhile.
+func (s *Site) Flow(state string, key []byte) *Flow {
+	derive := func(purpose string) string {
+		mac := hmac.New(sha256.New, key)
+		mac.Write([]byte(purpose + " " + state))
+		return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 	}
-	f := &Flow{
-		State: rand.Text(), provider: provider, redirectURL: redirectURL, codeVerifier: oauth2.GenerateVerifier(), nonce: rand.Text(),
-	}
-	f.Link = clientConfig(provider, found, redirectURL).AuthCodeURL(f.State,
+	f := &Flow{State: state, provider: s.provider, redirectURL: s.redirectURL, codeVerifier: derive("verifier"), nonce: derive("nonce")}
+	f.Link = clientConfig(s.provider, s.found, s.redirectURL).AuthCodeURL(state,
 		oauth2.S256ChallengeOption(f.codeVerifier), gooidc.Nonce(f.nonce))
-	return f, nil
+	return f
 }
 
 // Finish takes the query with which the browser came back, and returns the person's ID token.
@@ -75,10 +91,11 @@ func ByBrowser(ctx context.Context, provider *api.Provider, open func(link strin
 		return "", err
 	}
 	defer listener.Close()
-	flow, err := Begin(ctx, provider, "http://"+listener.Addr().String()+"/callback")
+	site, err := NewSite(ctx, provider, "http://"+listener.Addr().String()+"/callback")
 	if err != nil {
 		return "", err
 	}
+	flow := site.Flow(rand.Text(), []byte(rand.Text()))
 
 	answers := make(chan url.Values, 1)
 	server := &http.Server{ReadHeaderTimeout: requestTimeout, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
