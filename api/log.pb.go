@@ -2209,6 +2209,8 @@ type Snapshot struct {
 	Services   []*ServiceRecord `protobuf:"bytes,10,rep,name=services,proto3" json:"services,omitempty"`
 	Receipts   []*OrderReceipt  `protobuf:"bytes,11,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	Audit      []*AuditRecord   `protobuf:"bytes,12,rep,name=audit,proto3" json:"audit,omitempty"`
+	// The orders that come with every commit, such as publish, and those that changed nothing.
+	RoutineAudit []*AuditRecord `protobuf:"bytes,41,rep,name=routine_audit,json=routineAudit,proto3" json:"routine_audit,omitempty"`
 	// Oldest first.
 	Secrets []*Secret `protobuf:"bytes,90,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	Access  *Access   `protobuf:"bytes,14,opt,name=access,proto3" json:"access,omitempty"`
@@ -2341,6 +2343,13 @@ func (x *Snapshot) GetReceipts() []*OrderReceipt {
 func (x *Snapshot) GetAudit() []*AuditRecord {
 	if x != nil {
 		return x.Audit
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRoutineAudit() []*AuditRecord {
+	if x != nil {
+		return x.RoutineAudit
 	}
 	return nil
 }
@@ -3974,7 +3983,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\x8d\x06\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\xcd\x06\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05rules\x18( \x01(\rR\x05rules\x12\x14\n" +
@@ -3990,7 +3999,8 @@ const file_log_proto_rawDesc = "" +
 	"\bservices\x18\n" +
 	" \x03(\v2\x1b.fleetwave.v1.ServiceRecordR\bservices\x126\n" +
 	"\breceipts\x18\v \x03(\v2\x1a.fleetwave.v1.OrderReceiptR\breceipts\x12/\n" +
-	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12.\n" +
+	"\x05audit\x18\f \x03(\v2\x19.fleetwave.v1.AuditRecordR\x05audit\x12>\n" +
+	"\rroutine_audit\x18) \x03(\v2\x19.fleetwave.v1.AuditRecordR\froutineAudit\x12.\n" +
 	"\asecrets\x18Z \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\x12,\n" +
 	"\x06access\x18\x0e \x01(\v2\x14.fleetwave.v1.AccessR\x06access\x12,\n" +
 	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\x12'\n" +
@@ -4289,46 +4299,47 @@ var file_log_proto_depIdxs = []int32{
 	19,  // 72: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
 	29,  // 73: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
 	68,  // 74: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	48,  // 75: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	69,  // 76: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	30,  // 77: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	46,  // 78: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	70,  // 79: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	71,  // 80: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	72,  // 81: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	51,  // 82: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	28,  // 83: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	73,  // 84: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	7,   // 85: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	27,  // 86: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	17,  // 87: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	26,  // 88: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	16,  // 89: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	74,  // 90: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	15,  // 91: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	75,  // 92: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	25,  // 93: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	22,  // 94: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	20,  // 95: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	76,  // 96: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	35,  // 97: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	76,  // 98: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	77,  // 99: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	23,  // 100: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	77,  // 101: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	36,  // 102: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	74,  // 103: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	75,  // 104: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	65,  // 105: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	36,  // 106: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	78,  // 107: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	74,  // 108: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	77,  // 109: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	68,  // 75: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	48,  // 76: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	69,  // 77: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	30,  // 78: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	46,  // 79: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	70,  // 80: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	71,  // 81: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	72,  // 82: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	51,  // 83: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	28,  // 84: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	73,  // 85: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	7,   // 86: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	27,  // 87: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	17,  // 88: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	26,  // 89: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	16,  // 90: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	74,  // 91: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	15,  // 92: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	75,  // 93: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	25,  // 94: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	22,  // 95: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	20,  // 96: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	76,  // 97: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	35,  // 98: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	76,  // 99: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	77,  // 100: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	23,  // 101: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	77,  // 102: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	36,  // 103: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	74,  // 104: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	75,  // 105: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	65,  // 106: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	36,  // 107: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	78,  // 108: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	74,  // 109: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	77,  // 110: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	111, // [111:111] is the sub-list for method output_type
+	111, // [111:111] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

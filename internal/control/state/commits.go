@@ -287,7 +287,7 @@ func (s *State) depart(svc *Service, pick *api.Pick) (*api.Rollout, error) {
 		return nil, reject(Conflict, "rollout %s is running, and a train overtakes nothing", r.Id)
 	}
 	c := svc.Commit(pick.Seq)
-	r, err := s.rolloutOfBuild(svc, "train", svc.Build(c.Build), c)
+	r, err := s.rolloutOfBuild(svc, byTrain, svc.Build(c.Build), c)
 	if err != nil {
 		return nil, err
 	}

@@ -67,6 +67,11 @@ func (s *State) publish(svc *Service, by string, req *api.PublishRequest) error 
 	c.Results = []*api.BuildResult{{
 		Builder: by, Ended: s.data.Now, TookMs: s.data.Now.FleetMs - c.Seen.FleetMs, Build: req.Build, Failure: fleet.Clip(req.Failure, maxFailureBytes),
 	}}
+	if req.Build == "" {
+		s.recordRoutine(by, "published that commit %s of %s does not build", fleet.Short(c.Id), svc.Name())
+	} else {
+		s.recordRoutine(by, "published build %s for commit %s of %s", fleet.Short(req.Build), fleet.Short(c.Id), svc.Name())
+	}
 	return nil
 }
 

@@ -138,6 +138,8 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 		return nil, reject(Denied, "the token has been used: make another with `fleetwave token create --name %s`", n.Name)
 	case old == nil && strings.Contains(n.Name, "@"):
 		return nil, reject(Invalid, "the name %s has an @, which is kept for people who sign in: choose another", n.Name)
+	case old == nil && n.Name == byTrain:
+		return nil, reject(Invalid, "the audit record calls Fleetwave itself %s: choose another name", n.Name)
 	case old != nil && old.Role != n.Role:
 		return nil, reject(Conflict, "the name %s belongs to a %s: choose another", n.Name, fleet.RoleName(old.Role))
 	case (old != nil || n.Name == firstAdmin) && token.Name == "" && !bytes.Equal(old.GetPublicKey(), n.PublicKey):

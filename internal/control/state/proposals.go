@@ -77,7 +77,7 @@ func (s *State) followPullRequest(svc *Service, found *api.Proposal) {
 	}
 	if culprit := svc.Commit(p.CulpritSeq); p.State == api.Proposal_STATE_OPEN && svc.Proposal(culprit) == p {
 		svc.notifyOfRevert(culprit, "commit.revert_proposed")
-		s.record("train", "proposed to revert commit %s of %s: %s", fleet.Short(culprit.Id), svc.Name(), p.Url)
+		s.record(byTrain, "proposed to revert commit %s of %s: %s", fleet.Short(culprit.Id), svc.Name(), p.Url)
 	}
 	if merge := svc.CommitByID(p.MergedAs); merge != nil && !merge.Dropped {
 		svc.recogniseProposals(merge)

@@ -46,11 +46,12 @@ func newReceipt(cmd *api.Command) *api.OrderReceipt {
 	if cmd.Key == "" {
 		return nil
 	}
-	name := strings.ReplaceAll(string(kindOf(cmd).Name()), "_", " ")
-	if cmd.Service != "" {
-		name += ", for " + cmd.Service
-	}
-	return &api.OrderReceipt{By: cmd.By, Key: cmd.Key, Order: fleet.Line(name, maxOrderNameBytes), Digest: orderDigest(cmd)}
+	return &api.OrderReceipt{By: cmd.By, Key: cmd.Key, Order: describeOrder(cmd), Digest: orderDigest(cmd)}
+}
+
+// describeOrder names an order in a few words, such as "start rollout, for search".
+func describeOrder(cmd *api.Command) string {
+	return fleet.Line(strings.ReplaceAll(string(kindOf(cmd).Name()), "_", " ")+suffix(", for ", cmd.Service), maxOrderNameBytes)
 }
 
 // keepReceipt stores an order's result under its key. Rejections are stored too, so that a delayed copy of a rejected

@@ -152,7 +152,7 @@ func (svc *Service) RevertedWith(culprit string) (commits []*api.Commit) {
 
 func (s *State) announceRefusal(svc *Service, c *api.Commit) {
 	svc.notifyOfRevert(c, "commit.revert_refused")
-	s.record("train", "could not revert commit %s of %s: %s", fleet.Short(c.Id), svc.Name(), c.Revert.Refusal)
+	s.record(byTrain, "could not revert commit %s of %s: %s", fleet.Short(c.Id), svc.Name(), c.Revert.Refusal)
 }
 
 func (svc *Service) notifyOfRevert(culprit *api.Commit, event string) {
@@ -209,7 +209,7 @@ func (s *State) noteReverts(svc *Service, revert *api.Commit) {
 	if r := culprit.Revert; r != nil && (r.Refusal == "" || len(r.RefusedOn) > 0) { // Otherwise it was left to a person.
 		culprit.Revert.Commit, culprit.Revert.Refusal = revert.Id, ""
 		svc.notifyOfRevert(culprit, "commit.reverted")
-		s.record("train", "commit %s of %s reverts the culprit %s and %d commits that conflict with it",
+		s.record(byTrain, "commit %s of %s reverts the culprit %s and %d commits that conflict with it",
 			fleet.Short(revert.Id), svc.Name(), fleet.Short(culprit.Id), len(reverted[i+1:]))
 	}
 }

@@ -40,7 +40,6 @@ const (
 	// format is the version of the snapshot's layout.
 	format = 2
 
-	keptAuditRecords = 10_000
 	// maxSentenceBytes limits the text of a receipt or an audit record, since both quote what an operator sent.
 	maxSentenceBytes = 2000
 
@@ -60,6 +59,9 @@ type State struct {
 	revoked  *revocations
 	services map[string]*Service
 	receipts map[receiptKey]*api.OrderReceipt
+
+	// recorded says that the command that is being applied has added to the audit record.
+	recorded bool
 }
 
 // A Result is the answer to a command.
@@ -133,9 +135,6 @@ func (s *State) Now() *api.Stamp { return s.data.Now }
 // Serial rises with every change.
 func (s *State) Serial() uint64 { return s.data.Serial }
 
-// Audit returns the most recent orders, oldest first.
-func (s *State) Audit() []*api.AuditRecord { return s.data.Audit }
-
 // Apply carries out the command at the given position in the log, or rejects it and changes nothing.
 func (s *State) Apply(index uint64, cmd *api.Command) Result {
 	s.data.Index, s.data.Rules = index, max(s.data.Rules, cmd.Rules)
@@ -149,7 +148,7 @@ func (s *State) Apply(index uint64, cmd *api.Command) Result {
 	s.data.DecidedIndex = index
 	s.data.Serial++
 	receipt := newReceipt(cmd)
-	result := s.carryOut(cmd)
+	result := s.carryOutOnRecord(cmd)
 	s.keepReceipt(receipt, result)
 	return result
 }
@@ -354,11 +353,6 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 		svc.Goal = nil
 		s.refresh(svc)
 	}
-}
-
-func (s *State) record(by, format string, args ...any) {
-	entry := &api.AuditRecord{At: s.data.Now, By: by, What: fleet.Line(fmt.Sprintf(format, args...), maxSentenceBytes)}
-	s.data.Audit = newest(append(s.data.Audit, entry), keptAuditRecords)
 }
 
 // newest returns the last n entries of a list.
