@@ -1091,8 +1091,10 @@ type Greeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest Node.version that the sender has.
 	DirectoryVersion uint64 `protobuf:"varint,1,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In the first greeting: the member list as the sender last had it from a leader, for controllers that have lost theirs.
+	MemberList    *Signed `protobuf:"bytes,2,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -1130,6 +1132,13 @@ func (x *Greeting) GetDirectoryVersion() uint64 {
 		return x.DirectoryVersion
 	}
 	return 0
+}
+
+func (x *Greeting) GetMemberList() *Signed {
+	if x != nil {
+		return x.MemberList
+	}
+	return nil
 }
 
 // The leader sends one of these at least twice a second, and expects a message back as often. The first on a connection
@@ -2093,9 +2102,11 @@ const file_link_proto_rawDesc = "" +
 	"\asummary\x18\x02 \x01(\v2\x15.fleetwave.v1.SummaryR\asummary\x12*\n" +
 	"\x04asks\x18\x03 \x01(\v2\x16.fleetwave.v1.AskBatchR\x04asks\x120\n" +
 	"\x06proofs\x18\x04 \x03(\v2\x18.fleetwave.v1.ProofBatchR\x06proofs\x125\n" +
-	"\tinventory\x18\x05 \x01(\v2\x17.fleetwave.v1.InventoryR\tinventory\"7\n" +
+	"\tinventory\x18\x05 \x01(\v2\x17.fleetwave.v1.InventoryR\tinventory\"n\n" +
 	"\bGreeting\x12+\n" +
-	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\"\xc9\x03\n" +
+	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x125\n" +
+	"\vmember_list\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\n" +
+	"memberList\"\xc9\x03\n" +
 	"\n" +
 	"FromLeader\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x125\n" +
@@ -2250,32 +2261,33 @@ var file_link_proto_depIdxs = []int32{
 	22, // 22: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
 	24, // 23: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
 	27, // 24: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	30, // 25: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	33, // 26: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	30, // 27: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	23, // 28: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	11, // 29: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	34, // 30: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	25, // 31: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	20, // 32: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	17, // 33: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
-	18, // 34: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
-	19, // 35: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
-	19, // 36: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
-	21, // 37: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	28, // 38: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	32, // 39: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	6,  // 40: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	8,  // 41: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	30, // 42: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	26, // 43: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	35, // 44: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	36, // 45: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	30, // 25: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
+	30, // 26: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	33, // 27: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	30, // 28: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	23, // 29: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	11, // 30: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	34, // 31: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	25, // 32: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	20, // 33: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	17, // 34: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	18, // 35: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	19, // 36: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	19, // 37: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	21, // 38: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	28, // 39: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	32, // 40: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 41: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 42: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	30, // 43: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	26, // 44: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	35, // 45: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	36, // 46: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }

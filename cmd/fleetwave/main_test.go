@@ -45,6 +45,8 @@ func scriptParams(files ...string) testscript.Params {
 			// These are in app_test.go.
 			"app": startApp, "configure": configure, "commit": commit, "land": land, "serves": serves,
 			"blamed": blamed, "reverted": reverted, "occupy": occupy,
+			// These are in recovery_test.go.
+			"forget-past": forgetPast, "eventually-revoked": eventuallyRevoked,
 			// This is in forge_test.go.
 			"forge": startForge,
 			// These are in signals_test.go.

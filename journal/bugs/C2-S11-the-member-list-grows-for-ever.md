@@ -25,7 +25,8 @@ had been lost. A command that is too large all the same is logged.
 
 ## Cost
 
-- With 1,000,000 hosts gone, every second one of 2,000,000, the list has 280 KB where it had 34 MB. That is the worst order for a bitmap.
+- With 1,000,000 hosts gone, every second one of 2,000,000, the list has 272 KB where it had 34 MB. That is the worst order for a bitmap.
+  Applying one departure then took about half a millisecond.
 - A node that runs 0.1.0 reads only the keys that are listed by value: the last 512 departures of hosts, and the last 10,000 other revocations.
   Until it is upgraded, it would let in a host that left before those. The controllers, which are upgraded first, would not.
 - New fields: `Node.key_serial`, `MemberList.revoked_serials`, `Snapshot.key_records`, and `key=` in certificates. The state keeps each revoked key once more.

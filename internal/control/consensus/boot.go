@@ -20,6 +20,10 @@ const (
 	// are committed but not durable.
 	witnessGrace = 3 * time.Second
 
+	// GreetingGrace is how long a running relay or store may need to find a controller that has started, and to show it the member
+	// list. A controller with an old copy of its identity folder has no other way to learn of the fleet's past.
+	GreetingGrace = 3 * time.Second
+
 	// eraTerms is the length of an era. An election adds only one to the term, so a jump to a later era passes every
 	// term that absent controllers can have reached.
 	eraTerms = 1_000_000
@@ -53,6 +57,7 @@ type evidence struct {
 	controllers map[string]*api.Standing     // by name: the controllers that answered, and this one
 	stores      map[string]witness.Testimony // by name: the stores that answered
 	marked      *api.Mark                    // the highest mark that any store has reported, even one that is now silent
+	fleetAge    time.Duration                // since the fleet's keys were created
 	waited      time.Duration                // for how long a grace period has been the only reason to wait
 }
 
@@ -114,6 +119,9 @@ func decideBoot(e evidence) bootDecision {
 			return wait("this controller's data is empty, and %s, which may have it, gave no answer", list(absent))
 		case len(absent) > 0:
 			return wait("a new fleet forms once all of its controllers are up, and %s gave no answer", list(absent))
+		case e.waited < min(GreetingGrace, e.fleetAge-e.waited): // Keys that were made a moment ago can have no past.
+			v.inGrace = true
+			return wait("giving relays and stores a moment to say whether this fleet has run before")
 		}
 		v.by = byFounders
 		return v

@@ -180,6 +180,10 @@ func (t *Term) keepMarked(ctx context.Context, store string, witnesses []string)
 			case err != nil:
 				wait.Sleep(ctx, retryEvery)
 				continue
+			case state.Mark.GetTerm() > t.Number && t.Confirm(ctx) == nil:
+				// A later term has committed entries, and yet a majority still follows this one. So the log was restored without
+				// the store's word. To go on in the lost log's era would use its epochs again.
+				_ = t.Outrank(ctx, state.Fence)
 			case state.Fence > t.Number:
 				// Either another controller leads, or one fenced the stores and then failed. Only a later term can mark
 				// them now, so step down.

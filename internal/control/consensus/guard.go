@@ -116,7 +116,7 @@ func (n *Node) probe(ctx context.Context, fence *api.Signed, roles ...api.Role) 
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	e := evidence{self: n.name, memberList: n.id.MemberList(), stores: map[string]witness.Testimony{},
-		controllers: map[string]*api.Standing{n.name: n.standing()}, marked: n.marked.Load()}
+		controllers: map[string]*api.Standing{n.name: n.standing()}, marked: n.marked.Load(), fleetAge: n.id.FleetAge()}
 	type answer struct {
 		from  *api.Node
 		reply *api.GuardReply
@@ -225,6 +225,13 @@ func (e evidence) overrideTerm(known uint64) uint64 {
 		term = max(term, t.Fence)
 	}
 	return nextEra(max(term, known)) + (1+rand.Uint64N(maxErasOverruled))*eraTerms + rand.Uint64N(eraTerms/4)
+}
+
+// Outrank ends this term, and makes the next one begin in an era beyond a term of a log that has been lost. Like a restore, it is
+// for a log that an operator has vouched for, and the next term reports LostEntries.
+func (t *Term) Outrank(ctx context.Context, lostTerm uint64) error {
+	t.r.log.Warn("the fleet had got further than this log knows, so the term jumps past that", "term", t.Number, "lost_term", lostTerm)
+	return t.r.raiseTerm(ctx, evidence{}.overrideTerm(max(lostTerm, t.Number)))
 }
 
 // submitOverride passes an override to vouch, and waits for the result.

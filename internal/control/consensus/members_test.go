@@ -81,6 +81,32 @@ func TestEveryControllerCanBeReplaced(t *testing.T) {
 	})
 }
 
+func TestARestoreThatCouldNotAskTheStoresEndsUpBeyondTheirEra(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, standard, func(t *testing.T, w *world) {
+		backup := must(w.mustTerm().Backup(w.within(ample)))
+		restore := func(afterTerm uint64) {
+			w.powerCut(w.controllers...)
+			w.restartOn(w.controllers[0], image{})
+			time.Sleep(ample)
+			must(w.controllers[0].node.Restore(backup, afterTerm))
+		}
+		restore(10 * maxErasOverruled * eraTerms)
+		w.mustMakeDurable("lost")
+		time.Sleep(ample)
+		lost := w.mustTerm().Number
+
+		w.powerCut(w.stores...)
+		restore(0)
+		w.mustLead()
+		w.start(w.stores...)
+		time.Sleep(ample)
+		if term := w.mustTerm(); era(term.Number) <= era(lost) || !term.LostEntries {
+			t.Errorf("the lost log had term %d, and the restored one has %d", lost, term.Number)
+		}
+	})
+}
+
 func TestRestore(t *testing.T) {
 	t.Parallel()
 	disasters := map[string]func(w *world, a, b, c *box) (fromBackup bool){

@@ -210,6 +210,9 @@ func (n *Node) Status() Status {
 	return s
 }
 
+// Booting reports whether the node is waiting to be vouched for.
+func (n *Node) Booting() bool { return n.replica.Load() == nil }
+
 func (n *Node) setWaiting(why string) {
 	if *n.waiting.Swap(&why) != why {
 		n.log.Info("waiting", "because", why)

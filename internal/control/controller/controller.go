@@ -47,6 +47,7 @@ type Config struct {
 
 type controller struct {
 	Config
+	started  time.Time
 	machine  *machine
 	idTokens oidc.Verifier
 	raft     *consensus.Node
@@ -79,7 +80,7 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 		return err
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	c := &controller{Config: cfg, machine: newMachine()}
+	c := &controller{Config: cfg, started: time.Now(), machine: newMachine()}
 
 	var err error
 	c.raft, err = consensus.Open(consensus.Config{

@@ -26,6 +26,8 @@ type link struct {
 	// These are under the machine's lock. attached is nil until the link has joined a term.
 	attached         *leaderdriver.Link
 	directoryVersion uint64
+	// offer is from the first greeting, and may be nil.
+	offer *offer
 }
 
 func (l *link) Wake()              { wait.Nudge(l.wake) }
@@ -63,14 +65,19 @@ func (c *controller) serveLink(ctx context.Context, conn *wire.Conn) error {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	l := &link{conn: conn, wake: make(chan struct{}, 1), hangUp: hangUp}
 	// The first message is a greeting, which says how much of the directory of hosts the peer already has.
-	if err := c.receive(l); err != nil {
+	greeting, err := c.receive(l)
+	if err != nil {
 		return err
 	}
+	l.offer = c.readOffer(conn.Peer(), greeting.GetMemberList())
 
 	var receiving sync.WaitGroup
+	if o := l.offer; o != nil {
+		receiving.Go(func() { c.weigh(ctx, o) })
+	}
 	receiving.Go(func() {
 		for ctx.Err() == nil {
-			if err := c.receive(l); err != nil {
+			if _, err := c.receive(l); err != nil {
 				hangUp(err)
 			}
 		}
@@ -86,11 +93,12 @@ func (c *controller) serveLink(ctx context.Context, conn *wire.Conn) error {
 	return context.Cause(ctx)
 }
 
-func (c *controller) receive(l *link) error {
+// receive takes one message, and returns its greeting if it has one.
+func (c *controller) receive(l *link) (*api.Greeting, error) {
 	m := &api.ToLeader{}
 	l.conn.SetReadDeadline(time.Now().Add(fleet.LinkTimeout))
 	if err := l.conn.Receive(m, fleet.MaxToLeaderBytes); err != nil {
-		return err
+		return nil, err
 	}
 	c.machine.Lock()
 	defer c.machine.Unlock()
@@ -99,7 +107,7 @@ func (c *controller) receive(l *link) error {
 	} else if m.Greeting != nil {
 		l.directoryVersion = m.Greeting.DirectoryVersion
 	}
-	return nil
+	return m.Greeting, nil
 }
 
 // keepSending sends updates and heartbeats until the link ends.
@@ -130,7 +138,7 @@ func (c *controller) keepSending(ctx context.Context, l *link) error {
 func (c *controller) nextMessage(l *link, t *term) *api.FromLeader {
 	c.machine.Lock()
 	defer c.machine.Unlock()
-	leading := t != nil && t.ctx.Err() == nil && t.driver.Ready()
+	leading := t != nil && t.ctx.Err() == nil && t.driver.Ready() && !l.offer.predates(t.state)
 	if l.attached == nil && leading {
 		l.attached = t.driver.Attach(l.conn.Peer(), l.directoryVersion, l)
 	}

@@ -35,6 +35,9 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 	c.machine.Lock()
 	defer c.machine.Unlock()
 	d.HostCount = uint32(c.machine.current().AllHosts().GetCardinality())
+	if t != nil && t.past != nil {
+		d.WaitingBecause = t.past.whyNobodyIsServed()
+	}
 	if t != nil {
 		d.Linked, d.PresentHostCount = t.driver.Linked(), uint32(t.leader.Present().GetCardinality())
 		d.AgentVersions = t.leader.CountHosts(api.Fact_KIND_AGENT_VERSION)
@@ -45,12 +48,19 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 
 func (c control) Overrule(ctx context.Context, req *api.OverruleRequest) (*api.Done, error) {
 	name, status := c.Identity.Node().Name, c.raft.Status()
-	waiting := cmp.Or(status.Waiting, status.NotDurable)
+	waiting, overrule := cmp.Or(status.Waiting, status.NotDurable), c.raft.Overrule
+	if t, _ := c.currentTerm(); t != nil {
+		t.locked(func() {
+			if past := t.past; past != nil {
+				waiting, overrule = past.whyNobodyIsServed(), func() error { return t.outrank(ctx, past) }
+			}
+		})
+	}
 	if waiting == "" {
 		return nil, wire.Refusal(connect.CodeFailedPrecondition, fmt.Errorf("%s is not waiting to be vouched for", name))
 	}
 	what := fmt.Sprintf("overruled the wait of %s (%s)", name, waiting)
-	return &api.Done{}, c.onRecord(ctx, what, req.Reason, c.raft.Overrule)
+	return &api.Done{}, c.onRecord(ctx, what, req.Reason, overrule)
 }
 
 // onRecord performs an act that can lose confirmed decisions. It writes the audit record first, so that no such act

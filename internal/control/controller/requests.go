@@ -79,6 +79,9 @@ func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 		confirmed = time.Since(t.majorityAt) < recentMajority
 		cmd.UnknownCaller = t.state.UnknownCaller(who)
 		introduce, denied = t.state.AdmitCaller(who, cmd)
+		if t.past != nil {
+			denied = &state.Rejection{Kind: state.Conflict, Message: t.past.whyNobodyIsServed()}
+		}
 		return true
 	})
 	if err == nil && !confirmed {

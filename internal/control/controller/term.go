@@ -50,6 +50,8 @@ type term struct {
 	leader   *rollout.Leader
 	statuses *statuses
 	moves    map[string]*rate.Limiter // by node
+	// past is set once a relay or a store has shown that the fleet ran before this log began.
+	past *offer
 	// durableChanged fires whenever more of the log has become durable.
 	durableChanged wait.Signal
 	// A majority last stored an entry of this term at majorityAt. That entry was proposed at proposedAt.
@@ -64,7 +66,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	defer c.machine.Unlock()
 	c.machine.leading = elected.Context()
 	begin := &api.BeginTerm{LostEntries: elected.LostEntries, Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER)}
-	if own := c.Identity.MemberList(); elected.LostEntries && own.GetVersion() > c.machine.current().MemberList().GetVersion() {
+	if own := c.Identity.MemberList(); elected.LostEntries && fleet.Outranks(own, c.machine.current().MemberList()) {
 		begin.MemberList = own
 	}
 	t := &term{

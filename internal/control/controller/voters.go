@@ -94,6 +94,9 @@ func (c control) Restore(ctx context.Context, in *connect.ClientStream[api.Backu
 	if in.Err() != nil {
 		return nil, wire.Refusal(connect.CodeUnavailable, in.Err())
 	}
+	if err := c.awaitGreetings(ctx); err != nil {
+		return nil, wire.Refusal(connect.CodeUnauthenticated, err)
+	}
 	what := "restored a backup on " + c.Identity.Node().Name
 	if backup == nil {
 		what = "founded the cluster anew on the log of " + c.Identity.Node().Name

@@ -119,6 +119,9 @@ func (l *Link) nextHosts() []*api.Node {
 	}
 	hosts := l.unsentHosts[:min(len(l.unsentHosts), maxDirectoryPerMessage)]
 	l.unsentHosts = l.unsentHosts[len(hosts):]
+	for i, host := range hosts {
+		hosts[i] = l.term.state.ForRelay(host)
+	}
 	return hosts
 }
 

@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -48,36 +47,4 @@ func (s *State) changeController(by string, change *api.ChangeControllerRequest)
 		return reject(Invalid, "say what to do with %s: add, promote or remove", n.Name)
 	}
 	return nil
-}
-
-// recoverMemberList adopts a member list that was issued by log entries which have since been lost. Without it, a
-// restore would forget the servers that joined after the backup, and make revoked keys and tokens valid again.
-func (s *State) recoverMemberList(newer *api.MemberList) {
-	old := s.data.MemberList
-	if newer.GetVersion() <= old.Version {
-		return
-	}
-	s.data.Serial = max(s.data.Serial, newer.Version)
-	for _, n := range old.Servers {
-		if !slices.ContainsFunc(newer.Servers, func(m *api.Node) bool { return m.Name == n.Name }) {
-			n = proto.CloneOf(n)
-			n.Retired = true
-			s.putNode(n)
-		}
-	}
-	for _, n := range newer.Servers {
-		s.putNode(proto.CloneOf(n))
-	}
-	if newer.TokenRevocations > old.TokenRevocations {
-		s.data.Tokens = nil
-	}
-	if newer.SignOuts > old.SignOuts {
-		// The lost entries may have taken a role away, and the restored grants would give it back.
-		s.data.Access = nil
-	}
-	s.reissueMemberList(func(r *api.MemberList) {
-		r.SignOuts = max(r.SignOuts, newer.SignOuts)
-		r.TokenRevocations, r.Limits, r.Keys = newer.TokenRevocations, newer.Limits, newer.Keys
-	})
-	s.adoptRevocations(newer)
 }

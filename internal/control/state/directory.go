@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -138,6 +139,17 @@ func (s *State) HostsSince(version uint64) []*api.Node {
 		version = 0
 	}
 	return slices.DeleteFunc(s.nodesSince(version), func(n *api.Node) bool { return n.Role != api.Role_ROLE_HOST })
+}
+
+// ForRelay returns a host's entry as it is sent to relays. A relay keeps the entry with the higher version. So one that has not
+// changed since the serial jumped gets a version that is above all the lost ones.
+func (s *State) ForRelay(host *api.Node) *api.Node {
+	if host.Version+1 >= s.data.JumpedTo {
+		return host
+	}
+	host = proto.CloneOf(host)
+	host.Version = s.data.JumpedTo - 1 // A relay that has got no further is sent the whole directory again when it reconnects.
+	return host
 }
 
 // Members returns the hosts that a service selects. The caller must not change the set.

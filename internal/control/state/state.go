@@ -168,6 +168,8 @@ func (s *State) carryOut(cmd *api.Command) Result {
 	switch kind := cmd.Kind.(type) {
 	case *api.Command_BeginTerm:
 		s.beginTerm(kind.BeginTerm)
+	case *api.Command_MergeMemberList:
+		s.mergeLateMemberList(cmd.By, kind.MergeMemberList)
 	case *api.Command_Enrol:
 		return Result{Enrolled: s.enrolAll(kind.Enrol.GetEnrolments())}
 	case *api.Command_Introduce:

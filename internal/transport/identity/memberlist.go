@@ -51,20 +51,30 @@ func (id *Identity) Servers(role api.Role) []*api.Node {
 // Revokes reports whether the member list revokes the key of a certificate's holder.
 func (id *Identity) Revokes(holder *api.Node) bool { return id.memberList.Load().revokes(holder) }
 
+// OpenMemberList verifies that a member list is signed by the keys that it names, and parses it.
+func (id *Identity) OpenMemberList(signed *api.Signed) (*api.MemberList, error) {
+	list := &api.MemberList{}
+	generation, err := id.open(signed, list, id.oldestTrusted())
+	if err != nil {
+		return nil, err
+	}
+	if generation != list.Keys.GetGeneration() {
+		return nil, fmt.Errorf("the member list claims key generation %d, but is %w with those keys", list.Keys.GetGeneration(), ErrForged)
+	}
+	return list, nil
+}
+
 // AdoptMemberList verifies a member list and, if it is the newest so far, keeps it and hangs up on the peers that it revokes.
 // It takes effect even if it cannot be saved, because a full disk must not keep a stolen key alive.
 func (id *Identity) AdoptMemberList(signed *api.Signed) error {
 	if signed != nil && proto.Equal(signed, id.SignedMemberList()) { // Every new connection repeats the list, so skip verifying it again.
 		return nil
 	}
-	next := &memberList{MemberList: &api.MemberList{}, signed: signed, revoked: map[string]bool{}, replaced: make(chan struct{})}
-	generation, err := id.open(signed, next.MemberList, id.oldestTrusted())
+	list, err := id.OpenMemberList(signed)
 	if err != nil {
 		return err
 	}
-	if generation != next.Keys.GetGeneration() {
-		return fmt.Errorf("the member list claims key generation %d, but is %w with those keys", next.Keys.GetGeneration(), ErrForged)
-	}
+	next := &memberList{MemberList: list, signed: signed, revoked: map[string]bool{}, replaced: make(chan struct{})}
 	for _, key := range next.RevokedKeys {
 		next.revoked[string(key)] = true
 	}

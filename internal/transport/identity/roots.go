@@ -8,8 +8,10 @@ import (
 	"errors"
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -139,5 +141,11 @@ func (id *Identity) Superseded() bool { return id.Node().Generation < id.Generat
 
 // FleetFingerprint returns the fingerprint of the fleet's first root, which no rotation changes.
 func (id *Identity) FleetFingerprint() []byte { return Fingerprint((*id.roots.Load())[0]) }
+
+// FleetAge returns for how long the fleet's first keys have certainly existed, if the clocks are right.
+func (id *Identity) FleetAge() time.Duration {
+	created := (*id.roots.Load())[0].NotBefore.Add(CertificateLife)
+	return clock.Wall().Sub(created) - time.Second // Certificates have whole seconds.
+}
 
 func (id *Identity) oldestTrusted() uint32 { return id.MemberList().GetKeys().GetOldestTrusted() }

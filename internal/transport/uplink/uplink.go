@@ -34,6 +34,10 @@ type Config struct {
 	Log      *slog.Logger
 	// DirectoryVersion, if set, gives the highest Node.version that the caller has.
 	DirectoryVersion func() uint64
+
+	// offered is the member list that greetings carry. It changes only when a leader that has been greeted sends another. So a
+	// restored controller hears what this node knew before, even if its own list has arrived sooner, on a witness's connection.
+	offered *atomic.Pointer[api.Signed]
 }
 
 // A Session is one controller's term as leader, as seen over one connection.
@@ -60,6 +64,8 @@ type Handler func(context.Context, *Session) error
 // yet, so sessions can overlap: the higher term is the one to believe.
 func Run(ctx context.Context, cfg Config, handle Handler) error {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	cfg.offered = new(atomic.Pointer[api.Signed])
+	cfg.offered.Store(cfg.Identity.SignedMemberList())
 	var running sync.WaitGroup
 	defer running.Wait()
 
@@ -139,6 +145,7 @@ func (l *link) run(ctx context.Context, handle Handler) (err error) {
 		l.conn.Close()
 	})
 	greeting := l.greeting()
+	greeting.MemberList = l.cfg.offered.Load()
 	if err := l.send(&api.ToLeader{Greeting: greeting}); err != nil {
 		return err
 	}
@@ -224,6 +231,7 @@ func (l *link) receive() (*api.FromLeader, error) {
 		if err := l.cfg.Identity.AdoptMemberList(m.MemberList); err != nil {
 			l.cfg.Log.Error("cannot adopt the member list", "controller", l.controller.Name, "err", err)
 		}
+		l.cfg.offered.Store(l.cfg.Identity.SignedMemberList())
 	}
 	return m, nil
 }

@@ -1,0 +1,33 @@
+# C10. The identity folder that the guide says to keep undid revocations, and could cost every build
+
+## How it showed
+
+The folder from `fleet create` names no store. After a restore with it, an admin who had been revoked since the backup gave orders again, although
+every store and relay held the revocation. Three empty controllers with such folders founded a new fleet, whose stores then deleted every build.
+
+## Cause
+
+The only sign of a past was the member list in the controller's own folder. Relays and stores had a newer one, and never offered it.
+
+## Fix
+
+A relay or a store puts its member list in its greeting. `controller/recovery.go` decides what to do with it.
+
+- A booting controller adopts it. It then founds no fleet, and asks the stores for their marks. Founding and restoring wait up to 3 s for greetings.
+- The leader of a restored log merges what only grows: revocations, servers, and the counts that end tokens and sessions. If the list is newer than
+  its own, it first jumps to a later era (see C13). So a store that comes back after the restore still brings the revocations with it.
+- The leader of a log that has never lost an entry, and yet does not know the server that greets it, was founded by mistake. It serves that
+  server nothing, refuses orders, and says why. `overrule` lets it go on.
+
+A2 has the store's own guard against deleting builds.
+
+Controllers that no relay or store can reach cannot tell an old fleet from a new one. Until the first of those connects, they accept a key that was revoked.
+
+## Cost
+
+A fleet is founded up to 3 s later, and never later than its keys are old. Each greeting carries the member list. There are two new fields,
+`Greeting.member_list` and `Command.merge_member_list`. A relay or store that runs 0.1.0 offers nothing.
+
+## Tests
+
+`restore-day-one.txtar` and `restore-before-the-stores.txtar`, in `cmd/fleetwave/testdata`.
