@@ -229,7 +229,9 @@ type Standing struct {
 	// It cannot write to its disk.
 	Stuck bool `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// It has been vouched for.
-	Running       bool `protobuf:"varint,9,opt,name=running,proto3" json:"running,omitempty"`
+	Running bool `protobuf:"varint,9,opt,name=running,proto3" json:"running,omitempty"`
+	// Its log ends with an open intent, so the stores cannot tell what the absent controllers have shown.
+	OpenIntent    bool `protobuf:"varint,10,opt,name=open_intent,json=openIntent,proto3" json:"open_intent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *Standing) GetStuck() bool {
 func (x *Standing) GetRunning() bool {
 	if x != nil {
 		return x.Running
+	}
+	return false
+}
+
+func (x *Standing) GetOpenIntent() bool {
+	if x != nil {
+		return x.OpenIntent
 	}
 	return false
 }
@@ -476,7 +485,7 @@ const file_guard_proto_rawDesc = "" +
 	"\ttestimony\x18\x05 \x01(\v2\x17.fleetwave.v1.TestimonyR\ttestimony\x12.\n" +
 	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\x125\n" +
 	"\vmember_list\x18\a \x01(\v2\x14.fleetwave.v1.SignedR\n" +
-	"memberList\"\xe6\x01\n" +
+	"memberList\"\x87\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -487,7 +496,10 @@ const file_guard_proto_rawDesc = "" +
 	"\x05sound\x18\x06 \x01(\bR\x05sound\x12\x10\n" +
 	"\x03led\x18\a \x01(\bR\x03led\x12\x14\n" +
 	"\x05stuck\x18\b \x01(\bR\x05stuck\x12\x18\n" +
-	"\arunning\x18\t \x01(\bR\arunning\"N\n" +
+	"\arunning\x18\t \x01(\bR\arunning\x12\x1f\n" +
+	"\vopen_intent\x18\n" +
+	" \x01(\bR\n" +
+	"openIntent\"N\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +

@@ -7,6 +7,11 @@
  *
  * Each leader writes one entry, named by its term. So a log is a set of terms, and its position is its highest member.
  *
+ * With ENDINGS, a leader's entry may also open an intent, close it, or end the one rollout that is running. A leader that
+ * writes several such entries is one that is elected again at once. Any leader may find a success or a rollback due, whatever
+ * the others' clocks say, and every ending is shown as soon as it is committed, whether or not it is durable. So the deadline
+ * passes when a rollback is first committed. Only a leader that may have lost entries is trusted to see that, by its wall clock.
+ *
  * Left out: changes of membership and of the member list, snapshots, and a store whose disk is old rather than empty.
  * Defining one of the names in model_test.go's table of flaws breaks a rule.
  */
@@ -62,7 +67,13 @@ byte floor, known, peersHeard, storesHeard;
 int led, committed, durable, skipped, skippedInItsEra;
 byte campaigns, wipes, storeWipes;
 
-inline follow(i) { role[i] = follower; backers[i] = 0; confirmed[i] = 0 }
+/* The terms whose logs end with an open intent, with a success and with a rollback, and those whose entries have been chosen. */
+int intent, succeeded, rolledBack, chosen;
+/* The entry before a leader's own, and whether that leader wrote it too, in the term before. */
+byte before[N];
+bool goesOn[N];
+
+inline follow(i) { role[i] = follower; backers[i] = 0; confirmed[i] = 0; before[i] = 0; goesOn[i] = false }
 
 inline raise(i, to) {
 	if
@@ -73,7 +84,25 @@ inline raise(i, to) {
 
 inline check() {
 	assert((durable & skipped) == 0);          /* Nothing shown is lost. */
-	assert((committed & skippedInItsEra) == 0) /* A term that loses anything else knows that it may have lost entries. */
+	assert((committed & skippedInItsEra) == 0); /* A term that loses anything else knows that it may have lost entries. */
+	assert((committed & succeeded) == 0 || (committed & rolledBack) == 0) /* An ending never changes. */
+}
+
+#define HAS(set, t) ((set) >> (t) & 1)
+#define PAST_DEADLINE ((committed & rolledBack) != 0)
+
+/* A new leader's log says what the entry before its own said. One that may have lost entries minds the deadline. */
+inline inherit(i) {
+#ifdef ENDINGS
+	before[i] = last[i];
+	intent = intent | HAS(intent, last[i]) << term[i];
+	succeeded = succeeded | HAS(succeeded, last[i]) << term[i];
+	rolledBack = rolledBack | HAS(rolledBack, last[i]) << term[i];
+#ifndef IGNORES_THE_WALL_CLOCK
+	rolledBack = rolledBack | (term[i] / ERA > last[i] / ERA && PAST_DEADLINE && !HAS(succeeded, last[i]) -> BIT(term[i]) : 0);
+#endif
+#endif
+	skip
 }
 
 #define REACHED(i, t) (i < N && RUNS(i) && term[i % N] >= t -> 1 : 0)
@@ -91,10 +120,19 @@ inline check() {
 #define COVERS(i, j) (last[i] >= FLOOR(j))
 #endif
 
+#ifdef ENDINGS
+#define MAY_STAND(i) true
+#else
+#define MAY_STAND(i) (role[i] != leader)
+#endif
+
 proctype campaign(byte i) {
 	do
 	:: d_step {
-		RUNS(i) && campaigns < CAMPAIGNS && role[i] != leader && COVERS(i, i) && PREVOTED(i) ->
+		RUNS(i) && campaigns < CAMPAIGNS && MAY_STAND(i) && COVERS(i, i) && PREVOTED(i) ->
+#ifdef ENDINGS
+		goesOn[i] = (role[i] == leader);
+#endif
 		campaigns++; term[i]++; voted[i] = true; role[i] = candidate; backers[i] = BIT(i)
 	}
 	od
@@ -116,6 +154,7 @@ proctype link(byte i, j) {
 			led = led | BIT(term[i]);
 			skipped = skipped | (BIT(term[i]) - 1) & ~entries[i];
 			skippedInItsEra = skippedInItsEra | (BIT(term[i]) - BIT(term[i] / ERA * ERA)) & ~entries[i];
+			inherit(i);
 			role[i] = leader; backers[i] = BIT(i); last[i] = term[i]; entries[i] = entries[i] | BIT(term[i]);
 			check()
 		:: else
@@ -132,6 +171,32 @@ proctype link(byte i, j) {
 		durable = durable | (COUNT(backers[i]) > MAJORITY -> BIT(term[i]) : 0);
 		check()
 	}
+	od
+}
+
+#define CHOOSES(i) (role[i] == leader && backers[i] == BIT(i) && !HAS(chosen, term[i]))
+#define RUNNING(i) !HAS(succeeded | rolledBack, term[i])
+#define GOES_ON_FROM_DURABLE(i) (goesOn[i] && HAS(durable, before[i]))
+
+#if defined(NO_INTENT)
+#define MAY_SUCCEED(i) true
+#elif defined(INTENT_IS_NOT_DURABLE)
+#define MAY_SUCCEED(i) (HAS(intent, before[i]) && goesOn[i])
+#elif defined(TRUSTS_AN_INHERITED_INTENT)
+#define MAY_SUCCEED(i) (HAS(intent, before[i]) && HAS(durable, before[i]))
+#else
+#define MAY_SUCCEED(i) (HAS(intent, before[i]) && GOES_ON_FROM_DURABLE(i))
+#endif
+
+inline choose(i, set) { chosen = chosen | BIT(term[i]); set = set ^ BIT(term[i]) }
+
+/* What leader i puts in its entry, before any other controller has it. */
+proctype decide(byte i) {
+	do
+	:: d_step { CHOOSES(i) && RUNNING(i) && !HAS(intent, term[i]) -> choose(i, intent) }
+	:: d_step { CHOOSES(i) && HAS(intent, term[i]) && GOES_ON_FROM_DURABLE(i) -> choose(i, intent) }
+	:: d_step { CHOOSES(i) && RUNNING(i) && MAY_SUCCEED(i) -> choose(i, succeeded) }
+	:: d_step { CHOOSES(i) && RUNNING(i) -> choose(i, rolledBack) }
 	od
 }
 
@@ -214,6 +279,12 @@ inline start() {
 #define STORES_HEARD (storesHeard == BIT(STORES) - 1)
 #endif
 
+#ifdef VOUCHES_UNDER_AN_INTENT
+#define NO_OPEN_INTENT true
+#else
+#define NO_OPEN_INTENT !HAS(intent, floor)
+#endif
+
 proctype guard() {
 	do
 	:: d_step {
@@ -248,7 +319,7 @@ proctype guard() {
 	:: d_step { phase == leapingPeers && COUNT(peersHeard) >= MAJORITY - 1 && STORES_HEARD -> start() }
 #else
 	:: d_step { phase == leapingPeers && COUNT(peersHeard) >= MAJORITY - 1 -> next(rereading) }
-	:: d_step { phase == rereading && STORES_HEARD -> start() }
+	:: d_step { phase == rereading && STORES_HEARD && NO_OPEN_INTENT -> start() }
 #endif
 #endif
 	od
@@ -259,6 +330,9 @@ init {
 	atomic {
 		for (i : N - CANDIDATES .. N - 1) {
 			run campaign(i);
+#ifdef ENDINGS
+			run decide(i);
+#endif
 			for (j : 0 .. N - 1) {
 				if
 				:: i != j -> run link(i, j)

@@ -18,6 +18,7 @@ var (
 	three     = []string{"guard.pml", "CAMPAIGNS=3", "WIPES=2"}
 	twoStores = []string{"guard.pml", "CAMPAIGNS=2", "STORES=2", "STORE_WIPES=1"}
 	five      = []string{"guard.pml", "N=5", "CAMPAIGNS=2", "CANDIDATES=2"}
+	endings   = []string{"guard.pml", "ENDINGS", "CAMPAIGNS=4", "CANDIDATES=2"}
 )
 
 var flaws = map[string][]string{
@@ -32,6 +33,12 @@ var flaws = map[string][]string{
 	"WIPED_STORE_SAYS_ZERO":       twoStores,
 	"ANY_LEADER_RENEWS_A_STORE":   twoStores,
 	"REREADS_WHILE_FENCING_PEERS": twoStores,
+
+	"NO_INTENT":                  endings,
+	"INTENT_IS_NOT_DURABLE":      endings,
+	"TRUSTS_AN_INHERITED_INTENT": endings,
+	"VOUCHES_UNDER_AN_INTENT":    endings,
+	"IGNORES_THE_WALL_CLOCK":     endings,
 
 	"NO_CONFIRM":                   permits,
 	"CONFIRMS_BEFORE_THE_ASK":      permits,
@@ -62,7 +69,7 @@ var flaws = map[string][]string{
 
 func TestTheRulesHoldInEveryState(t *testing.T) {
 	t.Parallel()
-	for _, size := range [][]string{permits, flag, cutOff, three, twoStores, five} {
+	for _, size := range [][]string{permits, flag, cutOff, three, twoStores, five, endings} {
 		holds(t, size)
 	}
 }

@@ -94,7 +94,7 @@ type bootDecision struct {
 // forgotten promise.
 //
 // Every witness answers. The marks bound only the durable entries and say nothing about terms, so the term must jump to
-// a new era.
+// a new era. That is not enough while an intent is open (see intent.go).
 func decideBoot(e evidence) bootDecision {
 	newest, term := e.newest()
 	mark := e.highestMark()
@@ -171,7 +171,11 @@ func decideBoot(e evidence) bootDecision {
 	case hasLeader:
 		return wait("the others go on without this controller, which must hear from %s", list(absent))
 	default:
-		if why := e.whyWitnessesCannotVouch(stores); why != "" && alone {
+		why := e.whyWitnessesCannotVouch(stores)
+		if why == "" && newest.OpenIntent {
+			why = "they cannot tell how a rollout ended that was about to succeed"
+		}
+		if why != "" && alone {
 			return wait("only the stores can vouch for this controller's disk, and %s", why)
 		} else if why != "" {
 			return wait("without %s only the stores can vouch for this controller's disk, and %s", list(absent), why)

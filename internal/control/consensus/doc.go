@@ -17,6 +17,7 @@
 //     Witnesses vouch for a controller when only a bare majority is up, since its peers alone then cannot.
 //   - An entry is committed, as in Raft, once a majority has it. It is durable once one controller more than a majority
 //     has it, or it is committed and a witness has marked it. A durable entry survives any one bad disk.
+//   - An intent is a leader's notice, in the log, that the witnesses must not vouch until it is closed.
 //   - An era is a range of a million terms. When the witnesses or an operator vouch, the term jumps to a new era.
 //
 // # Invariants
@@ -26,6 +27,7 @@
 //   - The caller must show a decision to nobody until it is durable (Term.MakeDurable).
 //   - An entry that is committed but not durable can be lost, but only at the start of a new era. The next leader can
 //     therefore tell (Term.LostEntries), and a follower that has applied a lost entry rebuilds its state.
+//   - From when an intent is durable until it is closed, no committed entry is lost or replaced (Term.OpenIntent).
 //   - No durable entry is lost, provided that at most one controller at a time lacks data that it once had and, if
 //     witnesses are needed, the store with the latest mark reports it truthfully.
 //

@@ -171,7 +171,7 @@ func (n *Node) answer(ctx context.Context, call *api.GuardCall) (*api.GuardReply
 func (n *Node) standing() *api.Standing {
 	last := n.disk.last()
 	s := &api.Standing{Term: n.disk.term.Load(), LastTerm: last.term, LastIndex: last.index,
-		Stuck: n.disk.writeError() != nil}
+		Stuck: n.disk.writeError() != nil, OpenIntent: n.disk.openIntent()}
 	if r := n.replica.Load(); r != nil {
 		s.Voters, s.Learners = r.members()
 		s.Running, s.Sound, s.Led = true, !r.behind(), r.leader() != ""

@@ -60,6 +60,7 @@ type Term struct {
 	nextRound  *round
 	lastRound  time.Time
 	durability
+	intent
 }
 
 type outcome struct {
@@ -77,6 +78,8 @@ func (r *replica) lead(number uint64) {
 	t := &Term{Number: number, r: r, slots: make(chan struct{}, maxProposals), changing: wait.NewMutex(),
 		proposals:  map[uint64]chan outcome{},
 		durability: durability{held: map[string]uint64{}, marked: map[string]uint64{}, changed: make(chan struct{})}}
+	inherited := r.disk.openIntent()
+	t.intent = intent{settling: wait.NewMutex(), inherited: inherited, flagsEntries: inherited}
 	t.ctx, t.end = context.WithCancelCause(r.ctx)
 	r.term.Store(t)
 	r.tasks.Go(t.keepWitnesses)
@@ -87,7 +90,9 @@ func (r *replica) lead(number uint64) {
 		}
 		t.Start, t.LostEntries = barrier.index, era(number) > era(barrier.result.(uint64))
 		r.log.Info("leading", "term", number, "index", t.Start, "lost_entries", t.LostEntries)
-		wait.Send(t.ctx, r.terms, t)
+		if wait.Send(t.ctx, r.terms, t) && inherited {
+			t.closeInheritedIntent()
+		}
 	})
 }
 
@@ -124,6 +129,9 @@ func (t *Term) propose(ctx context.Context, command []byte, barrier bool) (outco
 	t.lastSerial++
 	t.proposals[t.lastSerial] = applied
 	extensions, _ := binary.Append(nil, binary.BigEndian, tag{t.Number, t.lastSerial, barrier})
+	if t.flagsEntries {
+		extensions = append(extensions, intentFlag)
+	}
 	t.mu.Unlock()
 	go t.r.raft.ApplyLog(raft.Log{Data: command, Extensions: extensions}, 0)
 	select {

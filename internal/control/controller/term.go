@@ -27,6 +27,8 @@ const (
 	stepGap = time.Millisecond
 	// makeDurableRetry is the pause after a failure to make entries durable.
 	makeDurableRetry = 100 * time.Millisecond
+	// intentTimeout is how long an intent may take to become durable, before the leader decides whether to try again.
+	intentTimeout = 10 * time.Second
 )
 
 // A term is one period of leadership. It runs a leaderdriver.Term on Raft, goroutines and the real clock.
@@ -135,6 +137,27 @@ func (e environment) Confirm(done func(confirmed bool)) {
 	e.work.Go(func() {
 		err := e.raft.Confirm(e.ctx)
 		e.locked(func() { done(err == nil) })
+	})
+}
+
+func (e environment) OpenIntent(done func(durable bool)) {
+	e.work.Go(func() {
+		ctx, cancel := context.WithTimeout(e.ctx, intentTimeout)
+		defer cancel()
+		err := e.raft.OpenIntent(ctx)
+		e.locked(func() { done(err == nil) })
+	})
+}
+
+func (e environment) CloseIntent(done func()) {
+	e.work.Go(func() {
+		if e.raft.CloseIntent(e.ctx) != nil {
+			return // The term is over.
+		}
+		e.locked(func() {
+			done()
+			e.durableChanged.Fire()
+		})
 	})
 }
 

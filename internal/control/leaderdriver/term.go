@@ -31,6 +31,9 @@ type Log interface {
 	// MakeDurable calls done once the entries up to index would survive the loss of a controller's disk. It keeps
 	// trying for as long as the term lasts.
 	MakeDurable(index uint64, done func())
+	// OpenIntent writes that a success may follow, and says whether that has become durable. CloseIntent takes it back.
+	OpenIntent(done func(durable bool))
+	CloseIntent(done func())
 	// Confirm finds out whether a majority backs this leader at some moment after the call.
 	Confirm(done func(backed bool))
 }
@@ -110,6 +113,18 @@ func (t *Term) Step() []*api.Goal {
 	for _, request := range effects.Analyses {
 		t.env.Compare(request, func(finding rollout.Finding) {
 			t.Leader.Compared(request, finding)
+			t.env.Wake()
+		})
+	}
+	if effects.OpenIntent {
+		t.env.OpenIntent(func(durable bool) {
+			t.Leader.IntentOpened(durable)
+			t.env.Wake()
+		})
+	}
+	if effects.CloseIntent {
+		t.env.CloseIntent(func() {
+			t.Leader.IntentClosed()
 			t.env.Wake()
 		})
 	}

@@ -61,11 +61,12 @@ func (d *durability) mayDecide() bool {
 
 // MayShow reports whether a service's record, as it stands, can be shown to hosts and people.
 func (d *durability) MayShow(svc *state.Service) bool {
-	return d.begun && (svc.ChangedIndex <= d.durableIndex || svc.ChangedIndex == svc.EndedIndex && d.Inevitable(svc.Latest()))
+	durable := svc.ChangedIndex <= d.durableIndex && !d.intent.delaysShowing(svc)
+	return d.begun && (durable || svc.ChangedIndex == svc.EndedIndex && d.Inevitable(svc.Latest()))
 }
 
-// Inevitable reports whether a rollout's ending can be shown although it is not durable. That is so for a rollback that
-// is past its deadline, because if the entry were lost, any later leader would roll back too.
+// Inevitable reports whether a rollout's ending can be shown although it is not durable. That is so once it is past its
+// deadline. A success cannot be lost, because of its intent. If a rollback were lost, any later leader would roll back too.
 //
 // A later leader might give another reason, so this one must be sure that none has shown an ending yet. It is sure for
 // PermitLife after its last committed entry: a later term began after that entry, and one that has lost entries shows
@@ -74,11 +75,10 @@ func (d *durability) Inevitable(r *api.Rollout) bool {
 	return d.stuckPastDeadline(r) && d.sinceLastEntry() < fleet.PermitLife
 }
 
-// stuckPastDeadline reports whether the log is stuck, and a rollout has been rolled back and is out of time. Time that was
+// stuckPastDeadline reports whether the log is stuck, and a rollout has ended and is out of time. Time that was
 // charged to the rollout only by a wall clock does not count here, since the next leader's wall clock may disagree.
 func (d *durability) stuckPastDeadline(r *api.Rollout) bool {
-	return d.stuck() && r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK &&
-		d.now() >= state.GiveUpAt(r)+fleet.Millis(r.LostMs)
+	return d.stuck() && r.GetEnding() != nil && r.Withdrawal == nil && d.now() >= state.GiveUpAt(r)+fleet.Millis(r.LostMs)
 }
 
 // tickEvery is the longest that the log may now go without an entry.

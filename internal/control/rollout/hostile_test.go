@@ -144,11 +144,10 @@ func TestNoRolloutStartsOnTopOfAnEndingThatMayYetBeLost(t *testing.T) {
 	r := newRig(t, 3, &api.Policy{DeadlineMs: 60_000})
 	r.Publish("v2")
 	v1 := r.ship("v1")
-	r.runUntil("the wave", func() bool { return len(r.goal.GetAssignments()) > 0 })
-	r.cannotMakeDurable = true
+	r.loseDurabilityUnderAnIntent()
 	wantSuccess(t, r.ending(v1))
 	r.order(statetest.Start("v2"))
-	if r.runFor(2 * time.Minute); r.leader.MayShow(r.Svc()) || r.goal.Stable != nil {
+	if r.runFor(2 * time.Minute); !r.intentOpen && (r.leader.MayShow(r.Svc()) || r.goal.Stable != nil) {
 		t.Error("a success was shown that one lost disk would undo")
 	}
 	r.cannotMakeDurable = false

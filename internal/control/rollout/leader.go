@@ -33,6 +33,8 @@ type Effects struct {
 	Challenges []*api.Challenge
 	// Analyses are to be run. Answer each with Compared.
 	Analyses []*Analysis
+	// OpenIntent asks for an intent in the log, and CloseIntent for its end. Answer with IntentOpened or IntentClosed.
+	OpenIntent, CloseIntent bool
 }
 
 // Config is what a Leader needs besides the replicated state.
@@ -56,6 +58,7 @@ type Leader struct {
 	*reports
 	*stores
 	*durability
+	*intent
 	*buildqueue.Queue
 	statusReader
 
@@ -69,10 +72,12 @@ func NewLeader(state *state.State, now *api.Stamp, cfg Config) *Leader {
 	t.reports = newReports(state, t.began)
 	t.stores = newStores()
 	t.durability = &durability{term: t, behindSince: t.began}
+	t.intent = &intent{term: t, wantedUntil: map[string]time.Duration{}}
 	t.extension = newExtension(state, cfg.Begin, t.began)
 	t.builds = buildqueue.New(state, t.began, t.stores.missing)
 	return &Leader{
-		term: t, reports: t.reports, stores: t.stores, durability: t.durability, Queue: t.builds, statusReader: statusReader{t},
+		term: t, reports: t.reports, stores: t.stores, durability: t.durability, intent: t.intent, Queue: t.builds,
+		statusReader: statusReader{t},
 	}
 }
 
@@ -94,6 +99,7 @@ func (l *Leader) Step(now *api.Stamp) (out Effects) {
 	for _, svc := range l.state.Services() {
 		l.service(svc.Name()).step(&out, svc)
 	}
+	l.intent.step(&out)
 	if l.sinceLastEntry() >= l.durability.tickEvery() {
 		l.ticks.propose(&out, now, &Proposal{Command: &api.Command{}})
 	}
@@ -138,6 +144,9 @@ func (l *Leader) Resolved(p *Proposal, applied bool) {
 		if s := l.services[p.Command.Service]; s != nil {
 			s.permits.resolved()
 		}
+	}
+	if p.Command.GetSucceed() != nil {
+		l.intent.successResolved()
 	}
 	if applied && p.Command.GetBeginTerm() != nil {
 		l.begun = true

@@ -32,6 +32,8 @@ type rig struct {
 	crashes, kills func(h *host, build string) bool
 	// cannotMakeDurable stands for a bare majority of controllers that reaches no store.
 	cannotMakeDurable bool
+	// intentOpen says whether the log ends with an open intent.
+	intentOpen bool
 	// lie changes what the relay says.
 	lie     func(*api.Aggregate)
 	compare func(*rollout.Analysis) rollout.Finding
@@ -129,6 +131,14 @@ func (r *rig) step() {
 	}
 	if !r.cannotMakeDurable {
 		r.leader.Durable(r.Stamp(), r.Index())
+	}
+	if effects.OpenIntent {
+		r.intentOpen = true
+		r.leader.IntentOpened(!r.cannotMakeDurable)
+	}
+	if effects.CloseIntent {
+		r.intentOpen = false
+		r.leader.IntentClosed()
 	}
 	for _, goal := range effects.Goals {
 		r.goal = goal

@@ -138,9 +138,17 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 		if s.now() < expired && !slices.Contains(forCanaries, p.Command) {
 			s.waiting = waitf("permits to run out, before the goal changes").until(expired)
 		}
-		if s.now() < expired || !mayPropose || s.slot.inFlight {
+		success := p.Command.GetSucceed() != nil
+		needsIntent := success && mayPropose && !s.intent.want(svc.Name())
+		if needsIntent && s.now() >= expired {
+			s.waiting = waitf("notice of the success to be copied to one more controller, or to a store")
+		}
+		if s.now() < expired || !mayPropose || needsIntent || s.slot.inFlight {
 			s.permits.keepSuspended(revoked)
 			continue
+		}
+		if success {
+			s.intent.successProposed(svc.Name())
 		}
 		s.orders = slices.DeleteFunc(s.orders, func(order *Proposal) bool { return order == p })
 		state.MarkDrained(p.Command, revoked)

@@ -26,6 +26,7 @@ type term struct {
 	reports    *reports
 	stores     *stores
 	durability *durability
+	intent     *intent
 	extension  *extension
 	builds     *buildqueue.Queue
 	services   map[string]*service

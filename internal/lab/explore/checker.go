@@ -129,6 +129,9 @@ func (c *checker) Proposed(t *world.Term, cmd *api.Command) {
 	}
 	if success := cmd.GetSucceed(); success != nil {
 		c.watching(success.Rollout).successAt = c.w.now()
+		if strike := c.w.onSuccessProposed; strike != nil {
+			strike(t)
+		}
 	}
 }
 

@@ -16,7 +16,7 @@ type fault func(w *run) (what string, undo func())
 
 var faults = []fault{
 	killController, killController, freezeMachine, freezeMachine, freezeMachine, cutMachine, cutMachine, partition,
-	isolateBareMajority, skewClock, killRelay, stealRelay, killStore, cutHostPower, cutHostPower, killAgent, crashProgram, flipBit,
+	isolateBareMajority, strandSuccess, skewClock, killRelay, stealRelay, killStore, cutHostPower, cutHostPower, killAgent, crashProgram, flipBit,
 }
 
 // keepBreaking injects faults for as long as the storm lasts. Each seed draws its own selection of them, and its own pace.
@@ -252,6 +252,30 @@ func isolateBareMajority(w *run) (string, func()) {
 		apart = append(apart, w.Log.Controllers[i].Machine)
 	}
 	return "leave a bare majority with no store", w.setApart(append(apart, w.stores[0].Machine, w.stores[1].Machine))
+}
+
+// strandSuccess cuts off the stores, and the leader with enough others to leave a bare majority, just as a success is proposed.
+// When that is undone there is another election, at which the success may come back.
+func strandSuccess(w *run) (string, func()) {
+	undo := func() {}
+	w.onSuccessProposed = func(t *world.Term) {
+		w.onSuccessProposed = nil
+		apart := []*world.Machine{w.stores[0].Machine, w.stores[1].Machine, t.Machine}
+		for _, c := range w.Log.Controllers {
+			if c != t.Controller && len(apart)-2 < len(w.Log.Controllers)-w.Log.Majority() {
+				apart = append(apart, c.Machine)
+			}
+		}
+		heal := w.setApart(apart)
+		undo = func() {
+			w.Log.Current.End()
+			heal()
+		}
+	}
+	return "strand the next success", func() {
+		w.onSuccessProposed = nil
+		undo()
+	}
 }
 
 func skewClock(w *run) (string, func()) {

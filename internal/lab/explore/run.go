@@ -51,6 +51,8 @@ type run struct {
 	activeFaults int
 	// calmSince is when a fault was last undone.
 	calmSince time.Duration
+	// onSuccessProposed is set by a fault that waits for that moment.
+	onSuccessProposed func(*world.Term)
 
 	trace           io.Writer
 	digest          hash.Hash64

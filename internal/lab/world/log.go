@@ -19,7 +19,8 @@ const (
 )
 
 // A Log gives what Raft and the boot guard guarantee, and no more. There is one true sequence of entries, a deposed leader
-// may not know that it is, and entries that are not yet durable can be lost. It belongs to the current leader's clock.
+// may not know that it is, and entries that are not yet durable can be lost, or be replaced by what a deposed leader had
+// proposed. It belongs to the current leader's clock.
 type Log struct {
 	Controllers []*Controller
 	// Truth has every entry applied at the moment that it is committed.
@@ -35,6 +36,17 @@ type Log struct {
 	electAt time.Duration
 	// lostEntries stays set from a loss until a term has committed an entry.
 	lostEntries bool
+	// intent is the term whose intent is durable and open, or nil. While there is one, the stores vouch for nobody.
+	intent *Term
+	// stranded is the end of a deposed leader's log that reached nobody else. It can come back until a later entry is durable.
+	stranded *tail
+}
+
+// A tail is what one controller alone has, after the first entries of the log.
+type tail struct {
+	of      *Controller
+	after   int
+	entries []*api.Command
 }
 
 // A Controller is one replica.
@@ -166,16 +178,31 @@ func (l *Log) elect(c *Controller) {
 	if old := l.Current; old != nil {
 		number = old.Number + 1
 		// Some of what the old leader had proposed may have reached the winner.
-		for _, p := range old.pending[:random.IntN(len(old.pending)+1)] {
+		reached := random.IntN(len(old.pending) + 1)
+		for _, p := range old.pending[:reached] {
 			l.append(p.cmd)
+		}
+		if reached < len(old.pending) && old.Controller != c {
+			l.stranded = &tail{of: old.Controller, after: len(l.entries)}
+			for _, p := range old.pending[reached:] {
+				l.stranded.entries = append(l.stranded.entries, p.cmd)
+			}
 		}
 	}
 	c.Term.End()
 
 	lost := 0
-	if unsafe := len(l.entries) - int(l.Durable); l.w.LosesEntries && unsafe > 0 && random.IntN(2) == 0 {
+	if unsafe := len(l.entries) - int(l.Durable); l.w.LosesEntries && l.intent == nil && unsafe > 0 && random.IntN(2) == 0 {
 		lost = 1 + random.IntN(unsafe)
+		var revived []*api.Command
+		if s := l.stranded; s != nil && int(l.Durable) <= s.after && s.after < len(l.entries) && l.backers(s.of) >= l.Majority() {
+			c, lost, revived = s.of, len(l.entries)-s.after, s.entries
+			c.Term.End()
+		}
 		l.truncate(len(l.entries) - lost)
+		for _, cmd := range revived {
+			l.append(cmd)
+		}
 		c.forget()
 		number += termLeap
 	}
@@ -187,7 +214,7 @@ func (l *Log) elect(c *Controller) {
 // truncate stands for a controller that comes back with an old disk, makes up a bare majority, and is vouched for by
 // the stores.
 func (l *Log) truncate(keep int) {
-	l.entries, l.lostEntries = l.entries[:keep:keep], true
+	l.entries, l.lostEntries, l.stranded = l.entries[:keep:keep], true, nil
 	l.Truth = state.New()
 	for i, cmd := range l.entries {
 		l.Truth.Apply(uint64(i+1), proto.CloneOf(cmd))

@@ -176,16 +176,43 @@ func (e environment) Confirm(done func(backed bool)) {
 	})
 }
 
-// MakeDurable needs one controller more than a majority, or else a store to witness the entries.
+// canMakeDurable needs one controller more than a majority, or else a store to witness the entries.
+func (t *Term) canMakeDurable() bool {
+	log := t.World.Log
+	witnessed := slices.ContainsFunc(t.World.stores, func(s *Store) bool { return t.Talks(s.Process) })
+	return log.backs(t) && (witnessed || log.backers(t.Controller) > log.Majority())
+}
+
+// OpenIntent makes the entries before the intent durable too.
+func (e environment) OpenIntent(done func(durable bool)) {
+	e.later(e.delay(Commit)+e.delay(MakeDurable), func() {
+		durable := e.canMakeDurable()
+		if log := e.World.Log; durable {
+			log.intent, log.Durable = e.Term, log.Truth.Index()
+		}
+		done(durable)
+	})
+}
+
+// CloseIntent takes effect at once, since the guard goes by the newest log, and that may be the leader's own.
+func (e environment) CloseIntent(done func()) {
+	if log := e.World.Log; log.intent == e.Term {
+		log.intent = nil
+	}
+	e.later(e.delay(Commit), done)
+}
+
 func (e environment) MakeDurable(index uint64, done func()) {
 	e.later(e.delay(MakeDurable), func() {
 		log := e.World.Log
-		witnessed := slices.ContainsFunc(e.World.stores, func(s *Store) bool { return e.Talks(s.Process) })
-		if !log.backs(e.Term) || !witnessed && log.backers(e.Controller) == log.Majority() {
+		if !e.canMakeDurable() {
 			e.later(durableRetry, func() { e.MakeDurable(index, done) })
 			return
 		}
 		log.Durable = max(log.Durable, index)
+		if log.intent != e.Term {
+			log.intent = nil // A leader closes an earlier one's intent once an entry of its own is durable.
+		}
 		done()
 		for len(e.answers) > 0 && e.answers[0].index <= index {
 			e.answers[0].give()

@@ -1,0 +1,96 @@
+package consensus
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+// An intent is a leader's notice that it may propose an entry which must not be lost once it is committed, and must not come
+// back once another has been committed in its place. The witnesses can promise neither, so they do not vouch while the newest
+// log that answers has an open intent. Every entry says whether one is open, so the end of a log tells without the FSM.
+
+// intentFlag follows the tag of an entry that is proposed while an intent is open. Version 0.1.0 ignores it.
+const intentFlag = 1
+
+// intent is a term's record of whether an intent is open.
+type intent struct {
+	// settling is held while the log is brought into line with wanted and inherited. It guards both.
+	settling wait.Mutex
+	// wanted means that this leader needs an intent. inherited means that an earlier leader's is open, and that no entry of
+	// this term is durable yet. Until one is, that leader's log could still win an election.
+	wanted, inherited bool
+	// flagsEntries means that new entries get the intentFlag. Term.mu guards it.
+	flagsEntries bool
+}
+
+// OpenIntent returns nil once an intent of this term is durable. After an error one may be open all the same.
+func (t *Term) OpenIntent(ctx context.Context) error {
+	// A leader that has been cut off would leave an intent in its own log alone, and later be kept waiting by it for nothing.
+	if err := t.Confirm(ctx); err != nil {
+		return err
+	}
+	index, err := t.settleIntent(ctx, func() { t.wanted = true })
+	if err != nil {
+		return err
+	}
+	return t.MakeDurable(ctx, index)
+}
+
+// CloseIntent ends this term's intent. Every entry that needed it must be durable.
+func (t *Term) CloseIntent(ctx context.Context) error {
+	_, err := t.settleIntent(ctx, func() { t.wanted = false })
+	return err
+}
+
+func (t *Term) closeInheritedIntent() {
+	if t.MakeDurable(t.ctx, t.Start) == nil {
+		_, _ = t.settleIntent(t.ctx, func() { t.inherited = false }) // It fails only if the term is over.
+	}
+}
+
+// settleIntent makes a change, and commits an entry that says whether an intent is now open. Proposals can reach the log in
+// any order, so it first waits for those that were flagged the other way.
+func (t *Term) settleIntent(ctx context.Context, change func()) (index uint64, err error) {
+	if err := t.settling.Lock(ctx); err != nil {
+		return 0, err
+	}
+	defer t.settling.Unlock()
+	change()
+	t.mu.Lock()
+	t.flagsEntries = t.wanted || t.inherited
+	last := t.lastSerial
+	for slices.ContainsFunc(slices.Collect(maps.Keys(t.proposals)), func(serial uint64) bool { return serial <= last }) {
+		changed := t.changed
+		t.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return 0, t.stopped(ctx)
+		case <-t.ctx.Done():
+			return 0, ErrDeposed
+		}
+		t.mu.Lock()
+	}
+	t.mu.Unlock()
+	barrier, err := t.propose(ctx, nil, true)
+	return barrier.index, err
+}
+
+// openIntent reports whether the log ends with an open intent. A snapshot does not record that, so if it is all that is left,
+// one is assumed to be open.
+func (d *disk) openIntent() bool {
+	var entry raft.Log
+	for _, index := d.span(); index > 0 && d.read(index, &entry) == nil; index-- {
+		var proposed tag
+		if size, err := binary.Decode(entry.Extensions, binary.BigEndian, &proposed); err == nil && proposed.Term == entry.Term {
+			return len(entry.Extensions) > size && entry.Extensions[size] == intentFlag
+		}
+	}
+	return d.snapshot().index > 0
+}
