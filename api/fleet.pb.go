@@ -3206,7 +3206,9 @@ type Build struct {
 	// The build against which the publisher made its deltas, if any. The other stores fetch the same deltas.
 	UploadBase string `protobuf:"bytes,15,opt,name=upload_base,json=uploadBase,proto3" json:"upload_base,omitempty"`
 	// Set if the controllers had forgotten the build, as in a restore: when they learnt of it again from a store.
-	Recovered     *Stamp `protobuf:"bytes,16,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered *Stamp `protobuf:"bytes,16,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// The stores that had the build when they were last heard from, and no longer count because they are out of reach.
+	AbsentStores  []string `protobuf:"bytes,17,rep,name=absent_stores,json=absentStores,proto3" json:"absent_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3300,6 +3302,13 @@ func (x *Build) GetUploadBase() string {
 func (x *Build) GetRecovered() *Stamp {
 	if x != nil {
 		return x.Recovered
+	}
+	return nil
+}
+
+func (x *Build) GetAbsentStores() []string {
+	if x != nil {
+		return x.AbsentStores
 	}
 	return nil
 }
@@ -5637,7 +5646,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0fpass_if_missing\x18\t \x01(\bR\rpassIfMissingB\x06\n" +
 	"\x04_maxB\f\n" +
 	"\n" +
-	"_max_ratio\"\xc1\x02\n" +
+	"_max_ratio\"\xe6\x02\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -5651,7 +5660,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\aservice\x18\a \x01(\tR\aservice\x12\x1f\n" +
 	"\vupload_base\x18\x0f \x01(\tR\n" +
 	"uploadBase\x121\n" +
-	"\trecovered\x18\x10 \x01(\v2\x13.fleetwave.v1.StampR\trecovered\"\xa8\x02\n" +
+	"\trecovered\x18\x10 \x01(\v2\x13.fleetwave.v1.StampR\trecovered\x12#\n" +
+	"\rabsent_stores\x18\x11 \x03(\tR\fabsentStores\"\xa8\x02\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +

@@ -1373,9 +1373,11 @@ func (x *Token) GetMayLeave() bool {
 
 // The stores that hold a build now.
 type BuildStored struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
-	Stores        []string               `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Build  string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Stores []string               `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	// See Build.absent_stores.
+	AbsentStores  []string `protobuf:"bytes,3,rep,name=absent_stores,json=absentStores,proto3" json:"absent_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1420,6 +1422,13 @@ func (x *BuildStored) GetBuild() string {
 func (x *BuildStored) GetStores() []string {
 	if x != nil {
 		return x.Stores
+	}
+	return nil
+}
+
+func (x *BuildStored) GetAbsentStores() []string {
+	if x != nil {
+		return x.AbsentStores
 	}
 	return nil
 }
@@ -3902,10 +3911,11 @@ const file_log_proto_rawDesc = "" +
 	"\aused_by\x18\x06 \x01(\fR\x06usedBy\x12.\n" +
 	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\x12\x1a\n" +
 	"\bservices\x18\a \x03(\tR\bservices\x12\x1c\n" +
-	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\";\n" +
+	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\"`\n" +
 	"\vBuildStored\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
-	"\x06stores\x18\x02 \x03(\tR\x06stores\"W\n" +
+	"\x06stores\x18\x02 \x03(\tR\x06stores\x12#\n" +
+	"\rabsent_stores\x18\x03 \x03(\tR\fabsentStores\"W\n" +
 	"\x04Pick\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\abecause\x18\x02 \x01(\tR\abecause\x12#\n" +

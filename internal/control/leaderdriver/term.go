@@ -87,10 +87,16 @@ type Term struct {
 // least every rollout.StepEvery, and whenever the Environment is woken.
 func New(env Environment, number uint64, current *state.State, cfg rollout.Config) *Term {
 	cfg.Begin.MinSerial = number * SerialsPerTerm
-	return &Term{
+	t := &Term{
 		Leader: rollout.NewLeader(current, env.Now(), cfg), env: env, number: number, state: current,
 		queued: map[*rollout.Proposal]func(Outcome){}, links: map[string]*Link{},
 	}
+	for _, server := range current.MemberList().GetServers() {
+		if server.Role == api.Role_ROLE_STORE {
+			t.Leader.StoreLost(server.Name)
+		}
+	}
+	return t
 }
 
 // Step lets the Leader decide, and carries out its decisions. It returns the goals that it has published.

@@ -95,6 +95,7 @@ func (l *Leader) Step(now *api.Stamp) (out Effects) {
 	}
 
 	l.reports.advanceWindow(l.now())
+	l.stores.checkAbsences(l.now())
 	l.extension.step(&out, now)
 	for _, svc := range l.state.Services() {
 		l.service(svc.Name()).step(&out, svc)

@@ -35,3 +35,39 @@ func TestABuildThatWasLostInARestoreIsTakenBackForAWeek(t *testing.T) {
 		t.Error("the build is kept for ever")
 	}
 }
+
+func TestABuildDoesNotBecomeReadyOnTheWordOfAStoreThatIsGone(t *testing.T) {
+	r := newRig(t, 3, nil)
+	id := r.Register("v1")
+	holds := &api.Inventory{Builds: []string{id}}
+	r.leader.Inventory("store-a", holds)
+	r.runFor(time.Second)
+	r.leader.StoreLost("store-a")
+	r.leader.Inventory("store-b", holds)
+	if r.runFor(time.Second); r.Svc().Build(id).Ready != nil {
+		t.Fatal("the build is ready")
+	}
+	r.leader.Inventory("store-a", holds)
+	if r.runFor(time.Second); r.Svc().Build(id).Ready == nil {
+		t.Error("the build is not ready, although the store is back")
+	}
+}
+
+func TestABuildStaysReadyThroughAShortAbsenceOfAStoreButNotALongOne(t *testing.T) {
+	r := newRig(t, 3, nil)
+	id := r.Publish("v1")
+	r.leader.Inventory("store-a", &api.Inventory{Builds: []string{id}})
+	r.leader.StoreLost("store-b")
+	if r.runFor(20 * time.Second); r.Svc().Build(id).Ready == nil {
+		t.Fatal("a short absence has cost the build its readiness")
+	}
+	r.leader.StoreLost("store-b") // It connected, and was gone again before it had said anything.
+	if r.runFor(20 * time.Second); r.Svc().Build(id).Ready != nil {
+		t.Fatal("the build is still ready")
+	}
+	r.elect()
+	r.leader.Inventory("store-a", &api.Inventory{Builds: []string{id}})
+	if r.runFor(time.Second); r.Svc().Build(id).Ready != nil || len(r.Svc().Build(id).AbsentStores) != 1 {
+		t.Errorf("under the next leader the build is %v", r.Svc().Build(id))
+	}
+}

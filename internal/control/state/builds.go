@@ -101,15 +101,20 @@ func (s *State) buildStored(svc *Service, stored *api.BuildStored) error {
 	if b == nil {
 		return reject(NotFound, "build %s is no longer kept", fleet.Short(stored.Build))
 	}
+	b.AbsentStores = stored.AbsentStores
 	s.setStores(b, stored.Stores)
 	return nil
 }
 
 // forgetStore removes a store from the holders of every build.
 func (s *State) forgetStore(name string) {
+	without := func(stores []string) []string {
+		return slices.DeleteFunc(slices.Clone(stores), func(store string) bool { return store == name })
+	}
 	for _, svc := range s.Services() {
 		for _, b := range svc.Builds {
-			s.setStores(b, slices.DeleteFunc(slices.Clone(b.Stores), func(store string) bool { return store == name }))
+			b.AbsentStores = without(b.AbsentStores)
+			s.setStores(b, without(b.Stores))
 		}
 		s.refresh(svc)
 	}

@@ -211,7 +211,7 @@ func (r *record) readyMeansTwoRegions() {
 				continue
 			}
 			if started := r.lastStart(o, c.invoked); started > 0 && !r.registeredAgain(o, started, c) && !r.storeRevoked(started, c) &&
-				!r.storeRestartedSinceReady(b.Id, started, c) {
+				!r.storeLeftSinceReady(b.Id, started, c) {
 				r.violation("P7", "build %s was started at %v, but was not ready at %v", short(b.Id), started, c.invoked)
 				break
 			}
@@ -229,15 +229,26 @@ func (r *record) readyMeansTwoRegions() {
 	}
 }
 
-// storeRestartedSinceReady reports whether a build had been shown as ready before a start, and a store was restarted between the last such
-// answer and a read. A store that starts counts each build only once it has verified it again.
-func (r *record) storeRestartedSinceReady(build string, started moment, read *call) bool {
+// storeLeftSinceReady reports whether a build had been shown as ready before a start, and a store was restarted between the last such
+// answer and a read, or was long out of reach at the read. A store that starts counts each build only once it has verified it again.
+func (r *record) storeLeftSinceReady(build string, started moment, read *call) bool {
 	for _, c := range slices.Backward(r.calls) {
 		if b, ok := c.response.(*api.Build); ok && b.Id == build && b.Ready != nil && c.returned < started {
-			return r.roleAffected(scenario.Store, c.invoked, read.returned, restarts...)
+			return r.roleAffected(scenario.Store, c.invoked, read.returned, restarts...) || r.storeLongAway(read)
 		}
 	}
 	return false
+}
+
+// storeLongAway reports whether a store may have been out of the leader's reach, shortly before a read, for so long that its copies
+// have stopped counting. That takes 30 s, of which reconnecting may take some.
+func (r *record) storeLongAway(read *call) bool {
+	const reconnect = 10 * second
+	return slices.ContainsFunc(r.faults, func(f *fault) bool {
+		onStore := len(f.Nodes) > 0 && r.nodes[f.Nodes[0]].Role == scenario.Store
+		cutsOff := onStore && f.is(silences) || f.Spec.Do == scenario.Partition
+		return cutsOff && f.during(read.invoked-reconnect, read.returned) && min(f.gone, read.returned)-f.began >= 30*second-reconnect
+	})
 }
 
 // lastStart is when a host last started a rollout's build before some moment, or 0.
