@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func random(seed byte, n int) []byte {
@@ -153,6 +154,26 @@ func TestSourceNoticesAChange(t *testing.T) {
 	check(t, os.WriteFile(s.root+"/server", random(2, 1000), 0o644))
 	_, err := s.ReadChunk(0, nil)
 	wantError(t, err, "server changed after it was hashed")
+}
+
+func TestCutRefusesWhatChangesWhileItIsHashed(t *testing.T) {
+	for name, change := range map[string]func(path string) error{
+		"a file grows":        func(path string) error { return os.Truncate(path, 2000) },
+		"a file is added":     func(path string) error { return os.WriteFile(path+".part", nil, 0o644) },
+		"a file is rewritten": func(path string) error { return os.WriteFile(path, random(2, 1000), 0o644) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := writeTree(t, map[string][]byte{"server": random(1, 1000)})
+			check(t, os.Chtimes(dir+"/server", time.Time{}, time.Unix(1, 0)))
+			_, err := cutWithOpener(dir, func(path string) (*os.File, error) {
+				if filepath.Base(path) == "server" {
+					check(t, change(path))
+				}
+				return os.Open(path)
+			})
+			wantError(t, err, "changed while it was being hashed")
+		})
+	}
 }
 
 func TestManifestStaysInItsFolder(t *testing.T) {

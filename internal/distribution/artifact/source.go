@@ -2,6 +2,7 @@ package artifact
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -82,9 +84,13 @@ func cutWithOpener(path string, open func(string) (*os.File, error)) (*Source, e
 }
 
 func cut(path string, open func(string) (*os.File, error), chunkBytesFor func(size int64) int) (*Source, error) {
-	root, files, err := list(path, open)
+	root, entries, err := list(path, open)
 	if err != nil {
 		return nil, err
+	}
+	files := make([]File, len(entries))
+	for i, e := range entries {
+		files[i] = e.File
 	}
 	if err := checkTree(files); err != nil {
 		return nil, err
@@ -114,12 +120,24 @@ func cut(path string, open func(string) (*os.File, error), chunkBytesFor func(si
 	if err != nil {
 		return nil, err
 	}
+	if _, now, err := list(path, open); err != nil {
+		return nil, err
+	} else if !slices.Equal(now, entries) {
+		return nil, errors.New("it changed while it was being hashed; ship it again once it is finished")
+	}
 	s.Manifest, err = parseManifest(append(appendHeader(nil, files, l.chunkBytes), hashes...))
 	return s, err
 }
 
+// An entry is a file as it was found. It changes whenever the file is written or replaced.
+type entry struct {
+	File
+	inode    uint64
+	modified int64 // in nanoseconds
+}
+
 // list gives the entries of the build at path, and the folder that their paths start from.
-func list(path string, open func(string) (*os.File, error)) (root string, files []File, err error) {
+func list(path string, open func(string) (*os.File, error)) (root string, files []entry, err error) {
 	if path, err = filepath.Abs(path); err != nil {
 		return "", nil, err
 	}
@@ -128,25 +146,25 @@ func list(path string, open func(string) (*os.File, error)) (root string, files 
 		return "", nil, err
 	}
 	if !info.IsDir() {
-		f, err := describe(folder{filepath.Dir(path), open}, filepath.Base(path), info)
-		return filepath.Dir(path), []File{f}, err
+		e, err := newEntry(folder{filepath.Dir(path), open}, filepath.Base(path), info)
+		return filepath.Dir(path), []entry{e}, err
 	}
-	err = fs.WalkDir(folder{path, open}, ".", func(name string, entry fs.DirEntry, err error) error {
+	err = fs.WalkDir(folder{path, open}, ".", func(name string, found fs.DirEntry, err error) error {
 		if err != nil || name == "." {
 			return err
 		}
 		if len(files) == MaxFiles {
 			return fmt.Errorf("it has over %d files; pack some into an archive", MaxFiles)
 		}
-		info, err := entry.Info()
+		info, err := found.Info()
 		if err != nil {
 			return err
 		}
-		f, err := describe(folder{path, open}, name, info)
-		files = append(files, f)
+		e, err := newEntry(folder{path, open}, name, info)
+		files = append(files, e)
 		return err
 	})
-	slices.SortFunc(files, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
+	slices.SortFunc(files, func(a, b entry) int { return strings.Compare(a.Path, b.Path) })
 	return path, files, err
 }
 
@@ -170,6 +188,14 @@ func (f folder) readLink(name string) (string, error) {
 		return "", fmt.Errorf("reading the link %s: %w", name, err)
 	}
 	return string(target[:n]), nil
+}
+
+func newEntry(root folder, name string, info fs.FileInfo) (entry, error) {
+	f, err := describe(root, name, info)
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok && info.Mode().IsRegular() {
+		return entry{f, stat.Ino, info.ModTime().UnixNano()}, err
+	}
+	return entry{File: f}, err
 }
 
 func describe(root folder, name string, info fs.FileInfo) (File, error) {
