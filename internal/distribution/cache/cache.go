@@ -415,6 +415,7 @@ func (d *Cache) forget(c *Copy) {
 		l.close()
 	}
 	c.encoder.pieces.close()
+	c.encoder.received.Store(nil) // Otherwise each build would keep its base in memory, and so every build before that.
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.copies, c.manifest.ID())

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
 )
 
 // relinks returns n builds of this many chunks. Each shares no chunk with the one before, and differs little from it.
@@ -412,4 +415,24 @@ func TestLinksThatNameEachOtherMakeNoCircle(t *testing.T) {
 	c, err := fetch(d, builds[2], "")
 	check(t, err)
 	check(t, c.Verify(t.Context()))
+}
+
+func TestRemovedBuildsLeaveMemory(t *testing.T) {
+	for name, options := range map[string]Options{"a store": {Seed: true}, "a host with build memory": withMemory(t)} {
+		t.Run(name, func(t *testing.T) {
+			builds, d := relinks(t, 3*hostLinks, 8), open(t, t.TempDir(), options)
+			first := weak.Make(mustFetch(t, d, builds[0]))
+			for n := 1; n < len(builds); n++ {
+				_, err := fetchOn(d, builds[n], builds[n-1])
+				check(t, err)
+				d.background.Wait()
+				check(t, d.Keep(idsOf(builds[n-1], builds[n])))
+			}
+			waittest.Poller(10*time.Millisecond, 20*time.Second)(t, "the first build to leave memory", func() bool {
+				runtime.GC()
+				return first.Value() == nil
+			})
+			runtime.KeepAlive(d)
+		})
+	}
 }
