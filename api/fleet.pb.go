@@ -3448,7 +3448,9 @@ type Stage struct {
 	Urgent bool `protobuf:"varint,4,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// Only the hosts of one assignment's group fetch this build, so they use the group's own swarm. In a catalogue it
 	// means that stores should fetch the build from each other, and from hosts only as a last resort.
-	ForGroup      bool `protobuf:"varint,100,opt,name=for_group,json=forGroup,proto3" json:"for_group,omitempty"`
+	ForGroup bool `protobuf:"varint,100,opt,name=for_group,json=forGroup,proto3" json:"for_group,omitempty"`
+	// Only in a catalogue: some store has the whole build, so fetching it is sure to get somewhere.
+	Stored        bool `protobuf:"varint,101,opt,name=stored,proto3" json:"stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3514,6 +3516,13 @@ func (x *Stage) GetUrgent() bool {
 func (x *Stage) GetForGroup() bool {
 	if x != nil {
 		return x.ForGroup
+	}
+	return false
+}
+
+func (x *Stage) GetStored() bool {
+	if x != nil {
+		return x.Stored
 	}
 	return false
 }
@@ -5674,14 +5683,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\bsequence\x18\xaa\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\awithout\x18\x14 \x03(\tR\awithout\x12\x1d\n" +
 	"\n" +
-	"built_from\x18\x15 \x01(\tR\tbuiltFrom\"\x85\x01\n" +
+	"built_from\x18\x15 \x01(\tR\tbuiltFrom\"\x9d\x01\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
-	"\tfor_group\x18d \x01(\bR\bforGroup\"\xd8\x05\n" +
+	"\tfor_group\x18d \x01(\bR\bforGroup\x12\x16\n" +
+	"\x06stored\x18e \x01(\bR\x06stored\"\xd8\x05\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +

@@ -6,6 +6,8 @@ import (
 	"encoding/hex"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -174,6 +176,8 @@ func (s *State) Catalogue() *api.Catalogue {
 				prefetch = newPrefetch(prefetch.Build, prefetch.SizeBytes, svc.StoreBase(prefetch.Build))
 				prefetch.ForGroup = amongStores
 			}
+			prefetch = proto.CloneOf(prefetch) // It may be the goal's own.
+			prefetch.Stored = len(svc.Build(prefetch.Build).GetStores()) > 0
 			needed = append(needed, &api.CatalogueEntry{Service: svc.Name(), Stage: prefetch, Base: base})
 		}
 		contender := true
@@ -181,6 +185,7 @@ func (s *State) Catalogue() *api.Catalogue {
 			contender = contender && b.Ready == nil
 			if !wanted[b.Id] {
 				prefetch := newPrefetch(b.Id, b.SizeBytes, svc.StoreBase(b.Id))
+				prefetch.Stored = len(b.Stores) > 0
 				rest = append(rest, &api.CatalogueEntry{Service: svc.Name(), Stage: prefetch, Contender: contender})
 			}
 		}

@@ -1,6 +1,8 @@
 package swarm
 
 import (
+	"cmp"
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -16,6 +18,8 @@ const (
 	stallJitterPerHost = 100 * time.Millisecond
 	// maxClaims bounds the claims remembered for one peer. Ignoring a claim costs at most a duplicate piece.
 	maxClaims = 2 * MaxRequests
+	// maxDownloads leaves peers room for as many watches again, of downloads whose end they have yet to hear of.
+	maxDownloads = maxWatches / 2
 )
 
 // A download is the fetching of one build.
@@ -78,33 +82,60 @@ type claim struct {
 	at Time
 }
 
+// A want is a build that a service wants, and that is not whole here.
+type want struct {
+	*api.Stage
+	service *service
+	rank    int // among the service's wants
+}
+
+// chooseWants returns the wants to download now, each service's most urgent first. If there are over maxDownloads they take
+// turns, so that builds which nobody has cannot keep the others waiting. Those that a store is known to have go first, and a
+// download that has stalled goes to the back of the line.
+func (n *Node) chooseWants() []want {
+	var wants []want
+	wanted := map[string]bool{}
+	for _, s := range n.services {
+		first := len(wants)
+		for _, stage := range s.wants {
+			if b := n.builds[stage.Build]; !wanted[stage.Build] && (b == nil || !b.opened || b.lacks > 0) {
+				wanted[stage.Build] = true
+				wants = append(wants, want{stage, s, len(wants) - first})
+			}
+		}
+	}
+	maps.DeleteFunc(n.gaveWay, func(id string, _ Time) bool { return !wanted[id] })
+	if n.crowded = len(wants) > maxDownloads; !n.crowded {
+		return wants
+	}
+	class := map[bool]int{true: 0, false: 1}
+	slices.SortStableFunc(wants, func(a, b want) int {
+		return cmp.Or(class[a.Stored]-class[b.Stored], cmp.Compare(n.gaveWay[a.Build], n.gaveWay[b.Build]), a.rank-b.rank)
+	})
+	wants = wants[:maxDownloads]
+	slices.SortFunc(wants, func(a, b want) int { return cmp.Or(cmp.Compare(a.service.name, b.service.name), a.rank-b.rank) })
+	return wants
+}
+
 // replan starts and ends downloads to match what is wanted and held, and tells the peers.
 func (n *Node) replan(now Time) {
 	before := n.downloads
 	n.downloads = nil
-	for _, s := range n.services {
-		for _, stage := range s.wants {
-			if len(n.downloads) == maxWatches/2 {
-				break
-			}
-			b := n.build(stage.Build)
-			if b.opened && b.lacks == 0 || slices.Contains(n.downloads, b.download) {
-				continue
-			}
-			if !b.opened {
-				b.base = stage.Base
-			}
-			if b.download == nil {
-				n.lastSlot++
-				b.download = &download{build: b, slot: n.lastSlot, startedAt: now, lastPieceAt: now, lastRegularPieceAt: now}
-			}
-			b.download.service, b.download.urgent = s, stage.Urgent
-			b.download.place, b.download.amongStores = s.place, stage.ForGroup && n.isStore()
-			if stage.ForGroup && s.place.GetGroup() != nil {
-				b.download.place = s.place.Group
-			}
-			n.downloads = append(n.downloads, b.download)
+	for _, w := range n.chooseWants() {
+		s, stage, b := w.service, w.Stage, n.build(w.Build)
+		if !b.opened {
+			b.base = stage.Base
 		}
+		if b.download == nil {
+			n.lastSlot++
+			b.download = &download{build: b, slot: n.lastSlot, startedAt: now, lastPieceAt: now, lastRegularPieceAt: now}
+		}
+		b.download.service, b.download.urgent = s, stage.Urgent
+		b.download.place, b.download.amongStores = s.place, stage.ForGroup && n.isStore()
+		if stage.ForGroup && s.place.GetGroup() != nil {
+			b.download.place = s.place.Group
+		}
+		n.downloads = append(n.downloads, b.download)
 	}
 	for _, d := range before {
 		if !slices.Contains(n.downloads, d) {
@@ -243,7 +274,7 @@ func (n *Node) review(now Time) {
 	for _, p := range n.peers {
 		n.expireRequests(now, p)
 	}
-	resumed := false
+	mustReplan := false
 	for _, d := range n.downloads {
 		for _, s := range d.sources {
 			n.expireClaims(now, d, s)
@@ -258,7 +289,10 @@ func (n *Node) review(now Time) {
 		d.stalled = d.stalled && d.starving ||
 			now-d.lastPieceAt > stalledAfter+Time(hashName(n.self.Name+d.id)%jitter) && d.pausedUntil == 0
 		if d.pausedUntil != 0 && now >= d.pausedUntil {
-			d.pausedUntil, resumed = 0, true
+			d.pausedUntil, mustReplan = 0, true
+		}
+		if d.stalled && n.crowded && now > n.gaveWay[d.id]+stalledAfter {
+			n.gaveWay[d.id], mustReplan = now, true
 		}
 		d.refresh()
 		d.invalidateTurns()
@@ -269,7 +303,7 @@ func (n *Node) review(now Time) {
 		}
 		d.queue = n.est.targetDelay(d)
 	}
-	if resumed {
+	if mustReplan {
 		n.replan(now)
 	}
 }

@@ -27,6 +27,8 @@ type Node struct {
 	peers     []*Peer    // in the order in which they connected
 	builds    map[string]*build
 	downloads []*download
+	crowded   bool            // some wanted builds are waiting for their turn
+	gaveWay   map[string]Time // by wanted build: when its download last went to the back of the line
 	lastSlot  uint32
 	spent     int64 // the virtual time of fair queueing: the highest service.spent at which a service was served
 
@@ -97,7 +99,10 @@ type Upload struct {
 
 // NewNode returns a Node with no peers and no builds.
 func NewNode(self *api.Node) *Node {
-	return &Node{self: self, random: hashName(self.Name), builds: map[string]*build{}, wan: map[string]*budget{}, est: newEstimator()}
+	return &Node{
+		self: self, random: hashName(self.Name), builds: map[string]*build{}, gaveWay: map[string]Time{},
+		wan: map[string]*budget{}, est: newEstimator(),
+	}
 }
 
 // Step returns what to do about everything that has happened since the previous Step.

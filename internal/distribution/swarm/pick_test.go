@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -136,6 +137,32 @@ func TestARackThatLagsIsAskedLaterButIsAsked(t *testing.T) {
 			n.Step(now)
 			if _, _, requested := rackGateway.Expected(0); requested != (atOnce || now > time.Second) {
 				t.Errorf("a rack that has %d pieces to our 512 is asked after %v: %v", progress, now, requested)
+			}
+		}
+	}
+}
+
+func TestBuildsThatNobodyHasDoNotKeepOthersWaiting(t *testing.T) {
+	for name, test := range map[string]struct {
+		dead   int
+		stored bool
+		within Time
+	}{
+		"a build that a store has goes first": {5000, true, 0},
+		"any other gets its turn":             {100, false, 15 * time.Second},
+	} {
+		n := NewNode(&api.Node{Name: "self", Role: api.Role_ROLE_STORE})
+		dead := make([][]*api.Stage, 100)
+		for i := range test.dead {
+			dead[i%len(dead)] = append(dead[i%len(dead)], &api.Stage{Build: fmt.Sprintf("%064x", i)})
+		}
+		for i, stages := range dead {
+			n.Want(0, fmt.Sprint("api", i), stages)
+		}
+		n.Want(0, "web", []*api.Stage{{Build: someBuild, Stored: test.stored}})
+		for now := Time(0); n.builds[someBuild] == nil; now += 100 * time.Millisecond {
+			if n.Step(now); now >= test.within || len(n.downloads) > maxDownloads {
+				t.Fatalf("%s: after %v it is not among the %d downloads", name, now, len(n.downloads))
 			}
 		}
 	}
