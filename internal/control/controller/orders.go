@@ -6,12 +6,14 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"fmt"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -103,7 +105,38 @@ func (control) Publish(ctx context.Context, req *api.PublishRequest) (*api.Done,
 	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Publish{Publish: req}})
 }
 
+// checkPossession refuses a build that the caller may know only by its id. A service's deployers can read its builds, so
+// registering another service's would hand it over. Version 0.1.0 sends no proof, and may register what nobody else has had.
+func checkPossession(ctx context.Context, req *api.RegisterBuildRequest) error {
+	who, t := caller(ctx), termOf(ctx)
+	if who.GetScope() == nil || artifact.Proves(req.Proof, req.Build) {
+		return nil
+	}
+	var own, foreign bool
+	_, err := readUnconfirmed(ctx, func(*term) (*api.Done, uint64, error) {
+		foreign = t.driver.Leader.InSomeStore(req.Build)
+		for _, svc := range t.state.Services() {
+			if svc.HasHad(req.Build) {
+				foreign, own = true, own || fleet.RoleFor(who, svc.Name()) >= api.Role_ROLE_DEPLOY
+			}
+		}
+		return nil, 0, nil
+	})
+	if failed, ok := err.(*connect.Error); ok {
+		return refusal(failed.Unwrap())
+	}
+	if foreign && !own {
+		return wire.Refusal(connect.CodePermissionDenied, fmt.Errorf("build %s may be another service's, and %s has not proved that it has "+
+			"the build's files: ship them with a current `fleetwave`", fleet.Short(req.Build), who.Name))
+	}
+	return nil
+}
+
 func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
+	if err := checkPossession(ctx, req); err != nil {
+		return nil, err
+	}
+	req.Proof = nil // The log has no use for it.
 	cmd := &api.Command{Service: req.Service, Kind: &api.Command_RegisterBuild{RegisterBuild: req}}
 	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.RegisterBuildResponse, uint64, error) {
 		svc, err := t.state.Service(req.Service)

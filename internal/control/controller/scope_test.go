@@ -7,11 +7,11 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
-// Whoever knows a build's id can ship it as their own and read it, so a search by prefix must not spell one out.
 func TestALimitedRoleCannotSearchAnotherServicesBuilds(t *testing.T) {
 	t.Parallel()
 	ctx, admin := t.Context(), client.New(load(t, devtest.Start(t).Admin()))
@@ -45,4 +45,43 @@ func TestALimitedRoleCannotSearchAnotherServicesBuilds(t *testing.T) {
 	if build, err := searcher.GetBuild(ctx, &api.GetBuildRequest{Build: shared}); build.GetService() != "search" {
 		t.Errorf("a build that another service has too gave %v (%v)", build, err)
 	}
+}
+
+func TestALimitedRoleMustHaveAnotherServicesBuildToRegisterIt(t *testing.T) {
+	t.Parallel()
+	ctx, admin := t.Context(), client.New(load(t, devtest.Start(t).Admin()))
+	succeeds := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	source, err := artifact.Cut("scope_test.go")
+	succeeds(source, err)
+	private := source.Manifest
+	for _, service := range []string{"search", "shop"} {
+		succeeds(admin.ApplyService(ctx, &api.ApplyServiceRequest{Service: &api.Service{Name: service, Run: &api.Run{Command: []string{"./run"}}}}))
+	}
+	succeeds(admin.RegisterBuild(ctx, &api.RegisterBuildRequest{Service: "shop", Build: private.ID()}))
+	succeeds(admin.StartRollout(ctx, &api.StartRolloutRequest{Service: "shop", Build: private.ID()}))
+	token, err := admin.CreateToken(ctx, &api.CreateTokenRequest{Role: api.Role_ROLE_DEPLOY, Services: []string{"search"}})
+	succeeds(token, err)
+	id, err := client.Enrol(ctx, "", token.Token, &api.Node{Name: "search-ci"})
+	succeeds(id, err)
+	register := func(build string, proof []byte) error {
+		_, err := client.New(id).RegisterBuild(ctx, &api.RegisterBuildRequest{Service: "search", Build: build, Proof: proof})
+		return err
+	}
+
+	for range 2 {
+		for _, proof := range [][]byte{nil, new(artifact.Manifest).Proof()} {
+			if err := register(private.ID(), proof); connect.CodeOf(err) != connect.CodePermissionDenied {
+				t.Fatalf("registering by the id alone gave %v", err)
+			}
+		}
+		// Hosts and stores have a build for a while after its service has dropped it.
+		_, _ = admin.DeleteService(ctx, &api.ServiceOrder{Service: "shop", Reason: "to drop its builds"})
+	}
+	succeeds(nil, register(strings.Repeat("a", 64), nil))
+	succeeds(nil, register(private.ID(), private.Proof()))
 }

@@ -98,15 +98,18 @@ func (s *stores) holders(b *api.Build) (counted, absent []string) {
 
 func (s *stores) anyConnected() bool { return len(s.inventories) > 0 }
 
-// missing reports whether some stores are connected, and none of them holds the build.
-func (s *stores) missing(build string) bool {
+// InSomeStore reports whether a connected store holds the build.
+func (s *stores) InSomeStore(build string) bool {
 	for _, builds := range s.inventories {
 		if builds[build] {
-			return false
+			return true
 		}
 	}
-	return s.anyConnected()
+	return false
 }
+
+// missing reports whether some stores are connected, and none of them holds the build.
+func (s *stores) missing(build string) bool { return s.anyConnected() && !s.InSomeStore(build) }
 
 // nextUpdate returns a command for the newest build whose recorded stores differ from the inventories, or else for a
 // build that the service has forgotten, or nil.

@@ -25,6 +25,15 @@ func (svc *Service) Build(id string) *api.Build {
 	return nil
 }
 
+// HasHad reports whether any of the service's records names a build. They outlast the copies in stores and on hosts.
+func (svc *Service) HasHad(build string) bool {
+	builtAs := func(c *api.Commit) bool {
+		return slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Build == build })
+	}
+	return svc.Build(build) != nil || len(svc.runsOf[build]) > 0 || slices.ContainsFunc(svc.Commits, builtAs) ||
+		slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.GetRelease().GetBuild() == build })
+}
+
 func (svc *Service) registeredAt(build string) int64 {
 	return svc.Build(build).GetRegistered().GetFleetMs()
 }

@@ -88,6 +88,9 @@ func Register(ctx context.Context, registry Registry, id *identity.Identity, ser
 	source *artifact.Source, bases ...*artifact.Source) (*Publication, error) {
 	m := source.Manifest
 	request := &api.RegisterBuildRequest{Service: service, Build: m.ID(), SizeBytes: m.Size()}
+	if id.Node().GetScope() != nil {
+		request.Proof = m.Proof()
+	}
 	for _, base := range bases {
 		request.Bases = append(request.Bases, base.Manifest.ID())
 	}

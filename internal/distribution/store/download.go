@@ -28,6 +28,7 @@ func (s *store) serveDownload(ctx context.Context, conn *wire.Conn) {
 	}
 	c, err := s.copyFor(conn.Peer(), request.Build)
 	if err == nil {
+		request.Base = s.baseFor(conn.Peer(), request.Base)
 		err = sendDownload(conn, c, request)
 	}
 	if err != nil {
@@ -35,14 +36,27 @@ func (s *store) serveDownload(ctx context.Context, conn *wire.Conn) {
 	}
 }
 
-// copyFor returns a stored build, if it belongs to a service that the caller may publish to.
-func (s *store) copyFor(caller *api.Node, build string) (*cache.Copy, error) {
+// mayRead reports whether a build belongs to a service that the caller may publish to.
+func (s *store) mayRead(caller *api.Node, build string) bool {
 	s.mu.Lock()
-	allowed := slices.ContainsFunc(s.retention.catalogue.GetBuilds(), func(entry *api.CatalogueEntry) bool {
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.retention.catalogue.GetBuilds(), func(entry *api.CatalogueEntry) bool {
 		return entry.GetStage().GetBuild() == build && rights.Require(caller, api.Role_ROLE_DEPLOY, entry.Service) == nil
 	})
-	s.mu.Unlock()
-	if allowed && s.holds(build) {
+}
+
+// baseFor returns the base that a caller has named, or "" if it may not read that build. Whether a delta decodes, and how long
+// one is, would give the base's bytes away.
+func (s *store) baseFor(caller *api.Node, base string) string {
+	if caller.GetScope() != nil && !s.mayRead(caller, base) {
+		return ""
+	}
+	return base
+}
+
+// copyFor returns a stored build, if the caller may read it.
+func (s *store) copyFor(caller *api.Node, build string) (*cache.Copy, error) {
+	if s.mayRead(caller, build) && s.holds(build) {
 		if c, ok := s.cache.Get(build); ok {
 			return c, nil
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -85,6 +86,39 @@ func TestWhoMayDownload(t *testing.T) {
 		err := (&publish.Bases{Dir: t.TempDir()}).Fetch(t.Context(), r.fleet.Identity(c.node), b.id)
 		if (err == nil) != c.may {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// namesBase has a publisher offer a base of its own choice, which the catalogue does not give.
+type namesBase struct {
+	*rig
+	base string
+}
+
+func (n namesBase) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
+	answer, err := n.rig.RegisterBuild(ctx, &api.RegisterBuildRequest{Build: req.Build})
+	answer.Base = n.base
+	return answer, err
+}
+
+func TestOnlyThoseWhoMayReadABuildMayUseItAsABase(t *testing.T) {
+	r := newRig(t)
+	r.store("east")
+	private := newBuild(t, random(buildBytes))
+	r.publish(private)
+	guess := private
+	for service, may := range map[string]bool{"search": true, "mail": false} {
+		deployer := r.fleet.Identity(&api.Node{
+			Name: service, Role: api.Role_ROLE_DEPLOY, Scope: &api.Scope{Services: map[string]api.Role{service: api.Role_ROLE_DEPLOY}},
+		})
+		guess = edited(t, guess)
+		p, err := publish.Register(t.Context(), namesBase{r, private.id}, deployer, service, guess.source, private.source)
+		must(t, err)
+		var last publish.Progress
+		must(t, p.Upload(t.Context(), func(p publish.Progress) { last = p }))
+		if (last.Sent < last.Total/2) != may {
+			t.Errorf("the deployer of %s sent %d of %d bytes", service, last.Sent, last.Total)
 		}
 	}
 }

@@ -124,6 +124,7 @@ func (s *store) receiveBuild(ctx context.Context, u *upload) error {
 	if err != nil {
 		return rejection{err}
 	}
+	offer.Base = s.baseFor(u.conn.Peer(), offer.Base)
 	defer s.pin(ctx, m.ID())()
 	repeated := s.holds(m.ID())
 	c, err := s.begin(m, offer)
