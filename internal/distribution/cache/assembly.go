@@ -37,7 +37,9 @@ func (a *assembly) scan() {
 	}
 	_ = a.writer.layOut()
 	_ = a.manifest.EachChunk(a.tree.workers, func(i int, buf []byte) error {
-		if a.tree.read(buf, a.manifest.ChunkOffset(i)) == nil && a.manifest.Matches(i, buf) {
+		if a.tree.read(buf, a.manifest.ChunkOffset(i)) != nil {
+			a.noteUnreadable(i)
+		} else if a.manifest.Matches(i, buf) {
 			a.add(i, artifact.Sum(buf))
 		}
 		return nil

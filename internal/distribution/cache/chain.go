@@ -175,8 +175,8 @@ func (c *Copy) prepareAsBase() {
 // pinsOldBase reports whether c alone has kept an unwanted base on the disk for too long.
 func (c *Copy) pinsOldBase() bool {
 	base := c.base()
-	if base == nil || c.unwanted.Load() != nil {
-		return false
+	if base == nil || c.unwanted.Load() != nil || !c.IsWhole() {
+		return false // The deltas of missing chunks may yet be salvaged, and would go with the link.
 	}
 	since := base.unwanted.Load()
 	return since != nil && time.Since(*since) > maxPinned && len(c.cache.restingOn(base)) == 1

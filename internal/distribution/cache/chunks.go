@@ -20,6 +20,7 @@ type chunkSet struct {
 
 	mu        sync.Mutex
 	held      []bool
+	lost      []bool              // the chunks that were held once, or could not be read, and so may still be on the disk
 	sums      []artifact.Checksum // the checksum of each held chunk, for checking later reads
 	heldBytes int64               // the total length of the held chunks
 	isWhole   bool                // true only while every chunk is held
@@ -30,6 +31,7 @@ func newChunkSet(m *artifact.Manifest, synced func(), changed func(*chunkSet, in
 	return &chunkSet{
 		manifest: m,
 		held:     make([]bool, m.NumChunks()),
+		lost:     make([]bool, m.NumChunks()),
 		sums:     make([]artifact.Checksum, m.NumChunks()),
 		synced:   synced,
 		changed:  changed,
@@ -90,6 +92,19 @@ func (s *chunkSet) drop(first, end int) {
 	}
 }
 
+// noteUnreadable records that a chunk which is not held could not be looked at.
+func (s *chunkSet) noteUnreadable(i int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lost[i] = !s.held[i]
+}
+
+func (s *chunkSet) isLost(i int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lost[i]
+}
+
 // set records whether chunk i is held.
 func (s *chunkSet) set(i int, held bool, sum artifact.Checksum) {
 	s.mu.Lock()
@@ -97,7 +112,7 @@ func (s *chunkSet) set(i int, held bool, sum artifact.Checksum) {
 		s.mu.Unlock()
 		return
 	}
-	s.held[i], s.sums[i] = held, sum
+	s.held[i], s.lost[i], s.sums[i] = held, !held, sum
 	if held {
 		s.heldBytes += int64(s.manifest.ChunkLen(i))
 	} else {

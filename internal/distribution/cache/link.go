@@ -311,12 +311,8 @@ func (l *link) scan(workers int, readBase readFunc, use func(i int, plain []byte
 func (l *link) find(i int, buf []byte, readBase readFunc) []byte {
 	spare := spareChunks.Get().(*[]byte)
 	defer spareChunks.Put(spare)
-	entry := l.head[baseIDBytes+entryBytes*i:]
-	offset, length := int64(binary.BigEndian.Uint64(entry)), min(binary.BigEndian.Uint32(entry[8:]), uint32(len(buf)))
-	*spare = slices.Grow((*spare)[:0], int(length))[:length]
-	if length > 0 && l.tree.disk.read(l.path, *spare, offset) != nil {
-		*spare = (*spare)[:0]
-	}
+	var offset int64
+	*spare, offset = l.readUnchecked(i, *spare)
 	for _, piece := range [][]byte{*spare, nil} {
 		if plain, needs, err := l.decode(i, piece, buf, readBase); err == nil && l.baseHolds(needs) {
 			l.setRecipe(i, recipe{slot{offset, int32(len(piece)), artifact.Sum(piece)}, needs})
@@ -326,6 +322,19 @@ func (l *link) find(i int, buf []byte, readBase readFunc) []byte {
 		}
 	}
 	return nil
+}
+
+// readUnchecked returns, in buf, what the head says is the piece of chunk i, and where that is. It is empty if it cannot be read.
+func (l *link) readUnchecked(i int, buf []byte) (piece []byte, offset int64) {
+	l.mu.Lock()
+	entry := l.head[baseIDBytes+entryBytes*i:]
+	offset, length := int64(binary.BigEndian.Uint64(entry)), min(binary.BigEndian.Uint32(entry[8:]), uint32(l.manifest.ChunkLen(i)))
+	l.mu.Unlock()
+	piece = slices.Grow(buf[:0], int(length))[:length]
+	if length > 0 && l.tree.disk.read(l.path, piece, offset) != nil {
+		piece = piece[:0]
+	}
+	return piece, offset
 }
 
 // scrub reads every piece back, and drops the chunks of those that have changed.

@@ -2,9 +2,11 @@ package store
 
 import (
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/distribution/publish"
 )
 
@@ -68,4 +70,39 @@ func TestABaseOutlivesItsPlaceInTheCatalogue(t *testing.T) {
 	east.stop()
 	east.start()
 	east.awaitStored(next)
+}
+
+func TestTheOnlyCopyOfALinkComesBackWhenItsBaseIsRepaired(t *testing.T) {
+	for name, restarts := range map[string]bool{"while the store runs": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, east, west, old, next := storesWithALink(t, scrubOften)
+			west.stop()
+			flip(t, east.path(old), 5000)
+			await(t, "the damage to be found", func() bool { return !east.lists(old.id) && !east.lists(next.id) })
+			if restarts {
+				east.stop()
+				east.start()
+			}
+			r.publish(old)
+			east.awaitStored(next)
+		})
+	}
+}
+
+func TestTheOnlyCopyComesBackAfterFailedReads(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	east, b := r.store("east", scrubOften), newBuild(t, random(2<<20))
+	r.publish(b)
+	east.awaitStored(b)
+	east.onDisk(func(step cache.Step) error {
+		if step == cache.StepRead {
+			return syscall.EIO
+		}
+		return nil
+	})
+	await(t, "the failure to be noticed", func() bool { return !east.lists(b.id) })
+	east.disk.Store(nil)
+	east.awaitStored(b)
 }

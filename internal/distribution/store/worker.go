@@ -151,6 +151,9 @@ func (s *store) open(build string) *cache.Copy {
 
 // awaitStored returns nil when the build is whole, verified and synced in the bucket.
 func (s *store) awaitStored(ctx context.Context, c *cache.Copy, remoteCopy *mirror) error {
+	salvaging, stop := context.WithCancel(ctx)
+	defer stop()
+	s.running.Go(func() { salvage(salvaging, c) })
 	if remoteCopy != nil {
 		if err := remoteCopy.complete(ctx); err != nil {
 			return err
@@ -172,6 +175,21 @@ func (s *store) awaitStored(ctx context.Context, c *cache.Copy, remoteCopy *mirr
 		}
 	}
 	return nil
+}
+
+// salvage looks on the store's own disk for the chunks that are missing, whenever none has come for a while.
+func salvage(ctx context.Context, c *cache.Copy) {
+	const restFactor = 20 // A large file that has been overwritten takes long to hash, and does not get better.
+	for pause := retryAfter; ; {
+		held := c.HeldBytes()
+		if !wait.Sleep(ctx, pause) {
+			return
+		}
+		if began := time.Now(); c.HeldBytes() <= held {
+			c.Salvage()
+			pause = max(retryAfter, restFactor*time.Since(began))
+		}
+	}
 }
 
 // awaitDamage scrubs the build periodically, and returns when a scrub or any other read finds damage.
