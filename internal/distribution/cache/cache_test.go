@@ -267,6 +267,40 @@ func TestKeepLeavesWhatTheCacheDidNotMake(t *testing.T) {
 	}
 }
 
+func TestVerifyFindsAChangeThatKeepsTheChecksums(t *testing.T) {
+	data := random(1, 4*chunk)
+	c := mustFetch(t, open(t, t.TempDir(), Options{}), program(t, data))
+	// Adding a multiple of both CRC-32 polynomials changes neither CRC.
+	for i := range 33 {
+		for j := range 33 {
+			data[100+(i+j)/8] ^= byte(uint64(0x1db710641)>>i&1) & byte(uint64(0x105ec76f1)>>j&1) << ((i + j) % 8)
+		}
+	}
+	check(t, os.WriteFile(c.Dir()+"/server", data, 0o755))
+	wantError(t, c.Verify(t.Context()), ErrMissing)
+}
+
+func TestTheBackgroundCheckReadsTheDiskAndNotThePageCache(t *testing.T) {
+	c := mustFetch(t, open(t, t.TempDir(), Options{}), program(t, random(1, 40*chunk+1)))
+	bytesFromDisk := func(read func()) int64 {
+		var before, after syscall.Rusage
+		check(t, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+		read()
+		check(t, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+		return int64(after.Inblock-before.Inblock) * 512
+	}
+	// A file system in memory has no disk to read, and then this is zero too.
+	uncached := bytesFromDisk(func() {
+		c.cache.disk.evict(c.Dir() + "/server")
+		check(t, c.Scrub(t.Context()))
+	})
+	if read := bytesFromDisk(func() { check(t, c.ScrubDisk(t.Context())) }); read < min(uncached, c.manifest.Size())/2 {
+		t.Errorf("it read %d bytes from the disk, of %d", read, uncached)
+	}
+	flip(t, c.Dir()+"/server", 40*chunk)
+	wantError(t, c.ScrubDisk(t.Context()), ErrMissing)
+}
+
 func TestEverythingAtOnce(t *testing.T) {
 	s := program(t, slices.Concat(random(1, 20*chunk), text(20*chunk)))
 	d := open(t, t.TempDir(), Options{})

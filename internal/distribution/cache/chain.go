@@ -264,19 +264,34 @@ func (c *Copy) fill(a *assembly) error {
 
 // Scrub reads back all that is durable of the build, down its whole chain, and returns nil only if the build is whole.
 // It drops damaged chunks so that they are fetched again, unless it can take them from the files in memory.
-func (c *Copy) Scrub(ctx context.Context) error {
-	if err := c.scrub(ctx); err != nil {
+func (c *Copy) Scrub(ctx context.Context) error { return c.scrubWith(ctx, (*assembly).dropChanged) }
+
+// ScrubDisk is Scrub for the background check. It reads past the page cache, which may be right where the disk is wrong.
+func (c *Copy) ScrubDisk(ctx context.Context) error {
+	for below := c; below != nil; below = below.base() {
+		// These are small, and are read in full.
+		c.cache.disk.evict(filepath.Join(below.files.tree.dir, recordName))
+		c.cache.disk.evict(filepath.Join(below.files.tree.dir, linkName))
+	}
+	return c.scrubWith(ctx, (*assembly).dropChangedOnDisk)
+}
+
+// A checkFunc reads all of an assembly, and drops the chunks that are wrong.
+type checkFunc func(*assembly, context.Context) error
+
+func (c *Copy) scrubWith(ctx context.Context, check checkFunc) error {
+	if err := c.scrub(ctx, check); err != nil {
 		return fmt.Errorf("checking build %.12s: %w", c.id(), err)
 	}
 	return nil
 }
 
-func (c *Copy) scrub(ctx context.Context) error {
+func (c *Copy) scrub(ctx context.Context, check checkFunc) error {
 	if c.pinsOldBase() {
 		_ = c.assembleOnDisk() // If it fails, the next scrub tries again.
 	}
 	for below := c; below != nil; below = below.base() {
-		if err := cmp.Or(below.scrubOwn(ctx), ctx.Err()); err != nil {
+		if err := cmp.Or(below.scrubOwn(ctx, check), ctx.Err()); err != nil {
 			return err
 		}
 	}
@@ -290,11 +305,11 @@ func (c *Copy) scrub(ctx context.Context) error {
 	return c.durable().chunks.errUnlessWhole()
 }
 
-func (c *Copy) scrubOwn(ctx context.Context) (err error) {
+func (c *Copy) scrubOwn(ctx context.Context, check checkFunc) (err error) {
 	c.placing.RLock()
 	defer c.placing.RUnlock()
 	if l := c.link.Load(); l == nil {
-		err = cmp.Or(c.files.writer.layOut(), c.files.dropDamaged(ctx))
+		err = cmp.Or(c.files.writer.layOut(), check(c.files, ctx))
 	} else if l.scanned.Load() {
 		err = l.scrub(c.cache.workers)
 	}

@@ -70,6 +70,36 @@ func (d disk) read(path string, p []byte, offset int64) error {
 	})
 }
 
+// readDirect is read that goes to the disk, and leaves the page cache as it is, on a file system that allows that.
+func (d disk) readDirect(path string, p []byte, offset int64) error {
+	page := os.Getpagesize()
+	skip := int(offset % int64(page))
+	// The buffer, the offset and the length must all be aligned.
+	aligned, err := unix.Mmap(-1, 0, (skip+len(p))/page*page+page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return err
+	}
+	defer unix.Munmap(aligned)
+	var n int
+	err = d.onFile(StepRead, path, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_DIRECT, func(f *os.File) (err error) {
+		n, err = unix.Pread(int(f.Fd()), aligned, offset-int64(skip))
+		return err
+	})
+	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EINTR) || errors.Is(err, unix.EAGAIN) || err == nil && n < skip+len(p) {
+		return d.read(path, p, offset)
+	}
+	copy(p, aligned[skip:])
+	return err
+}
+
+// evict asks the kernel to drop a file from the page cache, so that the next read goes to the disk.
+func (d disk) evict(path string) {
+	if f, err := os.OpenFile(path, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0); err == nil {
+		_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+		f.Close()
+	}
+}
+
 // ownerWrites is the only write permission that a build's files have.
 const ownerWrites fs.FileMode = 0o200
 

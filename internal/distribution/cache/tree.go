@@ -49,9 +49,11 @@ func (t *tree) exists() bool {
 func (t *tree) path(file int) string { return t.root() + "/" + t.manifest.Files[file].Path }
 
 // read fills p from an offset in the stream of all the build's files. It does not check the bytes.
-func (t *tree) read(p []byte, offset int64) error {
+func (t *tree) read(p []byte, offset int64) error { return t.readWith(t.disk.read, p, offset) }
+
+func (t *tree) readWith(read func(path string, p []byte, offset int64) error, p []byte, offset int64) error {
 	for extent, part := range t.manifest.Extents(p, offset) {
-		if err := t.disk.read(t.path(extent.File), part, extent.Offset); err != nil {
+		if err := read(t.path(extent.File), part, extent.Offset); err != nil {
 			return err
 		}
 	}

@@ -70,7 +70,7 @@ func (a *assembly) verifyOnce(ctx context.Context, writeProtect bool) error {
 		a.tree.writeProtect()
 	}
 	before, drops := a.tree.versions(), a.drops.Load()
-	if err := a.dropDamaged(ctx); err != nil {
+	if err := a.dropDamaged(ctx, a.manifest.Matches); err != nil {
 		return err
 	}
 	if err := a.writer.syncIfDue(); err != nil {
@@ -86,15 +86,37 @@ func (a *assembly) verifyOnce(ctx context.Context, writeProtect bool) error {
 	return nil
 }
 
-// dropDamaged reads every chunk, and drops those that have changed.
-func (a *assembly) dropDamaged(ctx context.Context) error {
+// matchesSum is a quick test for accidental damage. What is to be run is checked by its hash.
+func (a *assembly) matchesSum(i int, plain []byte) bool {
+	sum, held := a.checksum(i)
+	return held && artifact.Sum(plain) == sum
+}
+
+func (a *assembly) dropChanged(ctx context.Context) error { return a.dropDamaged(ctx, a.matchesSum) }
+
+func (a *assembly) dropChangedOnDisk(ctx context.Context) error {
+	return a.manifest.EachChunk(a.tree.workers, func(i int, buf []byte) error {
+		if !a.Has(i) {
+			return nil
+		}
+		if err := a.tree.readWith(a.tree.disk.readDirect, buf, a.manifest.ChunkOffset(i)); err != nil || !a.matchesSum(i, buf) {
+			if err := a.readFailed(i, err); !errors.Is(err, ErrMissing) {
+				return err
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+// dropDamaged reads every chunk, and drops those that do not match.
+func (a *assembly) dropDamaged(ctx context.Context, matches func(i int, plain []byte) bool) error {
 	// Unmapping interrupts every core that the process runs on, so each worker takes a run of chunks at a time.
 	run := max(1, min(maxMappedBytes, int(a.manifest.Size()>>8))/a.manifest.ChunkBytes())
 	return a.manifest.EachChunk(a.tree.workers, func(first int, buf []byte) error {
 		if first%run != 0 {
 			return nil
 		}
-		return cmp.Or(a.verifyChunks(first, min(first+run, a.manifest.NumChunks()), buf), ctx.Err())
+		return cmp.Or(a.verifyChunks(first, min(first+run, a.manifest.NumChunks()), buf, matches), ctx.Err())
 	})
 }
 
@@ -102,17 +124,19 @@ func (a *assembly) dropDamaged(ctx context.Context) error {
 const maxMappedBytes = 8 << 20
 
 // verifyChunks drops the damaged chunks from first up to end.
-func (a *assembly) verifyChunks(first, end int, buf []byte) error {
+func (a *assembly) verifyChunks(first, end int, buf []byte, matches func(i int, plain []byte) bool) error {
 	sound := make([]bool, end-first)
 	a.tree.viewChunks(first, end, func(i int, plain []byte) {
-		sum, held := a.checksum(i)
-		sound[i-first] = held && artifact.Sum(plain) == sum
+		sound[i-first] = a.Has(i) && matches(i, plain)
 	})
 	for i := first; i < end; i++ {
 		if sound[i-first] {
 			continue
 		}
-		if _, err := a.readChunk(i, buf); err != nil && !errors.Is(err, ErrMissing) {
+		plain, err := a.readChunk(i, buf)
+		if err == nil && !matches(i, plain) {
+			a.drop(i, i+1)
+		} else if err != nil && !errors.Is(err, ErrMissing) {
 			return err
 		}
 	}
@@ -168,7 +192,7 @@ func (a *assembly) filesMatch(files []int) bool {
 	}
 	buf := make([]byte, m.ChunkBytes())
 	for _, i := range chunks {
-		if _, err := a.readChunk(i, buf); err != nil {
+		if plain, err := a.readChunk(i, buf); err != nil || !m.Matches(i, plain) {
 			return false
 		}
 	}

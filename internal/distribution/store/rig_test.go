@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -50,6 +51,21 @@ type rigStore struct {
 	node        *api.Node
 	disk        atomic.Pointer[func(cache.Step) error]
 	stop        func()
+	log         sync.Map // has each line that the store has logged
+}
+
+func (s *rigStore) Write(line []byte) (int, error) {
+	s.log.Store(string(line), true)
+	return s.rig.t.Output().Write(line)
+}
+
+func (s *rigStore) logged(text string) bool {
+	for line := range s.log.Range {
+		if strings.Contains(line.(string), text) {
+			return true
+		}
+	}
+	return false
 }
 
 func newRig(t testing.TB) *rig {
@@ -175,7 +191,7 @@ func (r *rig) GetBuild(_ context.Context, req *api.GetBuildRequest) (*api.Build,
 func (r *rig) store(region string, options ...func(*rigStore)) *rigStore {
 	s := &rigStore{rig: r, testOptions: testOptions{grace: time.Hour, scrubGap: time.Hour}}
 	s.cfg = Config{Identity: r.member(region, api.Role_ROLE_STORE, region), DataDir: r.t.TempDir()}
-	s.cfg.Log = slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("store", region)
+	s.cfg.Log = slog.New(slog.NewTextHandler(s, nil)).With("store", region)
 	s.testOptions.beforeStep = func(step cache.Step, _ string) error {
 		if hook := s.disk.Load(); hook != nil {
 			return (*hook)(step)

@@ -104,7 +104,7 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 	s := &store{
 		id: cfg.Identity, log: cmp.Or(cfg.Log, slog.Default()),
 		leftover: map[string]bool{}, scanSlots: make(chan struct{}, maxScans), workers: map[string]*worker{},
-		scrubs: scrubPacer{gap: testOptions.scrubGap}, retention: retention{grace: testOptions.grace, seen: loadSeen(seenPath)},
+		scrubs: scrubPacer{gap: testOptions.scrubGap, line: make(chan struct{}, 1)}, retention: retention{grace: testOptions.grace, seen: loadSeen(seenPath)},
 	}
 	folder, remote, err := openBackend(ctx, cfg.Bucket, cfg.DataDir)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/distribution/publish"
 )
@@ -209,6 +210,51 @@ func TestDamageIsReportedAndRepaired(t *testing.T) {
 			east.awaitStored(b)
 		})
 	}
+}
+
+func TestDamageIsReportedEvenIfItIsRepairedBeforeTheScrubEnds(t *testing.T) {
+	r, east, west, b := twoStores(t, scrubOften)
+	r.publish(b)
+	east.awaitStored(b)
+	west.awaitStored(b)
+	repaired := func() bool {
+		found, _ := os.ReadFile(east.path(b))
+		return slices.Equal(found, b.content)
+	}
+	// The scrub is slow until the chunk is back, as it is in a large build.
+	east.onDisk(func(step cache.Step) error {
+		if step == cache.StepRead && !repaired() {
+			time.Sleep(100 * time.Millisecond)
+		}
+		return nil
+	})
+	flip(t, east.path(b), 5)
+	await(t, "the repair", repaired)
+	await(t, "the damage to be logged", func() bool { return east.logged("a build is damaged") })
+}
+
+func TestBuildsThatHaveGoneDoNotDelayTheScrub(t *testing.T) {
+	t.Parallel()
+	r, kept := newRig(t), newBuild(t, random(1000))
+	east := r.store("east", scrubOften, func(s *rigStore) { s.testOptions.grace = time.Second })
+	r.publish(kept)
+	// Scrubbing them all would take 100 s. They share one file, so that they are quick to store.
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "large"), make([]byte, 100e6), 0o644))
+	var bases []*artifact.Source
+	for n := range 100 {
+		must(t, os.WriteFile(filepath.Join(dir, "version"), []byte{byte(n)}, 0o644))
+		source, err := artifact.Cut(dir)
+		must(t, err)
+		p, err := publish.Register(t.Context(), r, r.builder, "search", source, bases...)
+		must(t, err)
+		must(t, p.Upload(t.Context(), nil))
+		r.list(kept.id, p.Build)
+		bases = []*artifact.Source{source}
+	}
+	r.list(kept.id)
+	flip(t, east.path(kept), 5)
+	await(t, "the damage to be found", func() bool { return !east.lists(kept.id) })
 }
 
 func TestAReadFindsDamageBeforeTheScrub(t *testing.T) {

@@ -3,8 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
-	"sync"
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
@@ -17,6 +15,8 @@ const (
 	// than every minScrubGap.
 	scrubBytesPerSecond = 100e6
 	minScrubGap         = 5 * time.Second
+	// scrubBytesPerFile is what seeking to a file costs a disk.
+	scrubBytesPerFile = 128 << 10
 	// maxScans bounds the builds being hashed at once after a restart. Each scan uses every core.
 	maxScans = 2
 )
@@ -107,7 +107,7 @@ func (s *store) maintain(ctx context.Context, build string) {
 		}
 		s.inventory.add(build)
 		log.Info("stored a build", "bytes", c.Manifest().Size())
-		err := s.awaitDamage(ctx, c, remoteCopy, &changed)
+		err := s.awaitDamage(ctx, c, remoteCopy)
 		s.inventory.remove(build)
 		if ctx.Err() == nil {
 			s.damaged.Add(1)
@@ -192,44 +192,57 @@ func salvage(ctx context.Context, c *cache.Copy) {
 	}
 }
 
-// awaitDamage scrubs the build periodically, and returns when a scrub or any other read finds damage.
-func (s *store) awaitDamage(ctx context.Context, c *cache.Copy, remoteCopy *mirror, changed *wait.Signal) error {
-	size := c.Manifest().Size()
-	scrub := time.After(s.scrubs.reserve(size))
-	for {
-		next := changed.Next()
-		if held := c.HeldBytes(); held < size {
-			return fmt.Errorf("a read found %d bytes changed or missing", size-held)
+// awaitDamage scrubs the build periodically, and returns when a scrub or any other read finds damage, even if that has
+// been repaired already.
+func (s *store) awaitDamage(ctx context.Context, c *cache.Copy, remoteCopy *mirror) error {
+	lost := make(chan struct{}, 1)
+	defer c.Watch(func(i int) {
+		if !c.Has(i) {
+			wait.Nudge(lost)
 		}
+	})()
+	errLost := errors.New("a read found bytes changed or missing")
+	if c.HeldBytes() < c.Manifest().Size() {
+		return errLost
+	}
+	var line chan<- struct{} // nil while the build rests between two scrubs
+	for rested := time.After(s.scrubs.rest(c)); ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-next:
-		case <-scrub:
-			err := c.Scrub(ctx)
+		case <-lost:
+			return errLost
+		case <-rested:
+			line = s.scrubs.line
+		case line <- struct{}{}:
+			time.AfterFunc(scrubTime(c, remoteCopy != nil), func() { <-s.scrubs.line })
+			err := c.ScrubDisk(ctx)
 			if err == nil && remoteCopy != nil {
 				err = remoteCopy.check(ctx)
 			}
 			if err != nil {
 				return err
 			}
-			scrub = time.After(s.scrubs.reserve(size))
+			line, rested = nil, time.After(s.scrubs.rest(c))
 		}
 	}
 }
 
-// A scrubPacer spreads scrubs over time, so that together they read scrubBytesPerSecond.
+// A scrubPacer spreads scrubs over time, so that together they read scrubBytesPerSecond. A scrub is paid for when it runs,
+// so a build that has been removed delays no other.
 type scrubPacer struct {
-	gap    time.Duration // the shortest wait before a scrub
-	mu     sync.Mutex
-	freeAt time.Time // when the last reserved scrub is due
+	gap  time.Duration // the shortest wait before a scrub
+	line chan struct{} // has room for one; builds wait in turn to send to it, and it is emptied when a scrub has been paid for
 }
 
-// reserve schedules a scrub of this many bytes, and returns how long to wait before starting it.
-func (p *scrubPacer) reserve(bytes int64) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	delay := max(time.Until(p.freeAt), 0) + time.Duration(float64(bytes)/scrubBytesPerSecond*float64(time.Second))
-	p.freeAt = time.Now().Add(delay)
-	return max(delay, p.gap)
+// rest is how long a build waits before it joins the line. A large one is not read back while it is still being spread.
+func (p *scrubPacer) rest(c *cache.Copy) time.Duration { return max(p.gap, scrubTime(c, false)) }
+
+// scrubTime is the share of the store's reading that one scrub of a build uses up.
+func scrubTime(c *cache.Copy, remote bool) time.Duration {
+	bytes := c.ChainBytes() + int64(len(c.Manifest().Files))*scrubBytesPerFile
+	if remote {
+		bytes = max(bytes, c.Manifest().Size())
+	}
+	return time.Duration(float64(bytes) / scrubBytesPerSecond * float64(time.Second))
 }

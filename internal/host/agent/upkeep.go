@@ -59,7 +59,7 @@ func (p *swarmPayload) links(builds []string) (links []*cache.Copy) {
 func (p *swarmPayload) scrub(ctx context.Context, c *cache.Copy) time.Duration {
 	var lost atomic.Bool
 	stop := c.Watch(func(i int) { lost.CompareAndSwap(false, !c.Has(i)) })
-	_ = c.Scrub(ctx) // The swarm fetches what is still missing.
+	_ = c.ScrubDisk(ctx) // The swarm fetches what is still missing.
 	stop()
 	if build := c.Manifest().ID(); lost.Load() && slices.Contains(p.cache.List(), build) {
 		p.log.Warn("a build was damaged on disk", "build", fleet.Short(build), "repaired", c.IsWhole())
