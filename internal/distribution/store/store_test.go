@@ -270,6 +270,22 @@ func TestAReadFindsDamageBeforeTheScrub(t *testing.T) {
 	}
 }
 
+func TestAChunkThatWasRefusedOnceIsAskedForAgain(t *testing.T) {
+	r, east, west, b := twoStores(t)
+	west.stop()
+	r.publish(b)
+	east.awaitStored(b)
+	var reads atomic.Int64
+	east.onDisk(func(step cache.Step) error {
+		if step == cache.StepRead && reads.Add(1) == 10 {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	west.start()
+	west.awaitStored(b)
+}
+
 func TestTwoDamagedStoresRepairEachOther(t *testing.T) {
 	r, east, west, b := twoStores(t)
 	r.publish(b)

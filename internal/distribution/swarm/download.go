@@ -56,6 +56,7 @@ type download struct {
 	lastRegularPieceAt Time // when a piece last arrived that was not a last resort
 	starving           bool // lastRegularPieceAt is long ago, so last resorts are allowed
 	stalled            bool // lastPieceAt was long ago, so the node connects to the stores
+	retriedAt          Time // when refused pieces were last put back among those on offer
 	pausedUntil        Time // if not zero, when to try again after a disk error
 	stuck              bool // nothing more can be requested in the current step
 }
@@ -65,6 +66,7 @@ type source struct {
 	peer      *Peer
 	described bool // the peer is believed to have the manifest
 	has       pieceSet
+	refused   pieceSet // the pieces that it announced and then refused, without saying that it has lost them
 	holds     int      // the number of pieces in has
 	progress  int      // the average progress of the peer's rack, as it last announced
 	claimed   pieceSet // the union of claims
@@ -225,6 +227,7 @@ func (d *download) handleAnnouncement(now Time, s *source, msg Message) {
 		d.sighted(now, s.peer, msg.Span)
 	case Lost:
 		s.lose(msg.Span)
+		s.refused.remove(msg.Span)
 	case Progress:
 		s.progress = int(min(msg.Bits, MaxPieces))
 	case Claim:
@@ -238,6 +241,31 @@ func (d *download) handleAnnouncement(now Time, s *source, msg Message) {
 func (s *source) lose(span Span) {
 	s.holds -= bits.OnesCount64(span.Bits & s.has.word(span.Word))
 	s.has.remove(span)
+}
+
+// refuse sets a piece aside that the source has refused.
+func (s *source) refuse(piece int) {
+	if s.has.has(piece) {
+		s.lose(spanOf(piece))
+		s.refused.add(spanOf(piece))
+	}
+}
+
+// retryRefused offers the refused pieces again once nothing else is arriving. A peer may have been short of resources for
+// a moment, and will never announce again what it has had all along.
+func (d *download) retryRefused(now Time) {
+	if now < max(d.lastPieceAt, d.retriedAt)+stalledAfter {
+		return
+	}
+	d.retriedAt = now
+	for _, s := range d.sources {
+		for word, refused := range s.refused {
+			if refused != 0 {
+				d.handleAnnouncement(now, s, Message{Kind: Have, Span: Span{uint32(word), refused}})
+			}
+		}
+		s.refused = nil
+	}
 }
 
 // changed updates the download after this node has gained or lost a piece.
@@ -294,6 +322,7 @@ func (n *Node) review(now Time) {
 		if d.stalled && n.crowded && now > n.gaveWay[d.id]+stalledAfter {
 			n.gaveWay[d.id], mustReplan = now, true
 		}
+		d.retryRefused(now)
 		d.refresh()
 		d.invalidateTurns()
 		n.updateProgress(now, d)

@@ -91,7 +91,7 @@ func (n *Node) Answered(now Time, p *Peer, number uint32, outcome Outcome, bytes
 	case outcome == Refused:
 		// An honest peer refuses when it finds its copy damaged. A dishonest one could keep offering pieces and
 		// refusing them, so that nobody imports them. Distrust it either way.
-		s.lose(spanOf(int(a.piece)))
+		s.refuse(int(a.piece))
 		p.distrustedUntil = max(p.distrustedUntil, now+2*n.est.starvedAfter())
 		n.reviewAt = now
 	case outcome == Undecodable && a.piece != Manifest && !d.plain.has(int(a.piece)):
