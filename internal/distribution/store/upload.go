@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,23 +41,59 @@ const (
 // A rejection is an error that the publisher caused, so another store would refuse the upload too.
 type rejection struct{ error }
 
+// places shares out maxUploads connections. A team gets another only while it has fewer than are free, so it can take half at
+// most, and leaves room for the next.
+type places struct {
+	mu    sync.Mutex
+	total int
+	taken map[string]int // by team
+}
+
+func (p *places) take(team string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.taken[team] >= maxUploads-p.total {
+		return false
+	}
+	p.total++
+	p.taken[team]++
+	return true
+}
+
+func (p *places) release(team string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.total--
+	if p.taken[team]--; p.taken[team] == 0 {
+		delete(p.taken, team)
+	}
+}
+
+// teamOf names those who share their places. Limited roles for the same services do, since one token can enrol many names.
+func teamOf(publisher *api.Node) string {
+	if scope := publisher.GetScope(); scope != nil && scope.Everywhere < api.Role_ROLE_DEPLOY {
+		return fmt.Sprint(slices.Sorted(maps.Keys(scope.Services)))
+	}
+	return publisher.Name
+}
+
 func (s *store) acceptPublishers(ctx context.Context, listener *wire.Listener, serve func(context.Context, *wire.Conn)) {
-	slots := make(chan struct{}, maxUploads)
+	places := &places{taken: map[string]int{}}
 	for {
 		conn, err := listener.AcceptConn()
 		if err != nil {
 			return
 		}
-		select {
-		case slots <- struct{}{}:
-			s.running.Go(func() {
-				defer func() { <-slots }()
-				serve(ctx, conn)
-			})
-		default:
-			sendReceipt(conn, &api.Receipt{Failure: fmt.Sprintf("it is busy with %d other uploads", maxUploads)})
+		team := teamOf(conn.Peer())
+		if !places.take(team) {
+			sendReceipt(conn, &api.Receipt{Failure: "it is busy with other uploads"})
 			conn.Close()
+			continue
 		}
+		s.running.Go(func() {
+			defer places.release(team)
+			serve(ctx, conn)
+		})
 	}
 }
 
@@ -123,6 +162,9 @@ func (s *store) receiveBuild(ctx context.Context, u *upload) error {
 	m, err := openManifest(offer, s.id.Open)
 	if err != nil {
 		return rejection{err}
+	}
+	if offer.Part >= max(offer.Parts, 1) {
+		return rejection{fmt.Errorf("an upload in %d parts has no part %d", offer.Parts, offer.Part)}
 	}
 	offer.Base = s.baseFor(u.conn.Peer(), offer.Base)
 	defer s.pin(ctx, m.ID())()

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -246,4 +247,25 @@ func TestALargeUploadIsDividedAndSendsEachChunkOnce(t *testing.T) {
 		t.Errorf("mending one chunk took %d bytes", sent)
 	}
 	east.awaitStored(b)
+}
+
+func TestOneTeamCannotTakeEveryPlaceForUploads(t *testing.T) {
+	r, b := newRig(t), newBuild(t, random(1000))
+	east := r.store("east", quiet)
+	for n := range maxUploads {
+		deployer := r.fleet.Identity(&api.Node{
+			Name: fmt.Sprint("ci-", n), Role: api.Role_ROLE_DEPLOY, Scope: &api.Scope{Services: map[string]api.Role{"mail": api.Role_ROLE_DEPLOY}},
+		})
+		conn, err := dialUpload(t, deployer, east)
+		must(t, err)
+		defer conn.Close()
+		_ = conn.Receive(new(api.Receipt), 1<<20) // It has a place now, or has been turned away.
+	}
+	conn, err := dialUpload(t, r.builder, east)
+	must(t, err)
+	defer conn.Close()
+	_ = conn.Send(r.offer(b))
+	if receipt, err := verdict(conn, true); len(receipt.Lacks) == 0 {
+		t.Errorf("the builder got %v (%v)", receipt, err)
+	}
 }
