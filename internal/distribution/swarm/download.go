@@ -157,7 +157,7 @@ func (n *Node) replan(now Time) {
 		}
 		if !slices.Contains(before, d) {
 			for _, p := range n.peers {
-				d.addSource(now, p)
+				n.addSource(now, d, p)
 			}
 		}
 	}
@@ -188,9 +188,9 @@ func (d *download) broadcast(now Time, msg Message) {
 	}
 }
 
-func (d *download) addSource(now Time, p *Peer) {
+func (n *Node) addSource(now Time, d *download, p *Peer) {
 	// Assume that a store has the manifest. Requesting it without waiting for an announcement saves a round trip.
-	s := &source{peer: p, trusted: true, interest: allStripes, described: p.isStore() && !d.described}
+	s := &source{peer: p, trusted: !n.keepsDeserting(now, p), interest: allStripes, described: p.isStore() && !d.described}
 	for _, w := range p.watchers {
 		if w.build == d.build {
 			s.flags = w.flags

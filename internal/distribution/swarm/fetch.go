@@ -175,7 +175,7 @@ func (d *download) inRack(piece int32) bool {
 // trusts reports whether the peer can be expected to deliver in good time. A slow peer gets another chance after
 // slowPeerFactor times its latency.
 func (n *Node) trusts(now Time, d *download, p *Peer) bool {
-	if d.amongStores && !p.isStore() {
+	if d.amongStores && !p.isStore() || n.keepsDeserting(now, p) {
 		return false
 	}
 	if now < p.distrustedUntil || now < p.bannedUntil || len(p.requests) > 0 && p.requests[0].timedOut {

@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"bytes"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -86,4 +87,47 @@ func FuzzAHostilePeerCannotStopADownload(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAHostilePeerCannotStopAStore(t *testing.T) {
+	const pieces, everything = 6400, ^uint64(0)
+	says := func(kind Kind) (messages []Message) {
+		for word := range uint32(pieces / 64) {
+			messages = append(messages, Message{Kind: kind, Slot: 1, Span: Span{word, everything}})
+		}
+		return messages
+	}
+	for name, said := range map[string][]Message{
+		"it has everything":       says(Have),
+		"it will have everything": says(Claim),
+		"it has spent the cap":    {{Kind: Spent, Slot: uint32(hashName("west")), Span: Span{Bits: math.MaxInt32}}},
+	} {
+		n, now := NewNode(&api.Node{Name: "east", Role: api.Role_ROLE_STORE, Region: "east"}), time.Second
+		n.SetLimits(now, &api.Limits{WanMbit: 1000})
+		n.Want(now, "search", []*api.Stage{{Build: someBuild}})
+		n.Described(now, someBuild, pieces, 1<<14)
+		n.Opened(now, someBuild, "", nil)
+		west := n.Connected(now, &api.Node{Name: "west", Role: api.Role_ROLE_STORE, Region: "west"})
+		for _, msg := range says(Have) {
+			n.Receive(now, west, msg)
+		}
+		hostile := n.Connected(now, &api.Node{Name: "hostile", Role: api.Role_ROLE_HOST, Region: "east"})
+		for ; n.builds[someBuild].lacks > 0; now += 10 * time.Millisecond {
+			if now > 30*time.Second {
+				t.Fatalf("%s, and %d pieces are still missing", name, n.builds[someBuild].lacks)
+			}
+			// It answers nothing, and connects afresh before anything is overdue.
+			if now%(100*time.Millisecond) == 0 {
+				n.Disconnected(now, hostile)
+				hostile = n.Connected(now, hostile.Node)
+				for _, msg := range said {
+					n.Receive(now, hostile, msg)
+				}
+			}
+			for n.Step(now); len(west.requests) > 0; {
+				n.Holds(now, someBuild, int(west.requests[0].piece), true)
+				n.Answered(now+time.Millisecond, west, west.requests[0].number, Stored, 1<<14)
+			}
+		}
+	}
 }

@@ -14,6 +14,10 @@ const usableShare = 0.95
 // maxDebt bounds the delay that peers' Spent messages can impose, since they may be false.
 const maxDebt = time.Minute
 
+// storesShare is the part of a cap between regions that a store may use whatever its peers say that they have spent.
+// Without it one host could keep every build from becoming ready. The honest ones hear what the store spends, and make room.
+const storesShare = 1.0 / 8
+
 // A budget may catch up on this much unused time, or every late timer would lower its rate. A budget that several nodes
 // share allows a smaller burst.
 const (
@@ -29,24 +33,43 @@ type budget struct {
 	burst  time.Duration
 	// jitter differs among the nodes that share a budget, so that they do not all spend the same tokens at once.
 	jitter time.Duration
+	// share is the part of the rate that is this node's whatever others spend, and shareFreeAt is freeAt for that part.
+	share       float64
+	shareFreeAt Time
 }
 
+// spend charges what this node has spent.
 func (b *budget) spend(now Time, bytes int) {
+	b.charge(now, bytes)
+	if b.rate > 0 && b.share > 0 {
+		b.shareFreeAt = max(b.shareFreeAt, now) + time.Duration(float64(bytes)/(b.rate*b.share)*float64(time.Second))
+		b.shareFreeAt = min(b.shareFreeAt, now+maxDebt) // It may have used the whole cap while nobody else wanted it.
+	}
+}
+
+// charge charges what any node has spent.
+func (b *budget) charge(now Time, bytes int) {
 	if b.rate > 0 {
 		b.freeAt = max(b.freeAt, now-b.burst) + time.Duration(float64(bytes)/b.rate*float64(time.Second))
 	}
 }
 
-func (b *budget) allows(now Time) bool {
-	return b == nil || b.rate == 0 || b.freeAt+b.jitter <= now
+// nextAt is when the next request may be sent.
+func (b *budget) nextAt() Time {
+	if b.share > 0 {
+		return min(b.freeAt+b.jitter, b.shareFreeAt)
+	}
+	return b.freeAt + b.jitter
 }
+
+func (b *budget) allows(now Time) bool { return b == nil || b.rate == 0 || b.nextAt() <= now }
 
 // opensAt returns when an exhausted budget will allow a request again, or Never if it allows one now.
 func (b *budget) opensAt(now Time) Time {
 	if b.allows(now) {
 		return Never
 	}
-	return b.freeAt + b.jitter
+	return b.nextAt()
 }
 
 // spend charges bytes from the peer to the host's cap and to the cap on the link from the peer's region.
@@ -78,7 +101,7 @@ func (n *Node) spend(now Time, d *download, from *Peer, bytes int) {
 func (n *Node) handleSpent(now Time, from *Peer, msg Message) {
 	for region, b := range n.wan {
 		if from.tier != otherRegion && uint32(hashName(region)) == msg.Slot {
-			b.spend(now, int(int32(msg.Bits)))
+			b.charge(now, int(int32(msg.Bits)))
 			b.freeAt = min(b.freeAt, now+maxDebt)
 		}
 	}
@@ -93,7 +116,7 @@ func (n *Node) SetLimits(now Time, limits *api.Limits) {
 	}
 	for region, b := range n.wan {
 		if rate := n.wanLimit(region); rate != b.rate {
-			b.rate, b.freeAt = rate, now
+			b.rate, b.freeAt, b.shareFreeAt = rate, now, now
 		}
 	}
 	n.reviewAt = now
@@ -122,6 +145,9 @@ func (n *Node) wanBudget(region string) *budget {
 	if n.wan[region] == nil {
 		n.wan[region] = &budget{
 			rate: n.wanLimit(region), burst: sharedBurst, jitter: Time(hashName(n.self.Name) % uint64(sharedBurst)),
+		}
+		if n.isStore() {
+			n.wan[region].share = storesShare
 		}
 	}
 	return n.wan[region]

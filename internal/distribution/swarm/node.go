@@ -22,15 +22,16 @@ type Node struct {
 	self   *api.Node
 	random uint64 // the state of nextRandom
 
-	stores    []*api.Node
-	services  []*service // by name
-	peers     []*Peer    // in the order in which they connected
-	builds    map[string]*build
-	downloads []*download
-	crowded   bool            // some wanted builds are waiting for their turn
-	gaveWay   map[string]Time // by wanted build: when its download last went to the back of the line
-	lastSlot  uint32
-	spent     int64 // the virtual time of fair queueing: the highest service.spent at which a service was served
+	stores     []*api.Node
+	services   []*service           // by name
+	peers      []*Peer              // in the order in which they connected
+	desertions map[string]desertion // by the host's name
+	builds     map[string]*build
+	downloads  []*download
+	crowded    bool            // some wanted builds are waiting for their turn
+	gaveWay    map[string]Time // by wanted build: when its download last went to the back of the line
+	lastSlot   uint32
+	spent      int64 // the virtual time of fair queueing: the highest service.spent at which a service was served
 
 	limits *api.Limits
 	// The host's cap is applied twice: intake to requests as they are sent, and arrivals to answers, which can come in
@@ -101,7 +102,7 @@ type Upload struct {
 func NewNode(self *api.Node) *Node {
 	return &Node{
 		self: self, random: hashName(self.Name), builds: map[string]*build{}, gaveWay: map[string]Time{},
-		wan: map[string]*budget{}, est: newEstimator(),
+		desertions: map[string]desertion{}, wan: map[string]*budget{}, est: newEstimator(),
 	}
 }
 

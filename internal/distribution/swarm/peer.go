@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -80,13 +81,14 @@ func (n *Node) Connected(now Time, node *api.Node) *Peer {
 	p.trunk = p.isStore() && n.isStore()
 	n.peers = append(n.peers, p)
 	for _, d := range n.downloads {
-		d.addSource(now, p)
+		n.addSource(now, d, p)
 	}
 	return p
 }
 
 // Disconnected removes a peer. The pieces that were requested from it will be requested from others.
 func (n *Node) Disconnected(now Time, p *Peer) {
+	n.noteDeparture(now, p)
 	for len(p.requests) > 0 {
 		n.removeRequest(p, 0)
 	}
@@ -98,6 +100,28 @@ func (n *Node) Disconnected(now Time, p *Peer) {
 		d.restartTurns(now, p)
 	}
 	n.peers = slices.DeleteFunc(n.peers, func(o *Peer) bool { return o == p })
+}
+
+// A desertion is the end of a link to a host that owed pieces, or was distrusted.
+type desertion struct {
+	at       Time
+	repeated bool // the host's last one was less than distrustFor before
+}
+
+// noteDeparture remembers a host that leaves in debt. Any host does that when it restarts. One that keeps doing it could have
+// every request wait for it, and come back with a clean record just before they time out.
+func (n *Node) noteDeparture(now Time, p *Peer) {
+	maps.DeleteFunc(n.desertions, func(_ string, d desertion) bool { return now >= d.at+distrustFor })
+	claims := slices.ContainsFunc(n.downloads, func(d *download) bool { return len(d.source(p).claims) > 0 })
+	if !p.isStore() && (len(p.requests) > 0 || claims || now < p.distrustedUntil) {
+		_, repeated := n.desertions[p.Node.Name]
+		n.desertions[p.Node.Name] = desertion{now, repeated}
+	}
+}
+
+func (n *Node) keepsDeserting(now Time, p *Peer) bool {
+	d := n.desertions[p.Node.Name]
+	return d.repeated && now < d.at+distrustFor
 }
 
 // Measured records a round trip to the peer.

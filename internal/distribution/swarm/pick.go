@@ -18,7 +18,8 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 	if from.quiet || !from.trusted && !d.starving {
 		return Span{}, false
 	}
-	if d.amongStores && !from.peer.isStore() && slices.ContainsFunc(d.sources, func(s *source) bool { return d.storeSupplies(now, s) }) {
+	preferStores := d.amongStores && !from.peer.isStore() || n.keepsDeserting(now, from.peer)
+	if preferStores && slices.ContainsFunc(d.sources, func(s *source) bool { return d.storeSupplies(now, s) }) {
 		return Span{}, false
 	}
 	var line *border
@@ -54,7 +55,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 				break
 			}
 			switch has := s.has.word(w); {
-			case !s.trusted && waitForDistrusted && s.peer.tier < otherRegion:
+			case !s.trusted && waitForDistrusted && s.peer.tier < otherRegion && !n.keepsDeserting(now, s.peer):
 				offer &^= has | s.claimed.word(w)
 			case !s.trusted || s == from:
 			case s.peer.tier < tier:
