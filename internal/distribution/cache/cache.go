@@ -173,8 +173,8 @@ func Open(dir string, o Options) (*Cache, error) {
 	for _, c := range d.all() {
 		c.findLink()
 		c.findMemory()
+		c.encoder.pieces.discardLater()
 	}
-	d.discardPieces()
 	return d, nil
 }
 

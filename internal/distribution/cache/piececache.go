@@ -82,6 +82,9 @@ func (p *pieceCache) put(key pieceKey, piece []byte) {
 		return
 	}
 	if p.slots == nil {
+		if p.expiry != nil {
+			p.expiry.Stop()
+		}
 		p.slots, p.expiry = map[pieceKey]slot{}, time.AfterFunc(pieceCacheLife, p.discard)
 	}
 	p.slots[key] = slot{p.end, int32(len(piece)), sum}
@@ -96,6 +99,14 @@ func (p *pieceCache) appendToFile(piece []byte) error {
 		}
 	}
 	return p.disk.write(p.path, piece, p.end)
+}
+
+// discardLater removes in due course the file that an earlier process may have left. Doing so at once would keep an agent from
+// starting on a disk that has been frozen.
+func (p *pieceCache) discardLater() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.expiry = time.AfterFunc(pieceCacheLife, p.discard)
 }
 
 // discard gives the cache's memory and disk space back.
