@@ -997,8 +997,10 @@ type MemberList struct {
 	SignOuts uint32 `protobuf:"varint,22,opt,name=sign_outs,json=signOuts,proto3" json:"sign_outs,omitempty"`
 	// The serials of the revoked keys, as a 64-bit roaring bitmap. See Node.key_serial.
 	RevokedSerials []byte `protobuf:"bytes,23,opt,name=revoked_serials,json=revokedSerials,proto3" json:"revoked_serials,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The public key and the key serial of each admin on record, so that a controller with no leader can renew their certificates.
+	Admins        []*Node `protobuf:"bytes,24,rep,name=admins,proto3" json:"admins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberList) Reset() {
@@ -1090,6 +1092,13 @@ func (x *MemberList) GetSignOuts() uint32 {
 func (x *MemberList) GetRevokedSerials() []byte {
 	if x != nil {
 		return x.RevokedSerials
+	}
+	return nil
+}
+
+func (x *MemberList) GetAdmins() []*Node {
+	if x != nil {
+		return x.Admins
 	}
 	return nil
 }
@@ -5411,7 +5420,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x05value:\x028\x01\"&\n" +
 	"\aSession\x12\x1b\n" +
-	"\tsign_outs\x18\x01 \x01(\rR\bsignOuts\"\xec\x02\n" +
+	"\tsign_outs\x18\x01 \x01(\rR\bsignOuts\"\x98\x03\n" +
 	"\n" +
 	"MemberList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
@@ -5422,7 +5431,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04keys\x18\x14 \x01(\v2\x12.fleetwave.v1.KeysR\x04keys\x12+\n" +
 	"\x11token_revocations\x18\x15 \x01(\rR\x10tokenRevocations\x12\x1b\n" +
 	"\tsign_outs\x18\x16 \x01(\rR\bsignOuts\x12'\n" +
-	"\x0frevoked_serials\x18\x17 \x01(\fR\x0erevokedSerials\"\xf4\x01\n" +
+	"\x0frevoked_serials\x18\x17 \x01(\fR\x0erevokedSerials\x12*\n" +
+	"\x06admins\x18\x18 \x03(\v2\x12.fleetwave.v1.NodeR\x06admins\"\xf4\x01\n" +
 	"\x04Keys\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -6012,107 +6022,108 @@ var file_fleet_proto_depIdxs = []int32{
 	12,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
 	18,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
 	16,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	11,  // 9: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	17,  // 10: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	19,  // 11: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	23,  // 12: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	25,  // 13: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	31,  // 14: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	33,  // 15: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	21,  // 16: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	31,  // 17: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	22,  // 18: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
-	3,   // 19: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	24,  // 20: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
-	61,  // 21: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	62,  // 22: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	28,  // 23: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	4,   // 24: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	30,  // 25: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	5,   // 26: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	27,  // 27: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	6,   // 28: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	63,  // 29: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	31,  // 30: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	64,  // 31: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	65,  // 32: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	66,  // 33: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	40,  // 34: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	38,  // 35: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	36,  // 36: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	34,  // 37: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	34,  // 38: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	35,  // 39: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	34,  // 40: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	31,  // 41: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	11,  // 42: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	11,  // 43: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	11,  // 44: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	7,   // 45: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	11,  // 46: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	11,  // 47: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	11,  // 48: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	25,  // 49: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	31,  // 50: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	45,  // 51: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	42,  // 52: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	42,  // 53: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	67,  // 54: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	43,  // 55: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	25,  // 56: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	38,  // 57: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	42,  // 58: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	42,  // 59: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	43,  // 60: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	46,  // 61: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	42,  // 62: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	42,  // 63: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	42,  // 64: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	42,  // 65: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	33,  // 66: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	11,  // 67: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	49,  // 68: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	50,  // 69: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	54,  // 70: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	11,  // 71: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	11,  // 72: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 73: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 74: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	11,  // 75: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	11,  // 76: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	53,  // 77: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	8,   // 78: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	11,  // 79: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	11,  // 80: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	48,  // 81: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	37,  // 82: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	58,  // 83: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	58,  // 84: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	51,  // 85: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	11,  // 86: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	11,  // 87: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	11,  // 88: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	56,  // 89: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	9,   // 90: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	11,  // 91: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	11,  // 92: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	11,  // 93: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	11,  // 94: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	55,  // 95: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	57,  // 96: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	58,  // 97: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	11,  // 98: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	37,  // 99: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	0,   // 100: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	29,  // 101: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	26,  // 102: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	29,  // 103: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	32,  // 104: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	105, // [105:105] is the sub-list for method output_type
-	105, // [105:105] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	12,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
+	11,  // 10: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	17,  // 11: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	19,  // 12: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	23,  // 13: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	25,  // 14: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	31,  // 15: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	33,  // 16: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	21,  // 17: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	31,  // 18: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	22,  // 19: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	3,   // 20: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
+	24,  // 21: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	61,  // 22: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	62,  // 23: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	28,  // 24: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	4,   // 25: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	30,  // 26: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	5,   // 27: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	27,  // 28: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	6,   // 29: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	63,  // 30: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	31,  // 31: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	64,  // 32: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	65,  // 33: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	66,  // 34: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	40,  // 35: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	38,  // 36: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	36,  // 37: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	34,  // 38: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	34,  // 39: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	35,  // 40: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	34,  // 41: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	31,  // 42: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	11,  // 43: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	11,  // 44: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	11,  // 45: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	7,   // 46: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	11,  // 47: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	11,  // 48: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	11,  // 49: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	25,  // 50: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	31,  // 51: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	45,  // 52: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	42,  // 53: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	42,  // 54: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	67,  // 55: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	43,  // 56: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	25,  // 57: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	38,  // 58: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	42,  // 59: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	42,  // 60: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	43,  // 61: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	46,  // 62: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	42,  // 63: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	42,  // 64: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	42,  // 65: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	42,  // 66: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	33,  // 67: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	11,  // 68: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	49,  // 69: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	50,  // 70: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	54,  // 71: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	11,  // 72: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	11,  // 73: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 74: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 75: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	11,  // 76: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	11,  // 77: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	53,  // 78: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	8,   // 79: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	11,  // 80: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	11,  // 81: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	48,  // 82: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	37,  // 83: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	58,  // 84: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	58,  // 85: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	51,  // 86: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	11,  // 87: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	11,  // 88: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	11,  // 89: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	56,  // 90: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	9,   // 91: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	11,  // 92: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	11,  // 93: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	11,  // 94: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	11,  // 95: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	55,  // 96: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	57,  // 97: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	58,  // 98: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	11,  // 99: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	37,  // 100: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	0,   // 101: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	29,  // 102: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	26,  // 103: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	29,  // 104: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	32,  // 105: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	106, // [106:106] is the sub-list for method output_type
+	106, // [106:106] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/operator/dev"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 // patience bounds every wait for a condition. No test depends on being quick.
@@ -46,7 +47,7 @@ func scriptParams(files ...string) testscript.Params {
 			"app": startApp, "configure": configure, "commit": commit, "land": land, "serves": serves,
 			"blamed": blamed, "reverted": reverted, "occupy": occupy,
 			// These are in recovery_test.go.
-			"forget-past": forgetPast, "eventually-revoked": eventuallyRevoked,
+			"forget-past": forgetPast, "eventually-revoked": eventuallyRevoked, "movable-clock": movableClock, "age": age,
 			// This is in forge_test.go.
 			"forge": startForge,
 			// These are in signals_test.go.
@@ -64,6 +65,7 @@ func startFleet(ts *testscript.TestScript, _ bool, args []string) {
 	program, err := exec.LookPath("fleetwave")
 	ts.Check(err)
 	config := dev.Config{Dir: ts.MkAbs("fleet"), Program: program, Log: slog.New(slog.DiscardHandler)}
+	config.Env = []string{clock.OffsetFileEnv + "=" + ts.Getenv(clock.OffsetFileEnv)}
 	flags := flag.NewFlagSet("fleet", flag.ContinueOnError)
 	flags.IntVar(&config.HostsPerRegion, "hosts", 1, "")
 	flags.IntVar(&config.Builders, "builders", 1, "")

@@ -4,10 +4,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -38,5 +42,33 @@ func eventuallyRevoked(ts *testscript.TestScript, _ bool, args []string) {
 		}) {
 			ts.Fatalf("%s has not heard of the revocation", n.Name)
 		}
+	}
+}
+
+// movable-clock lets age move the wall clock of the script's commands, and of a fleet that is started afterwards.
+func movableClock(ts *testscript.TestScript, _ bool, _ []string) {
+	ts.Setenv(clock.OffsetFileEnv, ts.MkAbs("clock-offset"))
+}
+
+// age DAYS [STOPPED_NODE...] moves the wall clock to so many days after the start. It restarts the other nodes, and waits until they
+// have renewed their certificates, as they would have done meanwhile.
+func age(ts *testscript.TestScript, _ bool, args []string) {
+	days, err := strconv.Atoi(args[0])
+	ts.Check(err)
+	offset, fleet := time.Duration(days)*24*time.Hour, fleetOf(ts)
+	ts.Check(atomicfile.WriteFile(ts.Getenv(clock.OffsetFileEnv), []byte(offset.String()), 0o644))
+	for _, n := range fleet.Nodes {
+		if slices.Contains(args[1:], n.Name) {
+			continue
+		}
+		ts.Check(fleet.Restart(n))
+		if !await(func() bool {
+			id, err := identity.Load(fleet.IdentityDir(n.Name))
+			return err == nil && time.Until(id.Expires()) > offset+identity.RenewBefore
+		}) {
+			ts.Fatalf("%s has not renewed its certificate", n.Name)
+		}
+		// The next node needs a leader, and asks for one only once.
+		eventually(ts, false, []string{"Generation|created with", "fleetwave", "keys"})
 	}
 }

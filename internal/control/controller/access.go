@@ -32,7 +32,7 @@ var (
 		[]api.Role{api.Role_ROLE_RELAY, api.Role_ROLE_STORE, api.Role_ROLE_HOST})
 	// Trusted callers may send large requests.
 	trusted = slices.Concat(admins, builders, controllers)
-	// A caller with no certificate, or with one signed by retired keys, has no role.
+	// A caller with no certificate, or with one that has lapsed, has no role.
 	anybody = slices.Concat(members, []api.Role{api.Role_ROLE_UNSPECIFIED})
 )
 
@@ -149,7 +149,8 @@ func (c *controller) handler() http.Handler {
 		switch t := c.termForCall(ctx); {
 		case t != nil:
 			mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, termKey{}, t)))
-		case slices.Contains(answeredHere, r.URL.Path):
+		case slices.Contains(answeredHere, r.URL.Path),
+			r.URL.Path == apiconnect.MembershipRenewProcedure && c.raft.Status().Leader == "" && c.lapsedAdmin(who) != nil:
 			mux.ServeHTTP(w, r.WithContext(ctx))
 		case forwarded:
 			writeError(w, r, refusal(errors.New("the leader has just changed")))

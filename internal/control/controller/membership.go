@@ -113,7 +113,10 @@ func (t *term) keepEnrolling() {
 
 // Renew issues a new certificate. Its contents come from the replicated state, not from the old certificate, and the
 // caller's key must be the one on record.
-func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Credentials, error) {
+func (m membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Credentials, error) {
+	if ctx.Value(termKey{}) == nil {
+		return m.renewWithoutLeader(caller(ctx))
+	}
 	t, who := termOf(ctx), caller(ctx)
 	if who == nil || who.Session != nil {
 		return nil, refusal(&state.Rejection{Kind: state.Denied, Message: "only a node that has enrolled can renew"})
@@ -144,6 +147,29 @@ func (membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Creden
 	return t.credentials(authority, n)
 }
 
+// renewWithoutLeader serves an admin whose certificate has lapsed, and who may be the only one who can bring a leader back.
+func (c *controller) renewWithoutLeader(who *api.Node) (*api.Credentials, error) {
+	admin := c.lapsedAdmin(who)
+	if admin == nil {
+		return nil, refusal(errors.New("it knows of no leader"))
+	}
+	c.Log.Warn("renewing an admin's certificate while there is no leader", "admin", admin.Name)
+	return c.credentials(c.Identity.Authority(), admin)
+}
+
+// lapsedAdmin returns the admin that a caller is, if its certificate has lapsed and the member list has its key as an admin's.
+func (c *controller) lapsedAdmin(who *api.Node) *api.Node {
+	if who == nil || who.Role != api.Role_ROLE_UNSPECIFIED {
+		return nil
+	}
+	for _, n := range c.Identity.MemberList().Admins {
+		if bytes.Equal(n.PublicKey, who.PublicKey) {
+			return &api.Node{Name: who.Name, Role: api.Role_ROLE_ADMIN, PublicKey: n.PublicKey, KeySerial: n.KeySerial}
+		}
+	}
+	return nil
+}
+
 // move records a node's new address.
 func (t *term) move(ctx context.Context, n *api.Node) error {
 	if err := fleet.CheckNode(n); err != nil {
@@ -163,8 +189,8 @@ func (t *term) move(ctx context.Context, n *api.Node) error {
 	return err
 }
 
-func (t *term) credentials(authority *identity.Authority, n *api.Node) (*api.Credentials, error) {
-	credentials, err := authority.Credentials(n, t.Identity.SignedMemberList())
+func (c *controller) credentials(authority *identity.Authority, n *api.Node) (*api.Credentials, error) {
+	credentials, err := authority.Credentials(n, c.Identity.SignedMemberList())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}

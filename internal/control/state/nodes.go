@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"slices"
@@ -315,6 +316,9 @@ func (s *State) putNode(n *api.Node) {
 	s.data.Serial++
 	n.Version = s.data.Serial
 	s.put(n)
+	if n.Role == api.Role_ROLE_ADMIN {
+		s.listAdmins()
+	}
 	if isServer(n.Role) {
 		s.reissueMemberList(func(r *api.MemberList) {
 			r.Servers = slices.DeleteFunc(r.Servers, func(old *api.Node) bool { return old.Name == n.Name })
@@ -322,6 +326,22 @@ func (s *State) putNode(n *api.Node) {
 				r.Servers = append(r.Servers, n)
 			}
 		})
+	}
+}
+
+// listAdmins brings the member list's admins up to date.
+func (s *State) listAdmins() {
+	var admins []*api.Node
+	for _, n := range s.byName {
+		if n.Role == api.Role_ROLE_ADMIN && !s.Revoked(n.PublicKey) {
+			admins = append(admins, &api.Node{PublicKey: n.PublicKey, KeySerial: n.KeySerial})
+		}
+	}
+	slices.SortFunc(admins, func(a, b *api.Node) int {
+		return cmp.Or(cmp.Compare(a.KeySerial, b.KeySerial), bytes.Compare(a.PublicKey, b.PublicKey))
+	})
+	if !slices.EqualFunc(admins, s.data.MemberList.Admins, func(a, b *api.Node) bool { return proto.Equal(a, b) }) {
+		s.reissueMemberList(func(r *api.MemberList) { r.Admins = admins })
 	}
 }
 

@@ -89,6 +89,7 @@ func (s *State) revoke(n *api.Node, why revocationReason) {
 			if !slices.Contains(s.serialsOf[string(n.PublicKey)], 0) {
 				s.revokeBySerial(r, n, why)
 			}
+			r.Admins = slices.DeleteFunc(r.Admins, func(admin *api.Node) bool { return bytes.Equal(admin.PublicKey, n.PublicKey) })
 		})
 	}
 	if n.Role == api.Role_ROLE_STORE {
@@ -132,4 +133,5 @@ func (s *State) adoptRevocations(lost *api.MemberList) {
 			s.keyRecords().Revoked = append(s.keyRecords().Revoked, n.PublicKey)
 		}
 	}
+	s.listAdmins()
 }

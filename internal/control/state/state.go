@@ -329,6 +329,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 			s.introduce(founder)
 		}
 	}
+	s.listAdmins() // Version 0.1.0 listed none.
 	if !begin.GetLostEntries() {
 		return
 	}

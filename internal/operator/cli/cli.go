@@ -175,8 +175,25 @@ func (a *app) connect() error {
 	} else if err != nil {
 		return err
 	}
+	if a.id.Authority() != nil {
+		if a.id, err = a.id.AsAdmin(); err != nil {
+			return err
+		}
+	}
 	a.client = client.New(a.id)
-	return a.id.CheckSession(a.id.Certificate().Leaf)
+	if err := a.id.CheckSession(a.id.Certificate().Leaf); err != nil {
+		return err
+	}
+	if a.id.Expired() {
+		renewLapsed(context.Background(), client.New(a.id))
+	}
+	return nil
+}
+
+// renewLapsed renews a certificate that no other call would accept. If that fails, the next call says what is wrong.
+func renewLapsed(ctx context.Context, c *client.Client) {
+	defer c.Close()
+	_ = c.RenewNow(ctx, "")
 }
 
 // orderError gives a failed order its exit code: refused if it will certainly never run, and otherwise unknown.

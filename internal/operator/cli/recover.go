@@ -94,7 +94,7 @@ func (a *app) restoreCommand() *cobra.Command {
 					"in the log of %s, and hosts return to the builds that they had then.\n"+
 					"If the controllers that do not answer are gone for good, add --accept-data-loss", args[0])
 			}
-			restored, err := sendBackup(ctx, client.Pinned(a.id, controller), reason, backup)
+			restored, err := sendBackup(ctx, a.inEmergency(ctx, controller), reason, backup)
 			if err != nil {
 				return recoveryError(err, "`fleetwave controllers` shows whether there is a leader")
 			}
@@ -148,7 +148,7 @@ func (a *app) overruleCommand() *cobra.Command {
 					"Bring back the other controllers or the stores if you can. If they are gone for good, " +
 					"add --accept-data-loss")
 			}
-			done, err := client.Pinned(a.id, controller).Overrule(ctx, &api.OverruleRequest{Reason: reason})
+			done, err := a.inEmergency(ctx, controller).Overrule(ctx, &api.OverruleRequest{Reason: reason})
 			if err != nil {
 				return recoveryError(err, "`fleetwave doctor` shows whether it still waits")
 			}
@@ -157,6 +157,16 @@ func (a *app) overruleCommand() *cobra.Command {
 	reasonFlag(c, &reason)
 	c.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead, although confirmed decisions may be lost")
 	return required(c, "reason")
+}
+
+// inEmergency returns a client of a controller that may have no leader. A key that has lain in a safe may be from before a rotation,
+// which shows only in a handshake. So it first makes a harmless call, and renews the certificate if it must.
+func (a *app) inEmergency(ctx context.Context, controller *api.Node) *client.Client {
+	c := client.Pinned(a.id, controller)
+	if _, err := c.Describe(ctx, &api.DescribeRequest{}); err != nil && a.id.Superseded() {
+		renewLapsed(ctx, c)
+	}
+	return client.Pinned(a.id, controller)
 }
 
 func (a *app) controllerNamed(name string) (*api.Node, error) {

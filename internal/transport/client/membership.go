@@ -23,7 +23,7 @@ const (
 	checkExpiryEvery = 10 * time.Minute
 	// memberListEvery is for builders, which have no standing connection to bring them the member list.
 	memberListEvery = 5 * time.Second
-	// After a rotation a failed renewal is repeated sooner. The pause doubles from the first of these to the second.
+	// After a rotation or an expiry, a failed renewal is repeated sooner. The pause doubles from the first of these to the second.
 	firstRenewalPause, maxRenewalPause = time.Second, time.Minute
 	// memberListWait is how long to wait, after learning of a new root, for the member list that announces it.
 	memberListWait = 100 * time.Millisecond
@@ -128,7 +128,7 @@ func keepRenewed(ctx context.Context, id *identity.Identity, every time.Duration
 			c.Close()
 		}
 		gap := every/2 + rand.N(every)
-		if id.Superseded() {
+		if id.Superseded() || id.Expired() {
 			gap, retry = retry/2+rand.N(retry), min(2*retry, maxRenewalPause)
 		}
 		select {

@@ -44,6 +44,7 @@ func CreateFleet(dir string, controllers []*api.Node) error {
 	if err := add(&api.Node{Name: FirstAdmin}, api.Role_ROLE_ADMIN); err != nil {
 		return err
 	}
+	memberList.Admins = []*api.Node{{PublicKey: members[FirstAdmin].Node().PublicKey}}
 	for _, c := range controllers {
 		if err := errors.Join(fleet.CheckAddress(c.Address), add(c, api.Role_ROLE_CONTROLLER)); err != nil {
 			return err

@@ -66,6 +66,20 @@ func (id *Identity) Certificate() *tls.Certificate { return id.holder.Load().cha
 // Expires returns the end of the certificate's validity.
 func (id *Identity) Expires() time.Time { return id.holder.Load().expires }
 
+// Expired reports whether the certificate is past its end.
+func (id *Identity) Expired() bool { return clock.Wall().After(id.Expires()) }
+
+// AsAdmin returns an admin's credentials, in memory, for the holder of a controller's identity. That has the fleet's key, so this
+// gives nothing away. They have the controller's name and key, so its removal revokes them too.
+func (id *Identity) AsAdmin() (*Identity, error) {
+	admin := &api.Node{Name: id.Node().Name, Role: api.Role_ROLE_ADMIN, PublicKey: id.Node().PublicKey}
+	credentials, err := id.Authority().Credentials(admin, id.SignedMemberList())
+	if err != nil {
+		return nil, err
+	}
+	return New(id.key, *id.roots.Load(), credentials)
+}
+
 // Authority is nil unless this is a controller. A rotation replaces it.
 func (id *Identity) Authority() *Authority { return id.authority.Load() }
 
@@ -143,10 +157,13 @@ func (id *Identity) StillGood(cert *x509.Certificate) error {
 		cert.Subject.CommonName, ErrRetired)
 }
 
+// ErrOutOfDate means that today is outside a certificate's dates. Its key may still be good.
+var ErrOutOfDate = errors.New("out of date")
+
 func inDate(cert *x509.Certificate) error {
 	if now := clock.Wall(); now.Before(cert.NotBefore) || now.After(cert.NotAfter) {
-		return fmt.Errorf("the certificate of %s is good from %s to %s, and today is %s: correct the clock, or enrol again",
-			cert.Subject.CommonName, cert.NotBefore.Format(time.DateOnly), cert.NotAfter.Format(time.DateOnly),
+		return fmt.Errorf("the certificate of %s is %w. It is good from %s to %s, and today is %s: correct the clock, renew it, or enrol again",
+			cert.Subject.CommonName, ErrOutOfDate, cert.NotBefore.Format(time.DateOnly), cert.NotAfter.Format(time.DateOnly),
 			now.Format(time.DateOnly))
 	}
 	return nil

@@ -55,15 +55,15 @@ func Refusal(code connect.Code, err error) *connect.Error {
 }
 
 type (
-	connKey          struct{}
-	retiredCallerKey struct{}
+	connKey         struct{}
+	lapsedCallerKey struct{}
 )
 
 // Caller returns the node that made an HTTP request, or nil on the paths that need no certificate. A caller that is
-// renewing a certificate from a retired root has a name and a key, but no role.
+// renewing a lapsed certificate, one that has expired or whose root is retired, has a name and a key, but no role.
 func Caller(ctx context.Context) *api.Node {
-	if retired, ok := ctx.Value(retiredCallerKey{}).(*api.Node); ok {
-		return retired
+	if lapsed, ok := ctx.Value(lapsedCallerKey{}).(*api.Node); ok {
+		return lapsed
 	}
 	if conn, ok := ctx.Value(connKey{}).(*tls.Conn); ok {
 		return socketOf(conn).peer
@@ -232,16 +232,17 @@ func (g *authHandler) authenticate(r *http.Request) (context.Context, error) {
 	if err == nil {
 		return nil, errors.New("the certificate was not good when this connection was made: connect again")
 	}
-	if !errors.Is(err, identity.ErrRetired) || r.URL.Path != apiconnect.MembershipRenewProcedure {
+	lapsed := errors.Is(err, identity.ErrRetired) || errors.Is(err, identity.ErrOutOfDate)
+	if !lapsed || r.URL.Path != apiconnect.MembershipRenewProcedure {
 		return nil, err
 	}
-	// The root is retired, so the certificate proves nothing. But the handshake proved possession of the key, and the
-	// handler checks that key against the replicated state.
+	// The certificate has expired or its root is retired, so it proves nothing. But the handshake proved possession of
+	// the key, and the handler checks that key against the fleet's records.
 	claimed, err := identity.PeerOf(chain[0])
 	if err != nil {
 		return nil, err
 	}
-	return context.WithValue(ctx, retiredCallerKey{}, &api.Node{Name: claimed.Name, PublicKey: claimed.PublicKey}), nil
+	return context.WithValue(ctx, lapsedCallerKey{}, &api.Node{Name: claimed.Name, PublicKey: claimed.PublicKey}), nil
 }
 
 // claimsToBeController reads the certificate of a request that has one. Caller is nil if that was revoked before the connection was made.
