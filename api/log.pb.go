@@ -2434,6 +2434,10 @@ type ServiceRecord struct {
 	Next *Pick `protobuf:"bytes,15,opt,name=next,proto3" json:"next,omitempty"`
 	// The newest commit at the time of the last thaw.
 	ThawedSeq uint64 `protobuf:"varint,35,opt,name=thawed_seq,json=thawedSeq,proto3" json:"thawed_seq,omitempty"`
+	// After a build has been withdrawn, no commit before floor_seq may ship. It follows the head of the branch until the fleet time
+	// floor_settles_ms, which is just after the thaw. That is zero if no build has been withdrawn since version 0.1.0.
+	FloorSeq       uint64 `protobuf:"varint,36,opt,name=floor_seq,json=floorSeq,proto3" json:"floor_seq,omitempty"`
+	FloorSettlesMs int64  `protobuf:"varint,37,opt,name=floor_settles_ms,json=floorSettlesMs,proto3" json:"floor_settles_ms,omitempty"`
 	// The webhooks that have yet to be delivered, oldest first.
 	Outbox []*Notice `protobuf:"bytes,17,rep,name=outbox,proto3" json:"outbox,omitempty"`
 	// Counts the changes to the run section of spec.
@@ -2611,6 +2615,20 @@ func (x *ServiceRecord) GetNext() *Pick {
 func (x *ServiceRecord) GetThawedSeq() uint64 {
 	if x != nil {
 		return x.ThawedSeq
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetFloorSeq() uint64 {
+	if x != nil {
+		return x.FloorSeq
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetFloorSettlesMs() int64 {
+	if x != nil {
+		return x.FloorSettlesMs
 	}
 	return 0
 }
@@ -2933,9 +2951,11 @@ type WaitingRelease struct {
 	Since      *Stamp `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
 	ApprovedBy string `protobuf:"bytes,3,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
 	// Set if its soak has had to begin again. It then leaves the gate when the stage before moves on without it.
-	FailedSoak    bool `protobuf:"varint,4,opt,name=failed_soak,json=failedSoak,proto3" json:"failed_soak,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FailedSoak bool `protobuf:"varint,4,opt,name=failed_soak,json=failedSoak,proto3" json:"failed_soak,omitempty"`
+	// What had made it obsolete when an approval let it pass all the same.
+	ApprovedDespite string `protobuf:"bytes,5,opt,name=approved_despite,json=approvedDespite,proto3" json:"approved_despite,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WaitingRelease) Reset() {
@@ -2994,6 +3014,13 @@ func (x *WaitingRelease) GetFailedSoak() bool {
 		return x.FailedSoak
 	}
 	return false
+}
+
+func (x *WaitingRelease) GetApprovedDespite() string {
+	if x != nil {
+		return x.ApprovedDespite
+	}
+	return ""
 }
 
 // Starts the rollout of a release that has passed a stage's gate.
@@ -4017,7 +4044,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\tR\ahistory\x129\n" +
 	"\vkey_records\x18\x10 \x01(\v2\x18.fleetwave.v1.KeyRecordsR\n" +
-	"keyRecords\"\x80\v\n" +
+	"keyRecords\"\xc7\v\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -4040,7 +4067,9 @@ const file_log_proto_rawDesc = "" +
 	"shippedSeq\x12&\n" +
 	"\x04next\x18\x0f \x01(\v2\x12.fleetwave.v1.PickR\x04next\x12\x1d\n" +
 	"\n" +
-	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12,\n" +
+	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12\x1b\n" +
+	"\tfloor_seq\x18$ \x01(\x04R\bfloorSeq\x12(\n" +
+	"\x10floor_settles_ms\x18% \x01(\x03R\x0efloorSettlesMs\x12,\n" +
 	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\x12+\n" +
 	"\x11settings_revision\x18( \x01(\rR\x10settingsRevision\x126\n" +
 	"\achanges\x18) \x03(\v2\x1c.fleetwave.v1.SettingsChangeR\achanges\x12.\n" +
@@ -4075,14 +4104,15 @@ const file_log_proto_rawDesc = "" +
 	"\vStageRecord\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12)\n" +
 	"\x04good\x18\x02 \x03(\v2\x15.fleetwave.v1.ReleaseR\x04good\x126\n" +
-	"\awaiting\x18\x03 \x03(\v2\x1c.fleetwave.v1.WaitingReleaseR\awaiting\"\xae\x01\n" +
+	"\awaiting\x18\x03 \x03(\v2\x1c.fleetwave.v1.WaitingReleaseR\awaiting\"\xd9\x01\n" +
 	"\x0eWaitingRelease\x12/\n" +
 	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12)\n" +
 	"\x05since\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x05since\x12\x1f\n" +
 	"\vapproved_by\x18\x03 \x01(\tR\n" +
 	"approvedBy\x12\x1f\n" +
 	"\vfailed_soak\x18\x04 \x01(\bR\n" +
-	"failedSoak\">\n" +
+	"failedSoak\x12)\n" +
+	"\x10approved_despite\x18\x05 \x01(\tR\x0fapprovedDespite\">\n" +
 	"\n" +
 	"EnterStage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +

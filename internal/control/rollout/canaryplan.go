@@ -31,7 +31,7 @@ type placement struct {
 
 // plan gives the available groups, best first, the most urgent rounds that they can make.
 func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []placement) {
-	if len(available) == 0 || svc.FrozenBecause != "" {
+	if len(available) == 0 || svc.FrozenBecause != "" || k.now() < svc.FloorSettles() {
 		return nil
 	}
 	incident := svc.Incident(api.Incident_KIND_PROGRAMS)
@@ -50,7 +50,7 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 		}
 	}
 	var uploading []*state.Entry
-	first := firstToTry(svc, svc.Queue())
+	first := svc.Floor()
 	for _, e := range svc.Agenda() {
 		switch region := k.regionFor(e); {
 		case len(available) == 0:
@@ -109,9 +109,9 @@ func runOn(svc *state.Service, g *canaryGroup, e *state.Entry) placement {
 
 // offLimits reports whether a commit must stay off the canaries. What an operator rolled back may have a fault that no check
 // can see, and a commit that shipped under other settings need not work with these.
-func offLimits(svc *state.Service, e *state.Entry, firstToTry uint64) bool {
+func offLimits(svc *state.Service, e *state.Entry, floor uint64) bool {
 	if e.Seq > svc.ShippedSeq {
-		return e.Seq < firstToTry
+		return e.Seq < floor
 	}
 	return e.Urgency == state.Spare && (e.Seq < svc.ThawedSeq || e.Shipped.GetFleetMs() <= svc.SettingsChangedAt())
 }
@@ -237,7 +237,7 @@ func (k *canaries) probeIncident(svc *state.Service, incident *api.Incident) []p
 	stableTried, commitTried := k.lastProbe(svc, incident, ""), time.Duration(0)
 	var next *state.Entry
 	var nextTried time.Duration
-	first := firstToTry(svc, svc.Queue())
+	first := svc.Floor()
 	for _, e := range slices.Backward(svc.Line()) {
 		if e.Seq <= svc.ShippedSeq || e.Seq < first || g.Stage > 0 || !ready(svc, e) || e.Status < state.Untried || e.Status == state.Barred {
 			continue
@@ -291,7 +291,7 @@ type prospect struct {
 
 // prospects returns the commits after a given seq that are cleared or likely to be, oldest first.
 func (k *canaries) prospects(svc *state.Service, after uint64) (prospects []prospect) {
-	after = max(after, svc.ShippedSeq, max(1, firstToTry(svc, svc.Queue()))-1)
+	after = max(after, svc.ShippedSeq, max(1, svc.Floor())-1)
 	for _, e := range svc.Line() {
 		if e.Seq <= after {
 			continue

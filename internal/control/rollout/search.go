@@ -54,12 +54,12 @@ func chooseCommit(svc *state.Service, waiting []*api.Commit) *api.Pick {
 // splitAtFailures splits the waiting commits at those that have failed on hosts, whose build is barred or has run out of
 // time. It returns the gaps, oldest first, and the untried commits after the last. A commit that is not ready is left out.
 func splitAtFailures(svc *state.Service, waiting []*api.Commit) (gaps []gap, beyond []*api.Commit) {
-	timedOut, first := timeouts(svc), firstToTry(svc, waiting)
+	timedOut, first := timeouts(svc), svc.Floor()
 	for _, c := range waiting {
 		switch {
 		case svc.Line().Entry(c).Bar() != nil || timedOut[c.Build] != 0 && c.Seq >= first:
 			gaps, beyond = append(gaps, gap{beyond, c}), nil
-		case c.Seq >= first && svc.Shippable(c):
+		case svc.Shippable(c):
 			beyond = append(beyond, c)
 		}
 	}
@@ -121,26 +121,4 @@ func timeouts(svc *state.Service) map[string]int64 {
 		}
 	}
 	return at
-}
-
-// firstToTry returns the sequence number of the oldest commit that the train may take.
-//
-// If an operator has rolled a commit back, the health checks may be blind to its fault, and bisecting would ship the fault
-// again. So the train takes only later commits. If one of those fails, it bisects no further back than the commit that was
-// newest at the thaw, since by thawing the operator said that the fix was in. The same holds for a build that
-// got past the first stage.
-func firstToTry(svc *state.Service, waiting []*api.Commit) uint64 {
-	var rolledBack, lastBarred uint64
-	for _, c := range waiting {
-		if bar := svc.Barred(c.Build); bar != nil {
-			lastBarred = c.Seq
-			if bar.Cause == api.Cause_CAUSE_OPERATOR || bar.Stage > 0 {
-				rolledBack = c.Seq
-			}
-		}
-	}
-	if rolledBack == 0 {
-		return 0
-	}
-	return max(rolledBack+1, min(lastBarred+1, svc.ThawedSeq))
 }

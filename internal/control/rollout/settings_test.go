@@ -59,3 +59,10 @@ func TestACommitIsNotBlamedForAFailureUnderUntriedSettings(t *testing.T) {
 		t.Errorf("the culprits are %v", r.Culprits())
 	}
 }
+
+// applyMode applies a change to the settings that is to roll out by itself.
+func (r *rig) applyMode(mode string) {
+	spec := proto.CloneOf(r.Svc().Spec)
+	spec.Run.Env = map[string]string{"MODE": mode}
+	r.Must(&api.Command{By: "ann", RollOut: true, Kind: &api.Command_ApplyService{ApplyService: spec}})
+}

@@ -84,6 +84,7 @@ func (s *service) startNext(svc *state.Service) decision {
 	}
 	first := s.train.depart(svc)
 	if first.command == nil && (later.command != nil || first.wait.what == "") {
+		later.wait = cmp.Or(later.wait, behindItsBranch(svc))
 		return later
 	}
 	return first
@@ -99,6 +100,9 @@ func (s *service) passGate(svc *state.Service) (d decision) {
 			if held.what == "" {
 				enter := &api.EnterStage{Stage: uint32(stage), Sequence: w.Release.Sequence}
 				return decision{command: &api.Command{Kind: &api.Command_EnterStage{EnterStage: enter}}}
+			}
+			if oldest.what != "" && svc.Obsolete(stage, w) != "" {
+				continue
 			}
 			oldest = waitf("%s, before stage %[3]s gets %[2]s", held.what, fleet.DescribeRelease(w.Release, svc.StableIn(stage)), svc.Spec.Stages[stage].Name).until(held.ends)
 		}
@@ -150,6 +154,9 @@ func metIncident(svc *state.Service, stage int, release *api.Release) bool {
 
 // closedGate returns the conditions of the service file that a release has yet to meet.
 func (s *service) closedGate(svc *state.Service, stage int, w *api.WaitingRelease) (held wait) {
+	if why := svc.Obsolete(stage, w); why != "" {
+		return waitf("a later release, or an approval that names its build (%s)", why)
+	}
 	var unmet []string
 	spec := svc.Spec.Stages[stage]
 	if ends := s.soakEnds(svc, stage, w); s.now() < ends {
@@ -243,7 +250,7 @@ func (s statusReader) gateStatus(svc *state.Service, stage int, w *api.WaitingRe
 	status := &api.GateStatus{
 		Build: w.Release.Build, Commit: w.Release.Commit, Rollout: w.Release.Rollout, Since: w.Since,
 		WaitingFor:    s.service(svc.Name()).heldAtGate(svc, stage, w).what,
-		NeedsApproval: svc.NeedsApproval(stage, w), ApprovedBy: w.ApprovedBy,
+		NeedsApproval: svc.NeedsApproval(stage, w) && svc.Obsolete(stage, w) == "", ApprovedBy: w.ApprovedBy,
 	}
 	if stable := svc.StableIn(stage); stable != nil {
 		status.ChangedSettings = fleet.ChangedSettings(stable.Run, w.Release.Run)
@@ -270,11 +277,12 @@ func (s *service) gateMark(svc *state.Service) (mark string) {
 // followThroughStages adds to an answer how far the commit has come in each stage. It is live only once the last has it.
 func (s statusReader) followThroughStages(where *api.GetCommitResponse, svc *state.Service, c *api.Commit) {
 	shipped, firstBehind := where.Stage == "live", true
+	replaced := c.ShippedIn != "" && (where.Stage == "held" || where.Stage == "rolling_out")
 	for i, spec := range svc.Spec.Stages {
 		in := &api.CommitInStage{Name: spec.Name, State: "not_reached"}
 		where.Stages = append(where.Stages, in)
-		if shipped {
-			s.placeInStage(in, svc, i, svc.ShippedAs(c))
+		if shipped || replaced {
+			s.placeInStage(in, svc, i, c)
 		} else if i == 0 && where.Stage == "rolling_out" {
 			in.State, in.Build = "rolling_out", svc.Running().Release.Build
 		}
@@ -292,19 +300,24 @@ func (s statusReader) followThroughStages(where *api.GetCommitResponse, svc *sta
 	}
 }
 
-// placeInStage says where the oldest release from a given sequence on is, with respect to one stage.
-func (s statusReader) placeInStage(in *api.CommitInStage, svc *state.Service, stage int, sequence uint64) {
-	stable, running, waiting := svc.StableIn(stage), svc.Running(), svc.Stages[stage].Waiting
-	carrier := slices.IndexFunc(waiting, func(w *api.WaitingRelease) bool { return w.Release.Sequence >= sequence })
+// placeInStage says where the oldest release that has a commit is, with respect to one stage.
+func (s statusReader) placeInStage(in *api.CommitInStage, svc *state.Service, stage int, c *api.Commit) {
+	stable, running := svc.StableIn(stage), svc.Running()
+	var carrier *api.WaitingRelease
+	for _, w := range svc.Stages[stage].Waiting {
+		if svc.ContentsOf(w.Release).Has(c) && (carrier == nil || svc.Obsolete(stage, carrier) != "") {
+			carrier = w
+		}
+	}
 	switch {
-	case stage == 0 || stable != nil && stable.Sequence >= sequence:
+	case svc.ContentsOf(stable).Has(c):
 		in.State, in.Build = "live", stable.GetBuild()
-	case running != nil && int(running.StageIndex) == stage && running.Release.Sequence >= sequence:
+	case running != nil && int(running.StageIndex) == stage && svc.ContentsOf(running.Release).Has(c):
 		in.State, in.Build = "rolling_out", running.Release.Build
-	case carrier >= 0:
-		gate := s.gateStatus(svc, stage, waiting[carrier])
+	case carrier != nil:
+		gate := s.gateStatus(svc, stage, carrier)
 		in.State, in.Build, in.WaitingFor, in.NeedsApproval = "at_gate", gate.Build, gate.WaitingFor, gate.NeedsApproval
-	default:
+	case stage > 0:
 		in.WaitingFor = "the next release to succeed in stage " + svc.Spec.Stages[stage-1].Name
 	}
 }

@@ -71,6 +71,15 @@ func (t *train) depart(svc *state.Service) decision {
 	return t.departWithCommit(svc, waiting)
 }
 
+// behindItsBranch says so if an operator has shipped a build that lacks the newest commit. The train must not undo that.
+func behindItsBranch(svc *state.Service) wait {
+	head := svc.Line().Head()
+	if head == nil || head.ShippedIn == "" || svc.Stable() == nil || svc.ContentsOf(svc.Stable()).Has(head.Commit) {
+		return wait{}
+	}
+	return waitf("a new commit: the stable build, of rollout %s, lacks commit %s", svc.Stable().Rollout, fleet.Short(head.Id))
+}
+
 // failedBesideAnIncident reports whether the last rollout failed in the first stage, during an incident that only a later one can end.
 // Another try could then bring neither a verdict nor the incident's end.
 func (t *train) failedBesideAnIncident(svc *state.Service) bool {
@@ -87,6 +96,8 @@ func (t *train) cannotStart(svc *state.Service, stage int) wait {
 	switch shortage := t.hostShortageIn(svc, stage, svc.PendingSettings() == nil); {
 	case svc.FrozenBecause != "":
 		return waitf("an operator to thaw it (%s)", svc.FrozenBecause)
+	case t.now() < svc.FloorSettles():
+		return waitf("builders to see whatever was merged before the thaw").until(svc.FloorSettles())
 	case t.state.CountedIn(svc, stage).IsEmpty() && stage > 0:
 		return waitf("a host to match the stage")
 	case t.state.CountedIn(svc, stage).IsEmpty():

@@ -102,7 +102,7 @@ func (s statusReader) Stage(now *api.Stamp, svc *state.Service, c *api.Commit) *
 		c = cmp.Or(shippedRecord(svc, c.Id), c)
 	}
 	carrier := runningCarrier(svc, c)
-	where := &api.GetCommitResponse{Service: svc.Name(), Commit: c, Rollout: cmp.Or(c.ShippedIn, carrier.GetId())}
+	where := &api.GetCommitResponse{Service: svc.Name(), Commit: c, Rollout: cmp.Or(carrier.GetId(), c.ShippedIn)}
 	where.Stage, where.Explanation = s.stageOf(svc, c, carrier)
 	s.followThroughStages(where, svc, c)
 	return where
@@ -112,8 +112,15 @@ func (s statusReader) Stage(now *api.Stamp, svc *state.Service, c *api.Commit) *
 func runningCarrier(svc *state.Service, c *api.Commit) *api.Rollout {
 	if r := svc.Running(); c.ShippedIn == "" && r.GetToSeq() >= c.Seq && !state.Skipped(c) {
 		return r
+	} else if r != nil && r.StageIndex == 0 && replaced(svc, c) && svc.ContentsOf(r.Release).Has(c) {
+		return r
 	}
 	return nil
+}
+
+// replaced reports whether a commit has shipped, and is still on the branch, but the stable release no longer has it.
+func replaced(svc *state.Service, c *api.Commit) bool {
+	return c.ShippedIn != "" && !c.Dropped && c.RevertedBy == "" && !svc.ContentsOf(svc.Stable()).Has(c)
 }
 
 // shippedRecord returns the newest record under which a commit shipped, or nil. A commit has several records if a force
@@ -130,11 +137,8 @@ func shippedRecord(svc *state.Service, id string) *api.Commit {
 // hostsRunning returns the hosts that are healthy on a release that contains the commit.
 func (s statusReader) hostsRunning(svc *state.Service, c *api.Commit) *roaring.Bitmap {
 	hosts := roaring.New()
-	revert := svc.CommitByID(c.RevertedBy)
 	for _, release := range fleet.Releases(svc.Goal) {
-		tip := svc.CommitByID(release.Commit)
-		undone := revert != nil && (tip.GetSeq() >= revert.Seq || slices.Contains(tip.GetWithout(), c.Id))
-		if !undone && (tip.GetSeq() == c.Seq || tip.GetSeq() > c.Seq && !c.Dropped) {
+		if svc.ContentsOf(release).Has(c) {
 			hosts.Or(s.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, release.Id))
 		}
 	}
@@ -152,8 +156,11 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 		return "ignored", "it changes nothing under source.paths"
 	case c.ShippedIn != "" && c.Dropped:
 		return "dropped", "it shipped in rollout " + c.ShippedIn + ", and then a force push took it off the branch"
-	case c.ShippedIn != "":
+	case c.ShippedIn != "" && !replaced(svc, c):
 		return "live", "it shipped in rollout " + c.ShippedIn
+	case c.ShippedIn != "" && carrier == nil:
+		return "held", fmt.Sprintf("it shipped in rollout %s, but the stable build, of rollout %s, lacks it; it goes out again with the next commit",
+			c.ShippedIn, svc.Stable().GetRollout())
 	case c.Dropped:
 		return "dropped", "a force push took it off the branch"
 	case carrier != nil:
@@ -168,8 +175,12 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 		reverted := svc.CommitByID(c.Without[len(c.Without)-1])
 		return "held", fmt.Sprintf("it is on top of %s, and ships without that: by itself, or with commit %s, which reverts it",
 			fleet.Short(reverted.GetId()), fleet.Short(reverted.GetRevertedBy()))
-	case c.Canary != nil && c.Canary.Ended == nil && svc.Next.GetSeq() <= c.Seq:
+	case c.Seq < svc.Floor() && svc.Next == nil && svc.FrozenBecause == "":
+		return "held", "a build was rolled back, so it ships only with the commit that was newest at the thaw, or with a later one"
+	case c.Canary != nil && c.Canary.Ended == nil && (svc.Next.GetSeq() <= c.Seq || s.nextIsUntried(svc)):
 		return "canary", fmt.Sprintf("group %d of the canaries is trying its build", c.Canary.Group)
+	case svc.Next.GetSeq() >= c.Seq && s.nextIsUntried(svc) && (e == nil || e.Status != state.Passed):
+		return "canary", fmt.Sprintf("the build that is to carry it, of commit %s, has yet to pass the canaries", fleet.Short(svc.Commit(svc.Next.Seq).Id))
 	case svc.Next.GetSeq() >= c.Seq && s.service(svc.Name()).train.hostShortage(svc) == "":
 		return "staged", "hosts are fetching the build that will carry it, for the next rollout"
 	case claim != nil && c.Built == nil:
@@ -183,6 +194,12 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 	default:
 		return "built", "the train is waiting for " + cmp.Or(waiting, "its next step")
 	}
+}
+
+// nextIsUntried reports whether hosts are fetching a build that the canaries have yet to clear.
+func (s statusReader) nextIsUntried(svc *state.Service) bool {
+	canaries := s.service(svc.Name()).canaries
+	return svc.Next != nil && canaries.gateTrain(svc) && !canaries.cleared(svc.Line().Entry(svc.Commit(svc.Next.Seq)))
 }
 
 // explainMissingBuild says whom a commit is waiting for, when CI has published no build of it.
@@ -250,6 +267,9 @@ func explainFailure(svc *state.Service, e *state.Entry) (stage, explanation stri
 		return stage, "it has failed to build once, and will be tried again" + detail
 	case e.Status == state.Barred:
 		return "failed", "its build was rejected, and it ships with the next commit that changes the build, or once an admin lifts the bar" + detail
+	}
+	if e.Status == state.Failed && len(svc.DueChanges()) > 0 {
+		return "held", "it has failed under new settings that have yet to succeed by themselves, and is tried again if they are rejected" + detail
 	}
 	return "failed", "it has failed, and no earlier commit is known to do better with the same service file" + detail
 }

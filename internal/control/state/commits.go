@@ -28,12 +28,17 @@ func (svc *Service) Commit(seq uint64) *api.Commit {
 
 // CommitByID returns the newest record of a commit, or nil. A force push can take one off the branch and put it back.
 func (svc *Service) CommitByID(id string) *api.Commit {
-	for _, c := range slices.Backward(svc.Commits) {
-		if c.Id == id {
-			return c
-		}
+	if c := svc.Commit(svc.seqOf[id]); c.GetId() == id {
+		return c
 	}
 	return nil
+}
+
+func (svc *Service) indexCommits() {
+	svc.seqOf = make(map[string]uint64, len(svc.Commits))
+	for _, c := range svc.Commits {
+		svc.seqOf[c.Id] = c.Seq
+	}
 }
 
 // FindCommit returns the commit whose id starts with prefix, or the merge commit that brought it in.
@@ -64,7 +69,7 @@ func (svc *Service) Shippable(c *api.Commit) bool {
 // MayPrefetch reports whether hosts may be sent a commit's build ahead of its train. It need not be ready yet.
 func (svc *Service) MayPrefetch(c *api.Commit) bool {
 	e := svc.line.Entry(c)
-	if e == nil || e.Failing() || e.Ahead || c.Seq <= svc.ShippedSeq || svc.Build(buildOf(c)) == nil || svc.Barred(buildOf(c)) != nil {
+	if e == nil || e.Failing() || e.Ahead || c.Seq <= svc.ShippedSeq || c.Seq < svc.Floor() || svc.Build(buildOf(c)) == nil || svc.Barred(buildOf(c)) != nil {
 		return false
 	}
 	// A commit on top of a culprit that is about to be reverted would only expose more hosts to the fault.
@@ -104,6 +109,9 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 		svc.Head, svc.Next = seen.Fork, nil
 		svc.forgetDroppedReverts()
 	}
+	if len(svc.seqOf) > 2*len(svc.Commits) {
+		svc.indexCommits()
+	}
 	seq := at(svc.Commits, len(svc.Commits)-1).GetSeq()
 	for _, c := range seen.Commits {
 		seq++
@@ -118,7 +126,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 				Author: fleet.Line(merged.Author, maxSubjectBytes),
 			})
 		}
-		svc.Head = c.Id
+		svc.Head, svc.seqOf[c.Id] = c.Id, seq
 		svc.recogniseProposals(svc.Commit(seq))
 		s.noteReverts(svc, svc.Commit(seq))
 	}

@@ -19,6 +19,7 @@ func (s *State) refresh(svc *Service) {
 	s.tidyCanaries(svc)
 	svc.forgetOldRecords()
 	svc.deriveLine()
+	s.raiseFloor(svc)
 	svc.showLine()
 	s.showReverts(svc)
 	svc.showProposals()
@@ -181,6 +182,7 @@ func (svc *Service) copyFor(cmd *api.Command) *Service {
 	}
 	scratch := &Service{
 		ServiceRecord: record, members: svc.members.Clone(), membersVersion: svc.membersVersion, canaries: svc.canaries.Clone(), runsOf: svc.runsOf,
+		seqOf: svc.seqOf,
 	}
 	for _, hosts := range svc.selected {
 		scratch.selected = append(scratch.selected, hosts.Clone())

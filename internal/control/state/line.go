@@ -170,6 +170,7 @@ func (svc *Service) deriveLine() {
 		svc.line = (&walk{svc: svc, earlier: svc.line}).along()
 	}
 	svc.agenda = svc.line.order(svc.ShippedSeq)
+	svc.deriveUnrecordedFloor()
 	svc.markNeeded()
 }
 

@@ -233,6 +233,9 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 			s.cancelRound(svc, round, fmt.Sprintf("rollout %s was %s", w.bad.Id, why))
 		}
 		svc.stopTrain(w.bad, why)
+		if newBuild && svc.Spec.Source != nil {
+			svc.FloorSettlesMs = untilThawed
+		}
 	}
 	svc.Next = nil
 }
@@ -261,7 +264,7 @@ func (s *State) removeFromStages(svc *Service, covers func(*api.Release) bool, d
 	for i, gate := range svc.Stages[1:] {
 		newest := cmp.Or(at(gate.Waiting, len(gate.Waiting)-1).GetRelease(), svc.StableIn(i+1))
 		if ahead := svc.StableIn(i); ahead.GetSequence() > newest.GetSequence() {
-			joinGate(gate, ahead, s.data.Now)
+			svc.joinGate(i+1, ahead, s.data.Now)
 		}
 	}
 }

@@ -28,11 +28,15 @@ type Service struct {
 	// The rest is derived from the record.
 	bars   map[string]*api.Bar         // by build
 	runsOf map[string][]*api.CanaryRun // those that have ended, by build
+	// seqOf has the newest record of each commit, by id. It may still list commits that have been forgotten.
+	seqOf map[string]uint64
 	// next is the settings that the next build gets, and nextDigest names them.
 	next       *api.Run
 	nextDigest string
 	line       Line
 	agenda     []*Entry
+	// unrecordedFloor stands in for FloorSeq in a record of version 0.1.0.
+	unrecordedFloor uint64
 }
 
 func newService(record *api.ServiceRecord) *Service {
@@ -43,6 +47,7 @@ func newService(record *api.ServiceRecord) *Service {
 	svc.forgetMembers()
 	svc.setCanaryRuns(record.CanaryRuns)
 	svc.indexBars()
+	svc.indexCommits()
 	svc.restoreEarlierSuccesses()
 	svc.deriveLine()
 	return svc
@@ -169,7 +174,7 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	svc.dropReleases(func(*api.Release) bool { return true })
 	svc.Deleted, svc.Builds, svc.FrozenBecause = true, nil, ""
 	svc.Commits, svc.Head, svc.Next, svc.Forge = nil, "", nil, nil
-	svc.ShippedSeq, svc.ThawedSeq = 0, 0
+	svc.ShippedSeq, svc.ThawedSeq, svc.FloorSeq, svc.FloorSettlesMs = 0, 0, 0, 0
 	svc.CanaryGroups, svc.CanaryRounds, svc.DoubtedHosts, svc.Incidents = nil, nil, nil, nil
 	svc.setCanaryRuns(nil)
 	svc.Outbox, svc.Changes, svc.Recalls = nil, nil, nil
@@ -191,5 +196,6 @@ func (s *State) thaw(svc *Service, by, reason string) {
 		svc.ThawedSeq = at(svc.Commits, len(svc.Commits)-1).GetSeq()
 	}
 	svc.FrozenBecause = ""
+	s.settleFloor(svc)
 	s.record(by, "thawed %s%s", svc.Name(), suffix(": ", reason))
 }

@@ -150,7 +150,7 @@ func (s *State) removeEmptyStages(svc *Service, next []*api.RolloutStage) bool {
 			records = append(records, gate)
 		} else if i < svc.lastStage() {
 			for _, w := range gate.Waiting {
-				joinGate(svc.Stages[i+1], w.Release, w.Since)
+				svc.joinGate(i+1, w.Release, w.Since)
 			}
 		}
 	}
@@ -222,14 +222,19 @@ func (svc *Service) recordSuccess(r *api.Rollout) {
 	svc.Stages[stage].Good = slices.Insert(svc.goodIn(stage), 0, r.Release)
 	svc.leaveGate(r)
 	if stage < svc.lastStage() {
-		joinGate(svc.Stages[stage+1], r.Release, r.Ending.Ended)
+		svc.joinGate(stage+1, r.Release, r.Ending.Ended)
 	}
 }
 
 // joinGate makes a release wait at a gate. It must be newer than those that wait there already. Any of those that failed its
 // soak can never finish it now, and leaves.
-func joinGate(gate *api.StageRecord, release *api.Release, since *api.Stamp) {
+func (svc *Service) joinGate(stage int, release *api.Release, since *api.Stamp) {
+	gate := svc.Stages[stage]
 	gate.Waiting = slices.DeleteFunc(gate.Waiting, (*api.WaitingRelease).GetFailedSoak)
+	obsolete := slices.IndexFunc(gate.Waiting, func(w *api.WaitingRelease) bool { return svc.Obsolete(stage, w) != "" })
+	if len(gate.Waiting) >= maxWaiting && obsolete >= 0 {
+		gate.Waiting = slices.Delete(gate.Waiting, obsolete, obsolete+1)
+	}
 	if len(gate.Waiting) >= maxWaiting {
 		// The newcomer replaces the newest that nobody has approved. The oldest stay, or no soak would ever end.
 		drop := 0
@@ -280,7 +285,7 @@ func (s *State) enterStage(svc *Service, enter *api.EnterStage) (*api.Rollout, e
 	waiting := at(svc.Stages, stage).GetWaiting()
 	w := at(waiting, slices.IndexFunc(waiting, func(w *api.WaitingRelease) bool { return w.Release.Sequence == enter.Sequence }))
 	switch {
-	case w == nil || svc.NeedsApproval(stage, w) || s.data.Now.FleetMs < svc.SoakEndsMs(stage, w):
+	case w == nil || svc.NeedsApproval(stage, w) || svc.Obsolete(stage, w) != "" || s.data.Now.FleetMs < svc.SoakEndsMs(stage, w):
 		return nil, reject(Conflict, "release %d of %s has not passed the gate of stage %d", enter.Sequence, svc.Name(), stage+1)
 	case svc.Running() != nil || svc.FrozenBecause != "":
 		return nil, reject(Conflict, "%s is frozen, or has a running rollout", svc.Name())
@@ -295,12 +300,6 @@ func (s *State) enterStage(svc *Service, enter *api.EnterStage) (*api.Rollout, e
 	return r, nil
 }
 
-// ShippedAs returns the sequence of the first release that brought a commit to the first stage. It is zero if that was too
-// long ago.
-func (svc *Service) ShippedAs(c *api.Commit) uint64 {
-	return svc.rollout(c.ShippedIn).GetRelease().GetSequence()
-}
-
 func (svc *Service) rollout(id string) *api.Rollout {
 	return at(svc.Rollouts, slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == id }))
 }
@@ -310,7 +309,7 @@ func (s *State) approve(svc *Service, by string, req *api.ApproveRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	w.ApprovedBy = by
+	w.ApprovedBy, w.ApprovedDespite = by, svc.obsoleteBecause(stage, w.Release)
 	s.record(by, "approved %s%s of %s for stage %s%s", fleet.DescribeRelease(w.Release, svc.StableIn(stage)),
 		suffix(", of commit ", fleet.Short(w.Release.Commit)), svc.Name(), svc.Spec.Stages[stage].Name, suffix(": ", req.Reason))
 	return cmp.Or(svc.rollout(w.Release.Rollout), svc.Latest()), nil
@@ -329,8 +328,11 @@ func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *a
 	}
 	for i, gate := range svc.Stages {
 		w := at(gate.Waiting, slices.IndexFunc(gate.Waiting, func(w *api.WaitingRelease) bool {
-			hasCommit := commit == nil || commit.ShippedIn != "" && svc.ShippedAs(commit) <= w.Release.Sequence
-			return svc.NeedsApproval(i, w) && hasCommit &&
+			needed := svc.NeedsApproval(i, w)
+			if svc.Obsolete(i, w) != "" {
+				needed = req.Build != "" || req.Rollout != ""
+			}
+			return needed && (commit == nil || svc.madeToShip(w.Release, commit)) &&
 				strings.HasPrefix(w.Release.Build, req.Build) && strings.HasPrefix(w.Release.Rollout, req.Rollout)
 		}))
 		switch name := at(svc.Spec.Stages, i).GetName(); {
@@ -342,10 +344,22 @@ func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *a
 			stage, found = i, w
 		}
 	}
+	if found == nil && commit != nil {
+		return 0, nil, reject(Conflict, "the release that shipped commit %[1]s is not waiting for an approval, so nothing was approved: "+
+			"see `fleetwave where %[1]s`, and name any other release with --build", fleet.Short(commit.Id))
+	}
 	if found == nil {
 		return 0, nil, reject(Conflict, "no such release of %[1]s is waiting for an approval: see `fleetwave status %[1]s`", svc.Name())
 	}
 	return stage, found, nil
+}
+
+// madeToShip reports whether a release is the one that first brought a commit to the first stage, or was shipped as that commit since.
+// Every later release has the commit too, but it is not what somebody who names the commit has tested.
+func (svc *Service) madeToShip(release *api.Release, c *api.Commit) bool {
+	return slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
+		return r.Release.Sequence == release.Sequence && (r.Id == c.ShippedIn || r.ToSeq == c.Seq)
+	})
 }
 
 // dropReleases takes some releases out of every stage, and away from every gate.

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"context"
 	"strings"
 	"time"
@@ -37,9 +38,9 @@ func (o *operator) keepApproving(ctx context.Context) {
 			_ = o.thaw(ctx) // If that fails, the next turn tries again.
 		}
 		for _, stage := range service.GetStages() {
-			if len(stage.Waiting) > 0 && stage.Waiting[0].NeedsApproval {
+			if i := slices.IndexFunc(stage.Waiting, (*api.GateStatus).GetNeedsApproval); i >= 0 {
 				testbed.Order(ctx, func(key string) (*api.Rollout, error) {
-					return o.bed.API.Approve(ctx, &api.ApproveRequest{Key: key, Service: o.Name, Rollout: stage.Waiting[0].Rollout})
+					return o.bed.API.Approve(ctx, &api.ApproveRequest{Key: key, Service: o.Name, Rollout: stage.Waiting[i].Rollout})
 				})
 			}
 		}

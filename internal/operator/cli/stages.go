@@ -26,7 +26,7 @@ func (a *app) approveCommand() *cobra.Command {
 	reasonFlag(c, &request.Reason)
 	c.Flags().StringVar(&request.Stage, "stage", "", "the `stage` to be entered, if more than one is waiting")
 	c.Flags().StringVar(&request.Build, "build", "", "approve only this `build`")
-	c.Flags().StringVar(&request.Commit, "commit", "", "approve the oldest waiting release that has this `commit`")
+	c.Flags().StringVar(&request.Commit, "commit", "", "approve only the release that shipped this `commit`")
 	return a.onService(c)
 }
 

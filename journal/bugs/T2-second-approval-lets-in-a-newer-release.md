@@ -1,0 +1,22 @@
+# T2. A second `approve --commit X` let in a newer release that nobody had approved
+
+## How it showed
+
+The second command said "Approved", and the release behind X went to the last stage.
+
+## Cause
+
+The order took the oldest release without an approval that contained the commit, and every later release does.
+
+## Fix
+
+A commit names only the release that was made to ship it. If that is approved, is through, or has been replaced at a full gate, the order is
+refused and says that nothing was approved. New settings on the same commit are another release.
+
+## Cost
+
+A repeated `approve --commit` exits with 4, as a repeated `approve --build` does.
+
+## Tests
+
+`rollout.TestAnApprovalOfACommitLetsInNoOtherRelease`.

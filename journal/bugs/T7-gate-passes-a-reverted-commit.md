@@ -1,0 +1,26 @@
+# T7. A gate passed a release with a commit that had been reverted
+
+## How it showed
+
+A harmful commit was reverted during its soak, and the last stage got it all the same. After a verdict there, an older release with the same
+fault went in again, and froze the service a second time.
+
+## Cause
+
+A gate looked only at its soak, its approval and its window.
+
+## Fix
+
+A release is obsolete if it would bring its stage a commit that has been reverted or dropped, or if it is below the floor of J2. That is derived
+when it is asked for, and the replicated state refuses to let such a release in. It is the first to make way at a full gate. An approval that names
+its build or rollout overrules the reason that holds at that moment. Settings that have been replaced do not make a release obsolete,
+since a later file does not say that the earlier was bad. A revert of a commit that is no longer remembered goes unseen (see LIMITS.md).
+
+## Cost
+
+Sound commits in an obsolete release wait for the soak of a later one. With long soaks and frequent reverts a stage may need an approval
+to get anything. `WaitingRelease` has a new field. In `chaos`, the operator now approves the first release that needs it, and not only the first in line.
+
+## Tests
+
+`rollout.TestAGateHoldsAReleaseWithACommitThatWasTakenBack` and `rollout.TestOnlyAnApprovalThatNamesAnObsoleteReleaseLetsItPass`.
