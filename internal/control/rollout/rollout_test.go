@@ -316,3 +316,30 @@ func TestALeaderThatWasFrozenShowsNothingNotDurableUntilAMajorityBacksItAgain(t 
 		}
 	}
 }
+
+func TestAnEarlyBakeStartsAgainWhenItsHostsAreLost(t *testing.T) {
+	for name, lose := range map[string]func(*rig, *host){
+		"it dies":        func(_ *rig, h *host) { h.dead = true },
+		"it is excluded": func(r *rig, h *host) { h.dead = true; r.Must(exclude(h)) },
+		"it is away for the rest of the bake": func(r *rig, h *host) {
+			for _, other := range r.hosts {
+				other.slow = other != h // None can replace it.
+			}
+			h.dead = true
+			r.runFor(20 * time.Second)
+			for _, other := range r.hosts {
+				other.slow, other.dead = false, false
+			}
+		},
+	} {
+		r := newRig(t, 200, &api.Policy{WavesPercent: []float64{0.5, 100}, BakeMs: 15_000})
+		r.ending(r.ship("v1"))
+		v2 := r.ship("v2")
+		r.runFor(10 * time.Second)
+		lose(r, r.exposed(v2)[0])
+		since := r.Time
+		if r.runUntil("the last wave", func() bool { return len(v2.Waves) == 2 }); r.Time-since < 15*time.Second {
+			t.Errorf("%s: the last wave opened after only %v more", name, r.Time-since)
+		}
+	}
+}

@@ -78,6 +78,12 @@ func (s *service) soakEnds(svc *state.Service, stage int, w *api.WaitingRelease)
 // attempt at one has just failed: a stage that cannot succeed must not keep the first one from ever having a turn.
 func (s *service) startNext(svc *state.Service) decision {
 	later, last := s.passGate(svc), svc.Latest()
+	// A cure waits for rollout.every only if nothing else would start a rollout in the first stage meanwhile.
+	if len(svc.DueChanges()) > 0 || later.command != nil && s.now() >= gapEnds(svc) {
+		if cure := s.train.departWithCure(svc); cure != nil {
+			return decision{command: cure}
+		}
+	}
 	justFailed := last.GetStageIndex() > 0 && last.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK
 	if later.command != nil && !justFailed {
 		return later

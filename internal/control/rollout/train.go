@@ -40,14 +40,47 @@ type train struct {
 }
 
 // depart starts the next rollout in the first stage, if anything is ready for one. No rollout may be running. Changes to the settings
-// go ahead of any commit, so that a fault in them is not blamed on one.
+// go ahead of any commit, so that a fault in them is not blamed on one. But commits do not wait for their second try.
 func (t *train) depart(svc *state.Service) decision {
-	if due := svc.DueChanges(); len(due) > 0 {
-		if held := cmp.Or(t.cannotStart(svc, 0), t.pauseBeforeSettings(svc, due)); held.what != "" {
-			return decision{wait: held}
-		}
-		return decision{command: &api.Command{Kind: &api.Command_RollOutSettings{RollOutSettings: svc.SettingsRevision}}}
+	due := svc.DueChanges()
+	if len(due) == 0 {
+		return t.departFromQueue(svc)
 	}
+	gathering := waitf("further changes, before the new settings roll out").until(fleet.Millis(due[len(due)-1].Made.FleetMs) + settingsPause)
+	switch held, retry := t.cannotStart(svc, 0), pauseBeforeSettingsRetry(svc, due[len(due)-1]); {
+	case held.what != "":
+		return decision{wait: held}
+	case t.now() < gathering.ends:
+		return decision{wait: gathering}
+	case t.now() < retry.ends:
+		return decision{command: t.departFromQueue(svc).command, wait: retry}
+	}
+	return decision{command: &api.Command{Kind: &api.Command_RollOutSettings{RollOutSettings: svc.SettingsRevision}}}
+}
+
+// departWithCure returns the command that ships a commit whose pass on the canaries has ended an incident since the last rollout, or nil.
+// It may be the cure, and then anything that went first would fail and begin the incident again. It carries the waiting changes, under
+// which it has passed.
+func (t *train) departWithCure(svc *state.Service) *api.Command {
+	var endedMs int64
+	for _, incident := range svc.Incidents {
+		if incident.Kind == api.Incident_KIND_PROGRAMS {
+			endedMs = incident.Ended.GetFleetMs()
+		}
+	}
+	if endedMs == 0 || endedMs <= svc.Latest().GetAccepted().GetFleetMs() || t.cannotStart(svc, 0).what != "" {
+		return nil
+	}
+	for _, e := range slices.Backward(svc.Line()) {
+		if e.Canaries.PassedAt == endedMs && svc.Shippable(e.Commit) && t.canaries.cleared(e) {
+			return &api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: e.Seq, Because: "its pass ended an incident, so it may be the cure"}}}
+		}
+	}
+	return nil
+}
+
+// departFromQueue starts a rollout of a commit, or says why none can start.
+func (t *train) departFromQueue(svc *state.Service) decision {
 	waiting := slices.DeleteFunc(slices.Clone(svc.Line()), func(e *state.Entry) bool { return e.Seq <= svc.ShippedSeq })
 	if len(waiting) == 0 {
 		return decision{}
@@ -109,18 +142,21 @@ func (t *train) cannotStart(svc *state.Service, stage int) wait {
 	return wait{}
 }
 
-// pauseBeforeSettings returns the wait that must be over before changes roll out. They get their try during an incident too, since
-// they may be the cure.
-func (t *train) pauseBeforeSettings(svc *state.Service, due []*api.SettingsChange) wait {
-	made, last := fleet.Millis(due[len(due)-1].Made.FleetMs), svc.Latest()
-	pause := waitf("further changes, before the new settings roll out").until(made + settingsPause)
-	if ended := fleet.Millis(last.GetEnding().GetEnded().GetFleetMs()); svc.MayBorrow() && due[len(due)-1].Rollout == last.GetId() && ended > made {
-		pause = waitf("the end of an incident, or a second try of the new settings").until(ended + time.Minute + fleet.RetryPause(ended-made))
+// pauseBeforeSettingsRetry returns the wait that must be over before a change is tried again, if its last rollout gave no answer about it.
+// Changes get their tries during an incident too, since they may be the cure.
+func pauseBeforeSettingsRetry(svc *state.Service, change *api.SettingsChange) wait {
+	last := svc.Rollout(change.Rollout)
+	made, ended := fleet.Millis(change.Made.FleetMs), fleet.Millis(last.GetEnding().GetEnded().GetFleetMs())
+	switch cause := last.GetEnding().GetCause(); {
+	case last == nil:
+	case svc.MayBorrow() && last == svc.Latest():
+		return waitf("the end of an incident, or a second try of the new settings").until(ended + time.Minute + fleet.RetryPause(ended-made))
+	case cause == api.Cause_CAUSE_STALLED:
+		return waitf("a new commit, or a second try of the new settings (%s)", last.Ending.Reason).until(ended + pauseAfterStall(svc, last))
+	case cause == api.Cause_CAUSE_DEADLINE:
+		return waitf("a short pause before the new settings are tried again (%s)", last.Ending.Reason).until(ended + retryPause)
 	}
-	if t.now() >= pause.ends {
-		return wait{}
-	}
-	return pause
+	return wait{}
 }
 
 // departWithCommit starts a rollout of one of the waiting commits, or says why none is ready.

@@ -115,6 +115,13 @@ func (p *progress) finishWave() (d decision, finished bool) {
 		return decision{command: restart}, false
 	}
 
+	if p.bakeWentUnwatched() {
+		shortSince := p.openWave // The hosts that are missing are replaced no later for this.
+		restart := p.openWaveCommand(wave, roaring.New())
+		restart.GetOpenWave().RestartBake, p.openWave = true, shortSince
+		return decision{command: restart}, false
+	}
+
 	second := p.secondHosts()
 	if p.needsSecondHost(second) && !second.Intersects(p.waiting) {
 		return decision{command: p.openWaveCommand(wave, p.spreadOverRacks(second, 1))}, false
@@ -168,6 +175,14 @@ func (p *progress) bakeInterrupted() bool {
 		return false
 	}
 	return int(p.failures.sum(p.tried))-int(wave.FailuresBefore) > count(p.assigned)/flakyOneIn
+}
+
+// bakeWentUnwatched reports whether an early wave has had too few healthy hosts during its bake, for longer than a late report explains.
+// The build may be what took them away, so the hosts that return or replace them must last a whole bake.
+func (p *progress) bakeWentUnwatched() bool {
+	wave := state.OpenWave(p.Rollout)
+	return wave.Reached != nil && wave.PromotedBy == "" && p.mayChangeWave() && p.hadTimeForReports() &&
+		p.now() >= p.openWave.improvedAt+stragglerPatience
 }
 
 // healthyNeeded is how many hosts must be healthy for a wave to bake. An early wave can do without a tenth of its size.

@@ -295,12 +295,16 @@ func (s *State) depart(svc *Service, pick *api.Pick) (*api.Rollout, error) {
 		return nil, reject(Conflict, "rollout %s is running, and a train overtakes nothing", r.Id)
 	}
 	c := svc.Commit(pick.Seq)
-	r, err := s.rolloutOfBuild(svc, byTrain, svc.Build(c.Build), c)
+	changes := svc.waitingChanges()
+	if c.Build == svc.Stable().GetBuild() {
+		changes = slices.DeleteFunc(changes, (*api.SettingsChange).GetHeld) // They are held because this build cannot work with them.
+	}
+	r, err := s.rolloutOfBuild(svc, byTrain, svc.Build(c.Build), c, changes)
 	if err != nil {
 		return nil, err
 	}
 	r.ChosenBecause = pick.Because
-	svc.accept(r, svc.waitingChanges())
+	svc.accept(r, changes)
 	return r, nil
 }
 

@@ -55,7 +55,7 @@ func (svc *Service) forgetOldRecords() {
 		// earlier one has come back from a rollout that failed. A change that was rejected before that rollout has replaced nothing.
 		old := change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence < oldestGood.GetSequence()
 		cameBack := func(c *api.SettingsChange) bool {
-			r := svc.rollout(c.Rollout)
+			r := svc.Rollout(c.Rollout)
 			return c != change && c.State == api.SettingsChange_STATE_WAITING && r.GetEnding().GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK &&
 				(change.State != api.SettingsChange_STATE_REJECTED || change.Revision > r.SettingsRevision)
 		}

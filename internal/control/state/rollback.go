@@ -82,11 +82,11 @@ func (s *State) rolloutToUndo(svc *Service, req *api.RollbackRequest) (usual *ap
 	// To end a rollout that only repeats the stable release would leave every host on what the operator objects to.
 	instead := func(r *api.Rollout) *api.Rollout {
 		if stable := svc.StableIn(int(r.StageIndex)); r == running && r.Release.Id == stable.GetId() {
-			return cmp.Or(svc.rollout(stable.Rollout), r)
+			return cmp.Or(svc.Rollout(stable.Rollout), r)
 		}
 		return r
 	}
-	usual = svc.rollout(svc.StableIn(stage).GetRollout())
+	usual = svc.Rollout(svc.StableIn(stage).GetRollout())
 	if running != nil && (req.Stage == "" || int(running.StageIndex) == stage) {
 		usual = instead(running)
 	}
@@ -246,7 +246,7 @@ func (s *State) removeFromStages(svc *Service, covers func(*api.Release) bool, d
 	hosts := map[*api.Rollout]*roaring.Bitmap{}
 	for i := range svc.Stages {
 		stable := svc.StableIn(i)
-		r := svc.rollout(stable.GetRollout())
+		r := svc.Rollout(stable.GetRollout())
 		if r == nil || !covers(stable) {
 			continue
 		}

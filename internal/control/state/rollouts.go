@@ -93,7 +93,7 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 	}
 	// An order can come before the leader has put a new host in its stage. The rollout must count that host all the same.
 	undo := s.regroup(svc, nil)
-	r, err := s.rolloutOfBuild(svc, cmd.By, build, commit)
+	r, err := s.rolloutOfBuild(svc, cmd.By, build, commit, svc.waitingChanges())
 	if undo(); err != nil {
 		return nil, err
 	}
@@ -149,8 +149,8 @@ func (svc *Service) offTheBranch(build string) bool {
 	return without && !asItIs && !slices.ContainsFunc(svc.Good(), func(r *api.Release) bool { return r.Build == build })
 }
 
-// rolloutOfBuild returns a rollout that brings a build to the first stage, with every waiting change. The commit may be nil.
-func (s *State) rolloutOfBuild(svc *Service, by string, build *api.Build, commit *api.Commit) (*api.Rollout, error) {
+// rolloutOfBuild returns a rollout that brings a build to the first stage, with some changes. The commit may be nil.
+func (s *State) rolloutOfBuild(svc *Service, by string, build *api.Build, commit *api.Commit, changes []*api.SettingsChange) (*api.Rollout, error) {
 	const remedy = "ship a different one or, if the build was not at fault, have an admin run `fleetwave unbar %[2]s %[1]s --reason ...`"
 	if bar := svc.Barred(build.Id); bar != nil {
 		return nil, reject(Conflict, "build %[1]s is barred (%[3]s): "+remedy, fleet.Short(build.Id), svc.Name(), bar.Reason)
@@ -163,7 +163,7 @@ func (s *State) rolloutOfBuild(svc *Service, by string, build *api.Build, commit
 	if e != nil {
 		release.BuiltFrom = e.attempts.settled.GetBuiltFrom()
 	}
-	r, err := s.newRollout(svc, 0, by, svc.withSettings(release, svc.waitingChanges()))
+	r, err := s.newRollout(svc, 0, by, svc.withSettings(release, changes))
 	if err == nil {
 		r.FromSeq, r.ToSeq = min(svc.ShippedSeq, commit.GetSeq()), commit.GetSeq()
 	}
@@ -369,9 +369,6 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		}
 	case cause == api.Cause_CAUSE_STALLED && (opened || r.HostCount == 0), cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
-		if r.SettingsOnly { // They go ahead of every commit, and so must not keep trying.
-			svc.rejectChanges(svc.changesIn(r.Release.Sequence-1, r.Release), r, false)
-		}
 	case cause == api.Cause_CAUSE_OVERTAKEN && svc.BuildLost(r):
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
 	default:

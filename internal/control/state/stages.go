@@ -300,7 +300,8 @@ func (s *State) enterStage(svc *Service, enter *api.EnterStage) (*api.Rollout, e
 	return r, nil
 }
 
-func (svc *Service) rollout(id string) *api.Rollout {
+// Rollout returns the rollout with that id, or nil.
+func (svc *Service) Rollout(id string) *api.Rollout {
 	return at(svc.Rollouts, slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == id }))
 }
 
@@ -312,7 +313,7 @@ func (s *State) approve(svc *Service, by string, req *api.ApproveRequest) (*api.
 	w.ApprovedBy, w.ApprovedDespite = by, svc.obsoleteBecause(stage, w.Release)
 	s.record(by, "approved %s%s of %s for stage %s%s", fleet.DescribeRelease(w.Release, svc.StableIn(stage)),
 		suffix(", of commit ", fleet.Short(w.Release.Commit)), svc.Name(), svc.Spec.Stages[stage].Name, suffix(": ", req.Reason))
-	return cmp.Or(svc.rollout(w.Release.Rollout), svc.Latest()), nil
+	return cmp.Or(svc.Rollout(w.Release.Rollout), svc.Latest()), nil
 }
 
 // findUnapproved returns the waiting release that an approval is about, and the stage that it is waiting for.

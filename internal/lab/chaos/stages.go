@@ -1,8 +1,8 @@
 package chaos
 
 import (
-	"slices"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
