@@ -952,8 +952,10 @@ func (x *ServiceOrder) GetReason() string {
 }
 
 type GetServiceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// Fill in the answer's branch.
+	WithBranch    bool `protobuf:"varint,2,opt,name=with_branch,json=withBranch,proto3" json:"with_branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +997,13 @@ func (x *GetServiceRequest) GetService() string {
 	return ""
 }
 
+func (x *GetServiceRequest) GetWithBranch() bool {
+	if x != nil {
+		return x.WithBranch
+	}
+	return false
+}
+
 type GetServiceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -1013,8 +1022,10 @@ type GetServiceResponse struct {
 	Bases []string `protobuf:"bytes,7,rep,name=bases,proto3" json:"bases,omitempty"`
 	// How long ago head was last known to be the newest commit on the branch. It is absent if this leader has not been told.
 	BranchReadMsAgo *int64 `protobuf:"varint,8,opt,name=branch_read_ms_ago,json=branchReadMsAgo,proto3,oneof" json:"branch_read_ms_ago,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If it was asked for: the ids of the known commits that are on the branch, oldest first. Each contains the one before.
+	Branch        []string `protobuf:"bytes,9,rep,name=branch,proto3" json:"branch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetServiceResponse) Reset() {
@@ -1122,6 +1133,13 @@ func (x *GetServiceResponse) GetBranchReadMsAgo() int64 {
 		return *x.BranchReadMsAgo
 	}
 	return 0
+}
+
+func (x *GetServiceResponse) GetBranch() []string {
+	if x != nil {
+		return x.Branch
+	}
+	return nil
 }
 
 type BarredBuild struct {
@@ -5829,7 +5847,9 @@ type ClaimCommitRequest struct {
 	// The services whose branch this builder cannot follow at present, and why.
 	Unreadable map[string]string `protobuf:"bytes,1,rep,name=unreadable,proto3" json:"unreadable,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By service: how long ago this builder last found that the controllers knew every commit on the branch.
-	ReadMsAgo     map[string]int64 `protobuf:"bytes,2,rep,name=read_ms_ago,json=readMsAgo,proto3" json:"read_ms_ago,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ReadMsAgo map[string]int64 `protobuf:"bytes,2,rep,name=read_ms_ago,json=readMsAgo,proto3" json:"read_ms_ago,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By service: the last commit that this builder had to let go, unless it has finished a build since.
+	Setbacks      map[string]*Setback `protobuf:"bytes,3,rep,name=setbacks,proto3" json:"setbacks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5878,6 +5898,84 @@ func (x *ClaimCommitRequest) GetReadMsAgo() map[string]int64 {
 	return nil
 }
 
+func (x *ClaimCommitRequest) GetSetbacks() map[string]*Setback {
+	if x != nil {
+		return x.Setbacks
+	}
+	return nil
+}
+
+// A build that a builder could not finish, through no fault of the commit as far as it can tell.
+type Setback struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Commit string                 `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// How many of the service's builds in a row have ended so.
+	Count uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// For how much longer the builder wants no commit of this service.
+	BackoffMs     int64 `protobuf:"varint,4,opt,name=backoff_ms,json=backoffMs,proto3" json:"backoff_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Setback) Reset() {
+	*x = Setback{}
+	mi := &file_control_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Setback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Setback) ProtoMessage() {}
+
+func (x *Setback) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Setback.ProtoReflect.Descriptor instead.
+func (*Setback) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *Setback) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *Setback) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Setback) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Setback) GetBackoffMs() int64 {
+	if x != nil {
+		return x.BackoffMs
+	}
+	return 0
+}
+
 type ClaimCommitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if there was nothing to do.
@@ -5896,7 +5994,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5908,7 +6006,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5921,7 +6019,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -5971,7 +6069,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5983,7 +6081,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5996,7 +6094,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Change) GetCommit() string {
@@ -6014,14 +6112,16 @@ func (x *Change) GetBefore() string {
 }
 
 type ClaimRevertRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A builder whose jobs are all busy asks for no commit, so it says here too how it fares.
+	Branches      *ClaimCommitRequest `protobuf:"bytes,1,opt,name=branches,proto3" json:"branches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6033,7 +6133,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6046,7 +6146,14 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
+	if x != nil {
+		return x.Branches
+	}
+	return nil
 }
 
 // A culprit to revert. It is empty if there is none.
@@ -6067,7 +6174,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6079,7 +6186,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6092,7 +6199,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -6152,7 +6259,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6164,7 +6271,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6177,7 +6284,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -6231,7 +6338,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6243,7 +6350,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6256,7 +6363,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -6307,7 +6414,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6319,7 +6426,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6332,7 +6439,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -6375,7 +6482,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6387,7 +6494,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6400,7 +6507,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -6542,9 +6649,11 @@ const file_control_proto_rawDesc = "" +
 	"\fServiceOrder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"-\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"N\n" +
 	"\x11GetServiceRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\"\x83\x04\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
+	"\vwith_branch\x18\x02 \x01(\bR\n" +
+	"withBranch\"\x9b\x04\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -6557,7 +6666,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\x122\n" +
 	"\x06barred\x18\xb4\x01 \x03(\v2\x19.fleetwave.v1.BarredBuildR\x06barred\x12\x14\n" +
 	"\x05bases\x18\a \x03(\tR\x05bases\x120\n" +
-	"\x12branch_read_ms_ago\x18\b \x01(\x03H\x00R\x0fbranchReadMsAgo\x88\x01\x01B\x15\n" +
+	"\x12branch_read_ms_ago\x18\b \x01(\x03H\x00R\x0fbranchReadMsAgo\x88\x01\x01\x12\x16\n" +
+	"\x06branch\x18\t \x03(\tR\x06branchB\x15\n" +
 	"\x13_branch_read_ms_ago\"p\n" +
 	"\vBarredBuild\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
@@ -6960,18 +7070,28 @@ const file_control_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12.\n" +
 	"\acommits\x18\x03 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\x12\x1c\n" +
 	"\trewritten\x18\x04 \x01(\bR\trewritten\x12\x12\n" +
-	"\x04fork\x18\x05 \x01(\tR\x04fork\"\xb4\x02\n" +
+	"\x04fork\x18\x05 \x01(\tR\x04fork\"\xd4\x03\n" +
 	"\x12ClaimCommitRequest\x12P\n" +
 	"\n" +
 	"unreadable\x18\x01 \x03(\v20.fleetwave.v1.ClaimCommitRequest.UnreadableEntryR\n" +
 	"unreadable\x12O\n" +
-	"\vread_ms_ago\x18\x02 \x03(\v2/.fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntryR\treadMsAgo\x1a=\n" +
+	"\vread_ms_ago\x18\x02 \x03(\v2/.fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntryR\treadMsAgo\x12J\n" +
+	"\bsetbacks\x18\x03 \x03(\v2..fleetwave.v1.ClaimCommitRequest.SetbacksEntryR\bsetbacks\x1a=\n" +
 	"\x0fUnreadableEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
 	"\x0eReadMsAgoEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe8\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aR\n" +
+	"\rSetbacksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.fleetwave.v1.SetbackR\x05value:\x028\x01\"n\n" +
+	"\aSetback\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1d\n" +
+	"\n" +
+	"backoff_ms\x18\x04 \x01(\x03R\tbackoffMs\"\xe8\x01\n" +
 	"\x13ClaimCommitResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12%\n" +
@@ -6980,8 +7100,9 @@ const file_control_proto_rawDesc = "" +
 	"\acontrol\x18\x15 \x01(\tR\acontrol\"8\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\tR\x06before\"\x14\n" +
-	"\x12ClaimRevertRequest\"\xee\x01\n" +
+	"\x06before\x18\x02 \x01(\tR\x06before\"R\n" +
+	"\x12ClaimRevertRequest\x12<\n" +
+	"\bbranches\x18\x01 \x01(\v2 .fleetwave.v1.ClaimCommitRequestR\bbranches\"\xee\x01\n" +
 	"\tRevertJob\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12.\n" +
 	"\aculprit\x18\x02 \x01(\v2\x14.fleetwave.v1.ChangeR\aculprit\x12\x18\n" +
@@ -7095,7 +7216,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -7181,235 +7302,240 @@ var file_control_proto_goTypes = []any{
 	(*GetRosterRequest)(nil),            // 81: fleetwave.v1.GetRosterRequest
 	(*ObserveCommitsRequest)(nil),       // 82: fleetwave.v1.ObserveCommitsRequest
 	(*ClaimCommitRequest)(nil),          // 83: fleetwave.v1.ClaimCommitRequest
-	(*ClaimCommitResponse)(nil),         // 84: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 85: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 86: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 87: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 88: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 89: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 90: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 91: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 92: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 93: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 94: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 95: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 96: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 97: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	(*Service)(nil),                     // 98: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 99: fleetwave.v1.Stamp
-	(*Selector)(nil),                    // 100: fleetwave.v1.Selector
-	(*Release)(nil),                     // 101: fleetwave.v1.Release
-	(*Stage)(nil),                       // 102: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 103: fleetwave.v1.Signed
-	(*Node)(nil),                        // 104: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 105: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 106: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 107: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 108: fleetwave.v1.Role
-	(*Limits)(nil),                      // 109: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 110: fleetwave.v1.Incident
-	(*Proposal)(nil),                    // 111: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 112: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 113: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 114: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 115: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 116: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 117: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 118: fleetwave.v1.ListProvidersResponse
+	(*Setback)(nil),                     // 84: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 85: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 86: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 87: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 88: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 89: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 90: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 91: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 92: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 93: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 94: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 95: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 96: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 97: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 98: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 99: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	(*Service)(nil),                     // 100: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 101: fleetwave.v1.Stamp
+	(*Selector)(nil),                    // 102: fleetwave.v1.Selector
+	(*Release)(nil),                     // 103: fleetwave.v1.Release
+	(*Stage)(nil),                       // 104: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 105: fleetwave.v1.Signed
+	(*Node)(nil),                        // 106: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 107: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 108: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 109: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 110: fleetwave.v1.Role
+	(*Limits)(nil),                      // 111: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 112: fleetwave.v1.Incident
+	(*Proposal)(nil),                    // 113: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 114: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 115: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 116: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 117: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 118: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 119: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 120: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	98,  // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	100, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	99,  // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	101, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	92,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	98,  // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	93,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	100, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	69,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	100, // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	101, // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	101, // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	101, // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	102, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	102, // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	103, // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	103, // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	103, // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	104, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	16,  // 16: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	103, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	104, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	105, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	105, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	106, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	107, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 20: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	106, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	108, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	35,  // 22: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	106, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	108, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	36,  // 24: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	106, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	107, // 26: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	100, // 27: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	108, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	109, // 26: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	102, // 27: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	45,  // 28: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	104, // 29: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	106, // 29: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	46,  // 30: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 31: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	93,  // 32: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	108, // 33: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	100, // 34: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	109, // 35: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	94,  // 32: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	110, // 33: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	102, // 34: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	111, // 35: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	54,  // 36: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	99,  // 37: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	104, // 38: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	94,  // 39: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	95,  // 40: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	101, // 37: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	106, // 38: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	95,  // 39: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	96,  // 40: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
 	2,   // 41: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	104, // 42: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	106, // 42: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
 	66,  // 43: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	99,  // 44: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	105, // 45: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	101, // 44: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	107, // 45: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
 	73,  // 46: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
 	74,  // 47: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
 	76,  // 48: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
 	19,  // 49: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	72,  // 50: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
 	71,  // 51: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	106, // 52: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	106, // 53: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	110, // 54: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	108, // 52: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	108, // 53: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	112, // 54: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
 	69,  // 55: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
 	67,  // 56: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
 	68,  // 57: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
 	68,  // 58: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
 	68,  // 59: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
 	70,  // 60: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	99,  // 61: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	107, // 62: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	101, // 61: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	109, // 62: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
 	73,  // 63: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
 	76,  // 64: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
 	75,  // 65: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
 	73,  // 66: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	104, // 67: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	103, // 68: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	106, // 69: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	96,  // 70: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	97,  // 71: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	98,  // 72: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	106, // 73: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	85,  // 74: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	98,  // 75: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	85,  // 76: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	111, // 77: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	111, // 78: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	4,   // 79: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 80: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 81: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 82: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 83: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 84: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 85: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 86: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 87: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 88: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 89: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 90: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 91: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 92: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 93: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 94: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 95: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 96: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 97: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	39,  // 98: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	41,  // 99: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	38,  // 100: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	37,  // 101: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	43,  // 102: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	47,  // 103: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	49,  // 104: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	48,  // 105: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	112, // 106: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	113, // 107: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	51,  // 108: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	52,  // 109: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	58,  // 110: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	60,  // 111: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	59,  // 112: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	59,  // 113: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	55,  // 114: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	57,  // 115: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	61,  // 116: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	63,  // 117: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	64,  // 118: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	64,  // 119: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	77,  // 120: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	114, // 121: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	115, // 122: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	78,  // 123: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	81,  // 124: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 125: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	80,  // 126: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	82,  // 127: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	83,  // 128: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	89,  // 129: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	91,  // 130: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	86,  // 131: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	88,  // 132: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 133: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 134: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 135: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 136: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 137: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 138: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 139: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 140: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 141: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 142: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	116, // 143: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	105, // 144: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	105, // 145: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 146: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	105, // 147: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 148: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	105, // 149: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	105, // 150: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 151: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	40,  // 152: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	42,  // 153: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 154: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 155: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	44,  // 156: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	104, // 157: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	50,  // 158: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 159: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 160: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	117, // 161: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 162: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	53,  // 163: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 164: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	61,  // 165: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 166: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 167: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	56,  // 168: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 169: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	62,  // 170: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 171: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	65,  // 172: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	65,  // 173: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	79,  // 174: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	118, // 175: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	79,  // 176: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	79,  // 177: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	103, // 178: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 179: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 180: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 181: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	84,  // 182: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	90,  // 183: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 184: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	87,  // 185: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 186: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	133, // [133:187] is the sub-list for method output_type
-	79,  // [79:133] is the sub-list for method input_type
-	79,  // [79:79] is the sub-list for extension type_name
-	79,  // [79:79] is the sub-list for extension extendee
-	0,   // [0:79] is the sub-list for field type_name
+	106, // 67: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	105, // 68: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	108, // 69: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	97,  // 70: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	98,  // 71: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	99,  // 72: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	100, // 73: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	108, // 74: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	86,  // 75: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	83,  // 76: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	100, // 77: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	86,  // 78: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	113, // 79: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	113, // 80: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	84,  // 81: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 82: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 83: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 84: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 85: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 86: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 87: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 88: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 89: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 90: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 91: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 92: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 93: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 94: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 95: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 96: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 97: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 98: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 99: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 100: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	39,  // 101: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	41,  // 102: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	38,  // 103: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	37,  // 104: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	43,  // 105: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	47,  // 106: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	49,  // 107: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	48,  // 108: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	114, // 109: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	115, // 110: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	51,  // 111: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	52,  // 112: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	58,  // 113: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	60,  // 114: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	59,  // 115: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	59,  // 116: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	55,  // 117: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	57,  // 118: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	61,  // 119: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	63,  // 120: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	64,  // 121: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	64,  // 122: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	77,  // 123: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	116, // 124: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	117, // 125: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	78,  // 126: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	81,  // 127: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 128: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	80,  // 129: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	82,  // 130: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	83,  // 131: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	90,  // 132: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	92,  // 133: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	87,  // 134: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	89,  // 135: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 136: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 137: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 138: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 139: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 140: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 141: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 142: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 143: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 144: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 145: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	118, // 146: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	107, // 147: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	107, // 148: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 149: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	107, // 150: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 151: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	107, // 152: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	107, // 153: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 154: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	40,  // 155: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	42,  // 156: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 157: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 158: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	44,  // 159: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	106, // 160: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	50,  // 161: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 162: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 163: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	119, // 164: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 165: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	53,  // 166: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 167: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	61,  // 168: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 169: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 170: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	56,  // 171: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 172: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	62,  // 173: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 174: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	65,  // 175: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	65,  // 176: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	79,  // 177: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	120, // 178: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	79,  // 179: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	79,  // 180: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	105, // 181: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 182: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 183: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 184: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	85,  // 185: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	91,  // 186: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 187: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	88,  // 188: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 189: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	136, // [136:190] is the sub-list for method output_type
+	82,  // [82:136] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -7426,7 +7552,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   95,
+			NumMessages:   97,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -26,7 +26,8 @@ const (
 	// publishTimeout bounds an upload. After a rollout's whole deadline, another builder may as well try.
 	publishTimeout = fleet.MaxDeadline
 
-	// After a failure that is this builder's fault, a job backs off so that a healthy builder gets the commit.
+	// After a failure that is this builder's fault, it takes none of the service's commits for a while, so that a
+	// healthy builder gets them.
 	minBackoff = 3 * time.Second
 	maxBackoff = 30 * time.Second
 	// idleGap is the pause after a request for a commit that returned none.
@@ -39,7 +40,7 @@ const (
 var errClaimLost = errors.New("the claim has passed to another builder, or the commit is no longer needed")
 
 // A commitError is a failure that the commit may have caused. It is reported to the controllers, who judge the
-// commit. Any other error is this builder's fault: it is not reported, and the claim expires.
+// commit. Any other error is this builder's fault: it is a setback, and the claim expires.
 type commitError struct{ error }
 
 func badCommit(format string, args ...any) error { return commitError{fmt.Errorf(format, args...)} }
@@ -57,15 +58,21 @@ func attemptNumber(job *api.ClaimCommitResponse) uint32 { return job.Commit.Rebu
 // work is one job: it builds one commit after another.
 func (b *builder) work(ctx context.Context) {
 	failures := retryLog{log: b.log, what: "asking for a commit to build"}
-	for pause, backoff := time.Duration(0), minBackoff; wait.Sleep(ctx, pause); {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		b.claiming.Lock()
-		claim, err := call(ctx, b.controllers.ClaimCommit, b.branches())
+		asked := b.branches()
+		claim, err := call(ctx, b.controllers.ClaimCommit, asked)
 		b.claiming.Unlock()
 		failures.note(ctx, err)
 		if claim.GetCommit() == nil {
 			pause = idleGap
 			continue
 		}
+		// A leader of version 0.1.0 knows nothing of setbacks, so the whole job has to back off.
+		if pause = b.backoffLeft(claim.Service.GetName()); pause > 0 && asked.Setbacks[claim.Service.GetName()].GetBackoffMs() > 0 {
+			continue
+		}
+		pause = 0
 		log := b.log.With("service", claim.Service.GetName(), "commit", fleet.Short(claim.Commit.Id))
 		log.Info("building")
 		b.counters.running.Add(1)
@@ -80,16 +87,45 @@ func (b *builder) work(ctx context.Context) {
 			}
 			log.Info("finished",
 				"build", fleet.Short(result.Build), "failure", result.Failure, "took", fleet.Millis(result.TookMs))
-			pause, backoff = 0, minBackoff
+			b.forgetSetback(claim.Service.GetName())
 		case errors.Is(err, errClaimLost) || ctx.Err() != nil:
 			log.Info("stopped building", "reason", err)
-			pause = 0
 		default:
 			b.counters.abandoned.Add(1)
-			log.Error("cannot build here; leaving the commit to another builder", "err", err, "backoff", backoff)
-			pause, backoff = backoff, min(2*backoff, maxBackoff)
+			log.Error("cannot build here; leaving the commit to another builder", "err", err, "backoff", b.noteSetback(claim, err))
 		}
 	}
+}
+
+// A setback is the last of a service's builds that this builder has let go, in a row of count.
+type setback struct {
+	commit, reason string
+	count          uint32
+	backoff        time.Duration
+	at             time.Time
+}
+
+func (s setback) backoffLeft() time.Duration { return max(0, time.Until(s.at.Add(s.backoff))) }
+
+func (b *builder) noteSetback(job *api.ClaimCommitResponse, err error) (backoff time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	last := b.setbacks[job.Service.GetName()]
+	backoff = min(max(2*last.backoff, minBackoff), maxBackoff)
+	b.setbacks[job.Service.GetName()] = setback{job.Commit.Id, summarize(err), last.count + 1, backoff, time.Now()}
+	return backoff
+}
+
+func (b *builder) forgetSetback(service string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.setbacks, service)
+}
+
+func (b *builder) backoffLeft(service string) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.setbacks[service].backoffLeft()
 }
 
 // runClaim builds a claimed commit, extending the claim meanwhile. It returns the result that it reported to the
@@ -167,6 +203,7 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 	})
 	revisions, err := revisionsToBuild(ctx, space.mirror, job)
 	if err != nil {
+		space.mirror.noteFailure(ctx, service.Source, err)
 		return err
 	}
 	var pushing errgroup.Group
@@ -281,14 +318,16 @@ func (a attempt) makeOutputBeside(ctx context.Context, commit string) (output *a
 // makeOutput checks the commit out, builds it, and hashes and verifies the result.
 func (a attempt) makeOutput(ctx context.Context) (*artifact.Source, error) {
 	src := a.service.GetSource()
-	err := a.tree.prepare(ctx, a.commit)
-	if ctx.Err() == nil {
-		a.space.mirror.recordOutcome(err)
-	}
+	external, err := a.checkOut(ctx)
 	if err != nil {
+		a.space.mirror.noteFailure(ctx, src, err)
 		return nil, err
 	}
+	a.space.mirror.failures.Store(0)
 	if err := a.runBuildCommand(ctx); err != nil {
+		return nil, err
+	}
+	if err := a.tree.checkFetched(external); err != nil {
 		return nil, err
 	}
 	var output *artifact.Source
@@ -307,6 +346,29 @@ func (a attempt) makeOutput(ctx context.Context) (*artifact.Source, error) {
 		fmt.Fprintln(a.log, "fleetwave: warning:", warning)
 	}
 	return output, nil
+}
+
+// checkOut prepares the checkout, and returns what the build command has yet to fetch. If git fails although the mirror has every file
+// and the disk has room, the commit is at fault: it may have a name that Linux or git does not allow.
+func (a attempt) checkOut(ctx context.Context) ([]externalFile, error) {
+	if err := a.tree.recreate(ctx, objectFormat(a.commit)); err != nil {
+		return nil, err
+	}
+	stopWatching := watchDisk(a.tree.dir)
+	_, err := a.tree.account.with("GIT_LFS_SKIP_SMUDGE=1").git(ctx, a.tree.dir, "checkout", "--quiet", "--force", "--detach", a.commit)
+	diskFull := stopWatching()
+	switch exit, exited := errors.AsType[*sandbox.ExitError](err); {
+	case err == nil:
+		return a.tree.externalFiles(ctx, a.service.Source.Paths)
+	case ctx.Err() != nil || !exited || killed(exit):
+		return nil, err
+	case diskFull:
+		return nil, fmt.Errorf("the checkout failed with this builder's disk full: make room in %s", a.space.dir)
+	}
+	if damage := a.space.mirror.readFiles(ctx, a.commit); damage != nil {
+		return nil, damage
+	}
+	return nil, badCommit("the commit cannot be checked out: %v", err)
 }
 
 func (a attempt) timeout() time.Duration { return fleet.Millis(a.service.Source.BuildTimeoutMs) }

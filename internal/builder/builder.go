@@ -86,6 +86,7 @@ type builder struct {
 	mu         sync.Mutex
 	watchers   map[string]*watcher
 	workspaces map[string]*workspace
+	setbacks   map[string]setback // by service
 }
 
 // Run watches and builds until ctx ends.
@@ -129,7 +130,7 @@ func open(cfg Config) (*builder, error) {
 	}
 	b := &builder{
 		log: cfg.Log, dir: filepath.Join(data, "services"),
-		watchers: map[string]*watcher{}, workspaces: map[string]*workspace{},
+		watchers: map[string]*watcher{}, workspaces: map[string]*workspace{}, setbacks: map[string]setback{},
 	}
 	if err := os.MkdirAll(b.dir, 0o755); err != nil {
 		return nil, err

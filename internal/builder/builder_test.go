@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
@@ -40,6 +41,7 @@ type world struct {
 	largest int // batch
 	claimed map[string]bool
 	lost    bool
+	full    bool // ObserveCommits refuses
 	// mustWait is the answer to ExtendClaim, whose latest request is extended.
 	mustWait bool
 	extended *api.ExtendClaimRequest
@@ -126,10 +128,16 @@ func (w *world) head() string {
 	return w.line[len(w.line)-1].Id
 }
 
-func (w *world) GetService(context.Context, *api.GetServiceRequest) (*api.GetServiceResponse, error) {
+func (w *world) GetService(_ context.Context, req *api.GetServiceRequest) (*api.GetServiceResponse, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return &api.GetServiceResponse{Service: w.service, Head: w.head()}, nil
+	answer := &api.GetServiceResponse{Service: w.service, Head: w.head()}
+	for _, c := range w.line {
+		if req.GetWithBranch() {
+			answer.Branch = append(answer.Branch, c.Id)
+		}
+	}
+	return answer, nil
 }
 
 func (w *world) ListServices(ctx context.Context, _ *api.ListServicesRequest) (*api.ListServicesResponse, error) {
@@ -142,6 +150,9 @@ func (w *world) ObserveCommits(_ context.Context, req *api.ObserveCommitsRequest
 	defer w.mu.Unlock()
 	if req.After != w.head() {
 		return nil, wire.Refusal(connect.CodeAborted, errors.New("not the head"))
+	}
+	if w.full || proto.Size(req) > 1<<20 {
+		return nil, wire.Refusal(connect.CodeInvalidArgument, errors.New("too much"))
 	}
 	if req.Rewritten {
 		fmt.Fprint(&w.logs, "[rewritten]")

@@ -11,17 +11,26 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/tail"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 const (
 	// pollTimeout bounds asking a remote for its tip.
 	pollTimeout = 20 * time.Second
+	// A fetch is given up after stallTimeout without progress. Git is silent during some of its work, so each fetch that is given up
+	// doubles the next one's patience, up to maxPatience.
+	stallTimeout, maxPatience = 30 * time.Second, 8 * time.Minute
+	// lookEvery is how often a fetch, or a wait for one, checks for a stall.
+	lookEvery = 20 * time.Millisecond
 	// maxMirrorFailures is how many consecutive failures make the builder assume that the mirror is damaged.
 	maxMirrorFailures = 3
 
@@ -38,9 +47,46 @@ const (
 type mirror struct {
 	dir string
 
-	mu       sync.Mutex // held while fetching
-	opened   bool       // the repository exists, and has no stale lock files
-	failures int        // consecutive failures that were not the remote's
+	// stallAfter replaces stallTimeout in tests.
+	stallAfter time.Duration
+
+	// failures counts the failures since the last checkout that may be due to damage.
+	failures atomic.Int32
+	fetching progress
+
+	mu       sync.Mutex    // held while fetching, and taken with lock
+	opened   bool          // the repository exists, and has no stale lock files
+	patience time.Duration // what the next fetch gets, if the last one stalled
+}
+
+var errStalled = errors.New("a fetch from the repository has stopped making progress")
+
+// progress is when the running fetch last wrote anything.
+type progress struct{ last atomic.Pointer[time.Time] }
+
+func (p *progress) Write(text []byte) (int, error) {
+	p.last.Store(new(time.Now()))
+	return len(text), nil
+}
+
+// silence is zero unless a fetch is running.
+func (p *progress) silence() time.Duration {
+	if last := p.last.Load(); last != nil {
+		return time.Since(*last)
+	}
+	return 0
+}
+
+// lock waits for the running fetch, but not for one that has stalled: another builder can do the job meanwhile.
+func (m *mirror) lock(ctx context.Context) error {
+	for !m.mu.TryLock() {
+		if m.fetching.silence() > cmp.Or(m.stallAfter, stallTimeout) {
+			return errStalled
+		} else if !wait.Sleep(ctx, lookEvery) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 func (m *mirror) account() account { return self().with("GIT_DIR=" + m.dir) }
@@ -81,9 +127,11 @@ func remoteRefs(ctx context.Context, dir string, src *api.Source, kind, pattern 
 
 // fetch brings the branch up to date, and returns its tip as of some moment after the call began.
 func (m *mirror) fetch(ctx context.Context, src *api.Source) (tip string, err error) {
-	m.mu.Lock()
+	if err := m.lock(ctx); err != nil {
+		return "", err
+	}
 	defer m.mu.Unlock()
-	if err := m.open(ctx); err != nil {
+	if err := m.open(ctx, src); err != nil {
 		return "", err
 	}
 	if err := m.fetchLocked(ctx, src, "+refs/heads/"+src.Branch+":"+tipRef); err != nil {
@@ -93,10 +141,26 @@ func (m *mirror) fetch(ctx context.Context, src *api.Source) (tip string, err er
 }
 
 func (m *mirror) fetchLocked(ctx context.Context, src *api.Source, refspec string) error {
+	patience := cmp.Or(m.patience, m.stallAfter, stallTimeout)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	m.fetching.last.Store(new(time.Now()))
+	defer m.fetching.last.Store(nil)
+	go func() {
+		for wait.Sleep(ctx, lookEvery) {
+			if m.fetching.silence() > patience {
+				stop(errStalled)
+			}
+		}
+	}()
+
 	address, login := hideLogin(src.Repository)
-	_, err := m.account().with(login...).git(ctx, m.dir, "fetch", "--quiet", "--no-tags", "--no-write-fetch-head", "--", address, refspec)
-	if err != nil {
-		m.opened = false // An interrupted fetch can leave lock files.
+	_, err := m.account().with(login...).with("LC_ALL=C").watchGit(ctx, m.dir, &m.fetching, // progressLines are in English.
+		"fetch", "--progress", "--no-tags", "--no-write-fetch-head", "--", address, refspec)
+	m.opened, m.patience = err == nil, 0 // An interrupted fetch can leave lock files.
+	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
+		m.patience = min(2*patience, maxPatience)
+		return errStalled
 	}
 	return err
 }
@@ -109,7 +173,9 @@ func (m *mirror) obtain(ctx context.Context, src *api.Source, commit string) err
 	if _, err := m.fetch(ctx, src); err != nil || m.has(ctx, commit) {
 		return err
 	}
-	m.mu.Lock()
+	if err := m.lock(ctx); err != nil {
+		return err
+	}
 	defer m.mu.Unlock()
 	return m.fetchLocked(ctx, src, commit)
 }
@@ -120,7 +186,7 @@ func (m *mirror) has(ctx context.Context, commit string) bool {
 }
 
 // open makes the repository if need be, and clears the locks that a killed git leaves.
-func (m *mirror) open(ctx context.Context) error {
+func (m *mirror) open(ctx context.Context, src *api.Source) error {
 	if m.opened {
 		return nil
 	}
@@ -134,27 +200,55 @@ func (m *mirror) open(ctx context.Context) error {
 		}
 		return err
 	})
-	if err == nil {
-		_, err = m.git(ctx, "init", "--quiet", "--bare", "--template=")
+	if err != nil {
+		return err
+	}
+	initialize := []string{"init", "--quiet", "--bare", "--template="}
+	if _, err := os.Stat(filepath.Join(m.dir, "HEAD")); err != nil {
+		tip, err := remoteTip(ctx, filepath.Dir(m.dir), src)
+		if err != nil {
+			return err
+		}
+		initialize = append(initialize, "--object-format="+objectFormat(tip))
+	}
+	if _, err = m.git(ctx, initialize...); err == nil {
+		_, err = m.git(ctx, "config", "core.fsync", "all") // Otherwise a power cut leaves the newest objects empty.
 	}
 	m.opened = err == nil
 	return err
 }
 
-// recordOutcome counts a failure of the mirror, or resets the count if err is nil. A mirror that keeps failing is
-// deleted, since git does not repair damaged objects.
-func (m *mirror) recordOutcome(err error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if err == nil {
-		m.failures = 0
+// objectFormat names the hash of the repository that has an id.
+func objectFormat(id string) string {
+	if len(id) == 64 {
+		return "sha256"
+	}
+	return "sha1"
+}
+
+// noteFailure is told of every failure of work that uses the mirror. A mirror in which git keeps failing is deleted, since git does not
+// repair damaged objects. It is kept while the remote does not answer, which may be the cause, and could not replace it.
+func (m *mirror) noteFailure(ctx context.Context, src *api.Source, err error) {
+	if failed, ofGit := errors.AsType[gitError](err); !ofGit || failed.command == "push" || failed.command == "ls-remote" {
 		return
 	}
-	m.failures++
-	if m.failures >= maxMirrorFailures {
-		m.failures, m.opened = 0, false
-		_ = os.RemoveAll(m.dir) // If this fails, the next fetch reports it.
+	if _, err := remoteTip(ctx, filepath.Dir(m.dir), src); err != nil || m.failures.Add(1) < maxMirrorFailures || m.lock(ctx) != nil {
+		return
 	}
+	defer m.mu.Unlock()
+	m.failures.Store(0)
+	m.opened = false
+	_ = os.RemoveAll(m.dir) // If this fails, the next fetch reports it.
+}
+
+// readFiles fails unless every file of a commit can be read.
+func (m *mirror) readFiles(ctx context.Context, commit string) error {
+	const script = `ids=$(git rev-list --objects --no-object-names --no-walk "$0" --) && echo "$ids" | git cat-file --batch`
+	stderr := tail.Buffer{MaxBytes: tailBytes}
+	if err := m.account().run(ctx, filepath.Dir(m.dir), nil, &stderr, "sh", "-c", script, commit); err != nil {
+		return gitError{"cat-file", err, stderr.String()}
+	}
+	return nil
 }
 
 // A branchChange is how a branch differs from what the controllers know of it.
@@ -177,33 +271,52 @@ func (c commit) firstParent() string {
 	return c.parents[0]
 }
 
-// since returns how the branch has changed from the controllers' head to the tip. If there is no head yet, or the two
-// have no history in common, it reports only the tip: older commits are not to be built.
-func (m *mirror) since(ctx context.Context, src *api.Source, head, tip string) (branchChange, error) {
-	if head == "" || m.obtain(ctx, src, head) != nil {
+// since returns how the branch has changed from the controllers' head to the tip. If there is no head yet, it reports only the
+// tip: older commits are not to be built. After a force push it calls known, for the commits that the controllers have on the branch.
+func (m *mirror) since(ctx context.Context, src *api.Source, head, tip string, known func() ([]string, error)) (branchChange, error) {
+	if head == "" {
 		commits, err := m.log(ctx, "-1", tip)
-		return branchChange{commits: commits, rewritten: head != ""}, err
+		return branchChange{commits: commits}, err
 	}
-	line, err := m.line(ctx, head, tip)
-	if err != nil || len(line) > 0 {
-		return branchChange{commits: line}, err
-	}
-	line, err = m.log(ctx, "--first-parent", tip, "^"+head)
-	switch {
-	case err != nil:
-		return branchChange{}, err
-	case len(line) == 0:
-		// The branch was reset to an earlier commit. Queue that commit again, because the fleet may be running a later
-		// one.
-		if line, err = m.log(ctx, "-1", tip); err != nil {
-			return branchChange{}, err
+	if m.has(ctx, head) {
+		if line, err := m.line(ctx, head, tip); err != nil || len(line) > 0 {
+			return branchChange{commits: line}, err
 		}
-		return branchChange{commits: line, rewritten: true, fork: line[0].firstParent()}, nil
 	}
-	if fork := line[0].firstParent(); fork != "" {
-		return branchChange{commits: line, rewritten: true, fork: fork}, nil
+	branch, err := known()
+	if err != nil {
+		return branchChange{}, err
 	}
-	return branchChange{commits: line[len(line)-1:], rewritten: true}, nil
+	// Each known commit contains the one before, so those that the tip contains come first. The tip itself does not count: if the
+	// branch was reset to it, it is queued again, because the fleet may be running a later one.
+	kept := sort.Search(len(branch), func(i int) bool {
+		if err != nil || branch[i] == tip || !m.has(ctx, branch[i]) {
+			return true
+		}
+		var contained bool
+		contained, err = m.contains(ctx, tip, branch[i])
+		return !contained
+	})
+	if err != nil {
+		return branchChange{}, err
+	} else if kept > 0 {
+		line, err := m.line(ctx, branch[kept-1], tip)
+		return branchChange{commits: line, rewritten: true, fork: branch[kept-1]}, err
+	}
+
+	// No known commit is left. Those that have replaced them are reported, or only the tip if nothing tells which they are.
+	var line []commit
+	if m.obtain(ctx, src, head) == nil {
+		line, err = m.log(ctx, "--first-parent", tip, "^"+head)
+	}
+	if err == nil && (len(line) == 0 || line[0].firstParent() == "") {
+		line, err = m.log(ctx, "-1", tip)
+	}
+	change := branchChange{commits: line, rewritten: true}
+	if err == nil && len(branch) == 0 { // A leader of version 0.1.0 does not list its commits, so the fork is a guess.
+		change.fork = line[0].firstParent()
+	}
+	return change, err
 }
 
 // line returns the commits through which a branch has gone from one commit to a later one, oldest first, or none if the
@@ -292,19 +405,23 @@ func (m *mirror) describe(ctx context.Context, c commit, before string) error {
 
 // changedFiles lists the files in which two commits or trees differ. If there are paths, it lists only those that they cover.
 func (m *mirror) changedFiles(ctx context.Context, paths []string, from, to string) (files []string, err error) {
-	args := []string{"diff-tree", "-r", "-z", "--name-status", from, to, "--"}
+	out, err := m.git(ctx, append([]string{"diff-tree", "-r", "-z", "--name-status", from, to, "--"}, pathspecs(paths)...)...)
+	fields := strings.Split(out, "\x00") // A letter for the kind of change comes before each name.
+	for i := 1; i < len(fields); i += 2 {
+		files = append(files, fields[i])
+	}
+	return files, err
+}
+
+// pathspecs translates source.paths for git.
+func pathspecs(paths []string) (specs []string) {
 	for _, pattern := range paths {
 		magic := ":(glob)"
 		if excluded, found := strings.CutPrefix(pattern, "!"); found {
 			magic, pattern = ":(glob,exclude)", excluded
 		}
 		// To git, a pattern with a wildcard matches only files, and not what is in a folder.
-		args = append(args, magic+pattern, magic+path.Join(pattern, "**"))
+		specs = append(specs, magic+pattern, magic+path.Join(pattern, "**"))
 	}
-	out, err := m.git(ctx, args...)
-	fields := strings.Split(out, "\x00") // A letter for the kind of change comes before each name.
-	for i := 1; i < len(fields); i += 2 {
-		files = append(files, fields[i])
-	}
-	return files, err
+	return specs
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -87,8 +88,26 @@ func runInProcessGroup(ctx context.Context, c sandbox.Command, stdout, stderr io
 	return cmd.Run()
 }
 
+// A gitError is the failure of a git command.
+type gitError struct {
+	command string
+	cause   error
+	stderr  string
+}
+
+func (e gitError) Error() string { return fmt.Sprintf("git %s: %v: %s", e.command, e.cause, e.stderr) }
+func (e gitError) Unwrap() error { return e.cause }
+
+// progressLines match what git prints about its progress, which explains no failure.
+var progressLines = regexp.MustCompile(`(?m)^(.*\r|.*, done\. *(\n|$)|remote: Total .*\n?)`)
+
 // git returns the output of a git command. If the command fails, the error includes the end of its stderr.
 func (a account) git(ctx context.Context, dir string, args ...string) (string, error) {
+	return a.watchGit(ctx, dir, io.Discard, args...)
+}
+
+// watchGit is git, and also copies the command's stderr to progress.
+func (a account) watchGit(ctx context.Context, dir string, progress io.Writer, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, gitTimeout)
 	defer cancel()
 	var stdout bytes.Buffer
@@ -100,8 +119,12 @@ func (a account) git(ctx context.Context, dir string, args ...string) (string, e
 		"git", "-c", "gc.autoDetach=false", "-c", "maintenance.autoDetach=false", "-c", "core.fsmonitor=false",
 		"-c", "i18n.commitEncoding=UTF-8",
 	}
-	if err := a.run(ctx, dir, &stdout, &stderr, append(command, args...)...); err != nil {
-		return "", fmt.Errorf("git %s: %w: %s", args[0], err, &stderr)
+	if err := a.run(ctx, dir, &stdout, io.MultiWriter(&stderr, progress), append(command, args...)...); err != nil {
+		said := stderr.String()
+		if progress != io.Discard {
+			said = progressLines.ReplaceAllString(said, "")
+		}
+		return "", gitError{args[0], err, said}
 	}
 	return strings.TrimSpace(stdout.String()), nil
 }

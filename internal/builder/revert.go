@@ -56,7 +56,7 @@ var serverMessage = regexp.MustCompile(`remote: .*`)
 func (b *builder) keepReverting(ctx context.Context) {
 	failures := retryLog{log: b.log, what: "reverting culprits"}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
-		job, err := call(ctx, b.controllers.ClaimRevert, &api.ClaimRevertRequest{})
+		job, err := call(ctx, b.controllers.ClaimRevert, &api.ClaimRevertRequest{Branches: b.branches()})
 		pause = idleGap
 		if job.GetCulprit() != nil {
 			if err = b.runRevert(ctx, job); err == nil {
@@ -91,6 +91,7 @@ func (b *builder) runRevert(ctx context.Context, job *api.RevertJob) error {
 			wait.Sleep(ctx, retryPause)
 			return nil
 		case !refused:
+			space.mirror.noteFailure(ctx, job.Service.Source, err)
 			return err
 		case refusals+1 < revertTries:
 			refusals++

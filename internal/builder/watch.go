@@ -2,8 +2,9 @@ package builder
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,20 +18,32 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// maxBatch bounds the commits in one call, and so in one entry of the controllers' log.
-const maxBatch = 100
+const (
+	// These bound one call, and so one entry of the controllers' log, which may have 1 MiB. One commit is never above 100 kB.
+	maxBatch, maxBatchBytes = 100, 512 << 10
+	// maxReverts is how many of the commits that one commit reverts the controllers keep.
+	maxReverts = 500
+	// slowPoll is how long a look at the branch may take before the controllers are told of it.
+	slowPoll = 45 * time.Second
+)
 
 // maxSummaryBytes bounds the description of a failure that the controllers get. The builder's log has all of it.
 const maxSummaryBytes = 300
+
+func summarize(err error) string {
+	headline, _, _ := strings.Cut(err.Error(), "\n")
+	return fleet.Clip(headline, maxSummaryBytes)
+}
 
 // A watcher follows one service's branch.
 type watcher struct {
 	service string
 	source  *api.Source
-	head    atomic.Value // string: the controllers' newest commit, possibly outdated; only used to skip needless fetches
-	bases   atomic.Value // []string: the builds that outputs should be uploaded against, most needed first
-	read    atomic.Value // time.Time: when the controllers were last found to know the whole branch
-	failure atomic.Value // string: why the last poll failed, or ""
+	head    atomic.Value              // string: the controllers' newest commit, possibly outdated; only used to skip needless fetches
+	bases   atomic.Value              // []string: the builds that outputs should be uploaded against, most needed first
+	read    atomic.Value              // time.Time: when the controllers were last found to know the whole branch
+	failure atomic.Value              // string: why the last poll failed, or ""
+	polling atomic.Pointer[time.Time] // when the running poll began
 	nudged  chan struct{}
 	stop    context.CancelFunc
 }
@@ -91,14 +104,19 @@ func (b *builder) nudge(branch string) {
 	}
 }
 
-// branches says when each service's branch was last read, and why any cannot be.
+// branches says when each service's branch was last read, why any cannot be, and which builds have been let go.
 func (b *builder) branches() *api.ClaimCommitRequest {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	report := &api.ClaimCommitRequest{Unreadable: map[string]string{}, ReadMsAgo: map[string]int64{}}
+	report := &api.ClaimCommitRequest{Unreadable: map[string]string{}, ReadMsAgo: map[string]int64{}, Setbacks: map[string]*api.Setback{}}
+	for name, s := range b.setbacks {
+		report.Setbacks[name] = &api.Setback{Commit: s.commit, Reason: s.reason, Count: s.count, BackoffMs: s.backoffLeft().Milliseconds()}
+	}
 	for name, w := range b.watchers {
 		if why, _ := w.failure.Load().(string); why != "" {
 			report.Unreadable[name] = why
+		} else if began := w.polling.Load(); began != nil && time.Since(*began) > slowPoll {
+			report.Unreadable[name] = fmt.Sprintf("it has been reading the branch for over %v", slowPoll)
 		}
 		if read, ok := w.read.Load().(time.Time); ok {
 			report.ReadMsAgo[name] = time.Since(read).Milliseconds()
@@ -115,14 +133,17 @@ func (b *builder) watch(ctx context.Context, w *watcher) {
 		// The jitter spreads the polls of several builders, so that together they see a commit sooner.
 		every := fleet.Millis(w.source.PollMs)
 		next := time.Now().Add(every - rand.N(every/4+1))
+		w.polling.Store(new(time.Now()))
 		err := b.poll(ctx, w, space.mirror)
+		w.polling.Store(nil)
 		failures.note(ctx, err)
-		// The controllers need not be told of their own failures.
+		space.mirror.noteFailure(ctx, w.source, err)
+		// The controllers need not be told that they did not answer. A refusal is another matter: the next poll will get it too.
 		summary := ""
-		if err != nil && connect.CodeOf(err) == connect.CodeUnknown {
-			summary, _, _ = strings.Cut(err.Error(), "\n")
+		if code := connect.CodeOf(err); err != nil && code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
+			summary = summarize(err)
 		}
-		w.failure.Store(fleet.Clip(summary, maxSummaryBytes))
+		w.failure.Store(summary)
 		if !wait.SleepUnless(ctx, time.Until(next), w.nudged) {
 			return
 		}
@@ -144,19 +165,18 @@ func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
 	if err != nil || !proto.Equal(known.Service.GetSource(), w.source) {
 		return err
 	}
-	var found branchChange
 	tip, err := m.fetch(ctx, w.source)
-	if err == nil && tip != known.Head {
-		found, err = m.since(ctx, w.source, known.Head, tip)
-	}
 	if err != nil {
-		if ctx.Err() == nil {
-			m.recordOutcome(err)
-		}
 		return err
 	}
-
-	if err := b.observe(ctx, w, m, known.Head, found); err != nil {
+	var found branchChange
+	if tip != known.Head {
+		found, err = m.since(ctx, w.source, known.Head, tip, func() ([]string, error) { return b.knownBranch(ctx, w.service, known.Head) })
+	}
+	if err == nil {
+		err = b.observe(ctx, w, m, known.Head, found)
+	}
+	if err != nil {
 		if b.headHasMoved(ctx, w.service, known.Head) {
 			return nil // Another builder reported first. The next poll checks that it reported everything.
 		}
@@ -164,6 +184,15 @@ func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
 	}
 	w.head.Store(tip)
 	return nil
+}
+
+// knownBranch returns the commits that the controllers have on the branch, up to a head.
+func (b *builder) knownBranch(ctx context.Context, service, head string) ([]string, error) {
+	now, err := call(ctx, b.controllers.GetService, &api.GetServiceRequest{Service: service, WithBranch: true})
+	if err == nil && now.Head != head {
+		return nil, errors.New("the controllers' head has moved")
+	}
+	return now.GetBranch(), err
 }
 
 func (b *builder) headHasMoved(ctx context.Context, service, from string) bool {
@@ -179,29 +208,30 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 	if found.rewritten {
 		before = found.fork
 	}
-	for batch := range slices.Chunk(found.commits, maxBatch) {
-		for _, c := range batch {
-			if err := m.describe(ctx, c, before); err != nil {
+	for i, c := range found.commits {
+		if err := m.describe(ctx, c, before); err != nil {
+			return err
+		}
+		// The first commit of a branch, or after a force push, is always built: what the fleet runs may differ from it.
+		// So is the service's own revert, even an empty one, since the commits before it are waiting to ship with it.
+		first := before == "" || found.rewritten && before == found.fork
+		if len(w.source.Paths) > 0 && !first && c.revertedFor() != service {
+			changed, err := m.changedFiles(ctx, w.source.Paths, before, c.Id)
+			if err != nil {
 				return err
 			}
-			// The first commit of a branch, or after a force push, is always built: what the fleet runs may differ from it.
-			// So is the service's own revert, even an empty one, since the commits before it are waiting to ship with it.
-			first := before == "" || found.rewritten && before == found.fork
-			if len(w.source.Paths) > 0 && !first && c.revertedFor() != service {
-				changed, err := m.changedFiles(ctx, w.source.Paths, before, c.Id)
-				if err != nil {
-					return err
-				}
-				c.Ignored = len(changed) == 0
-			}
-			req.Commits = append(req.Commits, c.Commit)
-			before = c.Id
+			c.Ignored = len(changed) == 0
+		}
+		c.Reverts = c.Reverts[:min(len(c.Reverts), maxReverts)]
+		req.Commits, before = append(req.Commits, c.Commit), c.Id
+		if i < len(found.commits)-1 && len(req.Commits) < maxBatch && proto.Size(req) < maxBatchBytes {
+			continue
 		}
 		if _, err := call(ctx, b.controllers.ObserveCommits, req); err != nil {
 			return err
 		}
 		b.log.Info("saw commits",
-			"service", service, "count", len(batch), "head", fleet.Short(before), "rewritten", req.Rewritten)
+			"service", service, "count", len(req.Commits), "head", fleet.Short(before), "rewritten", req.Rewritten)
 		req = &api.ObserveCommitsRequest{Service: service, After: before}
 	}
 	return nil

@@ -63,6 +63,7 @@ func (b *builder) removeUnusedWorkspaces(listed map[string]*api.GetServiceRespon
 			continue
 		}
 		delete(b.workspaces, e.Name())
+		delete(b.setbacks, e.Name())
 		if err := os.RemoveAll(filepath.Join(b.dir, e.Name())); err != nil {
 			b.log.Debug("cannot remove an old workspace", "err", err)
 		}
@@ -126,16 +127,8 @@ func (w *workspace) takeCheckout(a account) (c checkout, release func()) {
 	}
 }
 
-// prepare checks a commit out into an empty folder.
-func (c checkout) prepare(ctx context.Context, commit string) error {
-	if err := c.recreate(ctx); err != nil {
-		return err
-	}
-	_, err := c.account.git(ctx, c.dir, "checkout", "--quiet", "--force", "--detach", commit)
-	return err
-}
-
-func (c checkout) recreate(ctx context.Context) error {
+// recreate leaves an empty repository, which borrows the mirror's objects.
+func (c checkout) recreate(ctx context.Context, objectFormat string) error {
 	_ = os.Remove(c.dir + ".reusable") // Version 0.1.0 left this mark, and would trust it after a downgrade.
 	if os.RemoveAll(c.dir) != nil {
 		// Some tools, Go among them, make their caches read-only.
@@ -148,8 +141,8 @@ func (c checkout) recreate(ctx context.Context) error {
 		return err
 	}
 	output := tail.Buffer{MaxBytes: tailBytes}
-	const script = `git init --quiet --template= && printf '%s\n' "$0" > .git/objects/info/alternates`
-	if err := c.account.run(ctx, c.dir, &output, &output, "sh", "-c", script, filepath.Join(c.mirror.dir, "objects")); err != nil {
+	const script = `git init --quiet --template= --object-format="$1" && printf '%s\n' "$0" > .git/objects/info/alternates`
+	if err := c.account.run(ctx, c.dir, &output, &output, "sh", "-c", script, filepath.Join(c.mirror.dir, "objects"), objectFormat); err != nil {
 		return fmt.Errorf("making %s: %w: %s", c.dir, err, &output)
 	}
 	return nil

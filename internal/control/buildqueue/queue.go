@@ -55,6 +55,7 @@ type Queue struct {
 	branchRead   map[string]time.Duration // by service
 	sourceErrors map[string]sourceError   // by service
 	uploads      map[string]*uploads      // by service
+	setbacks     map[string]setbacks      // by builder
 }
 
 type claimKey struct{ service, commit string }
@@ -84,7 +85,7 @@ func New(state *state.State, termBegan time.Duration, missing func(build string)
 		state: state, missing: missing, termBegan: termBegan, claims: map[claimKey]*Claim{},
 		reverting: map[string]*Claim{}, idle: map[string]time.Duration{}, uploads: map[string]*uploads{},
 		lastServed: map[string]time.Duration{}, active: map[string]time.Duration{}, sourceErrors: map[string]sourceError{},
-		branchRead: map[string]time.Duration{},
+		branchRead: map[string]time.Duration{}, setbacks: map[string]setbacks{},
 	}
 }
 
@@ -180,7 +181,7 @@ func (q *Queue) nextJob(now time.Duration, builder string) (job, bool) {
 
 // firstJob returns the first commit on a service's agenda that this builder should take.
 func (q *Queue) firstJob(now time.Duration, svc *state.Service, builder string) (job, bool) {
-	if svc.Spec.Source == nil {
+	if svc.Spec.Source == nil || q.backsOff(now, builder, svc) {
 		return job{}, false
 	}
 	for _, e := range svc.Agenda() {
@@ -229,7 +230,7 @@ func (q *Queue) reservedForAnother(now time.Duration, svc *state.Service, c *api
 		return 0
 	}
 	for other := range q.active {
-		if doubt(other) < doubt(builder) {
+		if doubt(other) < doubt(builder) && !q.backsOff(now, other, svc) {
 			return now <= fleet.Millis(last.Ended.FleetMs+svc.Spec.Source.BuildTimeoutMs)
 		}
 	}
@@ -252,7 +253,7 @@ func (q *Queue) leftForWarmBuilder(now time.Duration, svc *state.Service, c *api
 		}
 	}
 	for other, asked := range q.idle {
-		if warmth[other] > warmth[builder] && now < asked+idleLife && !q.reservedForAnother(now, svc, c, other) {
+		if warmth[other] > warmth[builder] && now < asked+idleLife && !q.backsOff(now, other, svc) && !q.reservedForAnother(now, svc, c, other) {
 			return true
 		}
 	}

@@ -122,3 +122,27 @@ func TestAskingForWorkCostsNoMoreThanApplyingAnEntryHoweverManyCommitsWait(t *te
 		t.Errorf("an entry takes %v, and asking for work takes %v", entry, asking)
 	}
 }
+
+func TestABuilderThatKeepsLettingACommitGoIsShownAndLeavesItToOthers(t *testing.T) {
+	l := statetest.New(t, 3, nil)
+	q := New(l.State, 0, func(string) bool { return false })
+	l.Merge("c1")
+	report := func(count uint32) string {
+		setback := &api.Setback{Commit: "c1", Reason: "the disk is full", Count: count, BackoffMs: 3000}
+		q.NoteBranches(l.Stamp(), "b1", &api.ClaimCommitRequest{Setbacks: map[string]*api.Setback{l.Svc().Name(): setback}})
+		if _, c := q.Claim(l.Stamp(), "b1"); c != nil {
+			t.Errorf("a builder that backs off got %s", c.Id)
+		}
+		return q.SourceProblem(l.Time, l.Svc())
+	}
+	if once, twice := report(1), report(2); once != "" || twice != "b1 cannot build commit c1: the disk is full" {
+		t.Errorf("the problem is %q, and then %q", once, twice)
+	}
+	if _, c := q.Claim(l.Stamp(), "b2"); c == nil {
+		t.Error("the other builder got nothing")
+	}
+	l.Must(&api.Command{By: "b2", Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: "c1", Build: l.Publish("c1")}}})
+	if got := report(2); got != "" {
+		t.Errorf("once the commit is built, the problem is %q", got)
+	}
+}

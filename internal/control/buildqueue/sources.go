@@ -1,7 +1,10 @@
 package buildqueue
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -22,9 +25,23 @@ type sourceError struct {
 	at      time.Duration
 }
 
+// setbacks is what a builder last said about the builds that it has let go, by service, and when.
+type setbacks struct {
+	of map[string]*api.Setback
+	at time.Duration
+}
+
+// backsOff reports whether a builder has asked to be given none of a service's commits for now.
+func (q *Queue) backsOff(now time.Duration, builder string, svc *state.Service) bool {
+	said := q.setbacks[builder]
+	return now < said.at+fleet.Millis(said.of[svc.Name()].GetBackoffMs())
+}
+
 // NoteBranches takes what a builder says about each service's branch: when it last read it, or why it cannot.
 func (q *Queue) NoteBranches(at *api.Stamp, builder string, report *api.ClaimCommitRequest) {
 	now := fleet.Millis(at.FleetMs)
+	maps.DeleteFunc(q.setbacks, func(_ string, old setbacks) bool { return now > old.at+builderSilence })
+	q.setbacks[builder] = setbacks{report.Setbacks, now}
 	for _, svc := range q.state.Services() {
 		if ago, read := report.ReadMsAgo[svc.Name()]; read {
 			q.branchRead[svc.Name()] = max(q.branchRead[svc.Name()], now-fleet.Millis(ago))
@@ -48,7 +65,7 @@ func (q *Queue) BranchReadMsAgo(at *api.Stamp, svc *state.Service) *int64 {
 // NoBuilder is the problem of every service with a source, while no builder calls the leader.
 const NoBuilder = "no builder is working, so no commit is seen or built: start `fleetwave builder`"
 
-// SourceProblem says why a service's new commits may be going unnoticed, or is empty. Without it, such a service would
+// SourceProblem says why a service's new commits may be going unnoticed or unbuilt, or is empty. Without it, such a service would
 // look just like one whose branch is quiet.
 func (q *Queue) SourceProblem(now time.Duration, svc *state.Service) string {
 	switch e := q.sourceErrors[svc.Name()]; {
@@ -59,6 +76,24 @@ func (q *Queue) SourceProblem(now time.Duration, svc *state.Service) string {
 	case e.message != "" && now <= e.at+builderSilence:
 		return fmt.Sprintf("%s cannot follow the branch, so check the service's source and that builder's access: %s",
 			e.builder, e.message)
+	}
+	return q.WhyUnbuilt(now, svc, nil)
+}
+
+// CannotBuild is a part of every problem that WhyUnbuilt returns.
+const CannotBuild = " cannot build commit "
+
+// WhyUnbuilt says why a builder keeps letting go of a commit that still needs a build, or is empty. With nil, any commit will do.
+func (q *Queue) WhyUnbuilt(now time.Duration, svc *state.Service, only *api.Commit) string {
+	for _, builder := range slices.Sorted(maps.Keys(q.setbacks)) {
+		said := q.setbacks[builder]
+		last := said.of[svc.Name()]
+		if last.GetCount() < 2 || now > said.at+builderSilence {
+			continue
+		}
+		if c := svc.CommitByID(last.Commit); c != nil && svc.MayBuild(c) && cmp.Or(only, c).Id == c.Id {
+			return builder + CannotBuild + fleet.Short(c.Id) + ": " + fleet.Line(last.Reason, maxSourceErrorBytes)
+		}
 	}
 	return ""
 }

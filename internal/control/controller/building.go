@@ -58,12 +58,16 @@ func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*
 	})
 }
 
-func (building) ClaimRevert(ctx context.Context, _ *api.ClaimRevertRequest) (*api.RevertJob, error) {
+func (building) ClaimRevert(ctx context.Context, req *api.ClaimRevertRequest) (*api.RevertJob, error) {
 	t := termOf(ctx)
 	waiting, cancel := context.WithTimeout(ctx, claimWait)
 	defer cancel()
 	var job *api.RevertJob
+	noteBranches := sync.OnceFunc(func() { t.leader.NoteBranches(t.machine.now(), caller(ctx).Name, req.Branches) })
 	err := t.await(waiting, func() bool {
+		if req.Branches != nil {
+			noteBranches()
+		}
 		job = t.leader.ClaimRevert(t.machine.now(), caller(ctx).Name)
 		if job != nil {
 			job.Later = commitsAfter(t, job)

@@ -91,6 +91,11 @@ func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api
 			described.Barred = append(described.Barred,
 				&api.BarredBuild{Build: bar.Build, Reason: bar.Reason})
 		}
+		for _, c := range svc.Commits {
+			if req.WithBranch && !c.Dropped {
+				described.Branch = append(described.Branch, c.Id)
+			}
+		}
 		return described
 	}))
 }

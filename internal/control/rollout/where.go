@@ -183,6 +183,11 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 		return "canary", fmt.Sprintf("the build that is to carry it, of commit %s, has yet to pass the canaries", fleet.Short(svc.Commit(svc.Next.Seq).Id))
 	case svc.Next.GetSeq() >= c.Seq && s.service(svc.Name()).train.hostShortage(svc) == "":
 		return "staged", "hosts are fetching the build that will carry it, for the next rollout"
+	case c.Built == nil && s.builds.WhyUnbuilt(s.now(), svc, c) != "":
+		if claim != nil {
+			return "building", claim.Builder + " is trying again, after this: " + s.builds.WhyUnbuilt(s.now(), svc, c)
+		}
+		return "waiting", s.builds.WhyUnbuilt(s.now(), svc, c)
 	case claim != nil && c.Built == nil:
 		return "building", claim.Builder + " is building it"
 	case c.Built == nil && svc.BuildsElsewhere():

@@ -86,7 +86,9 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 		p := &problems[i]
 		services := all(p.Services)
 		p.Title = "New commits of " + services + " go unseen"
-		if trouble == buildqueue.NoBuilder {
+		if strings.Contains(trouble, buildqueue.CannotBuild) {
+			p.Title, p.Next = "A builder cannot build "+services, "repair what the error names, and read that builder's log"
+		} else if trouble == buildqueue.NoBuilder {
 			p.Kind, p.Subject, p.Title, p.Next = Node, "builders", "No builder is working", "start `fleetwave builder`"
 			p.Detail, p.HoldsUp = sentences("No commit of "+services+" is seen or built"), p.Services
 		}

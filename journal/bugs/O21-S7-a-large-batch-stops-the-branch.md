@@ -1,0 +1,23 @@
+# O21 = S7. A batch of commits that was too large stopped a branch for good
+
+## How it showed
+
+After 100 merges of 70 commits each, or one message with 30,000 lines "This reverts commit", no commit was seen again. `status` said "idle".
+
+## Cause
+
+A batch was bounded by its number of commits, and the controllers refuse a command of over 1 MiB. The builder kept every error of theirs to itself.
+
+## Fix
+
+A batch ends at 512 kB, and a commit reports at most the 500 reverts that the controllers would keep. Every failure of a poll, other than that the controllers
+did not answer, is reported as trouble with the source. That includes a queue that is full. The report also goes with the request for a revert, because a builder
+whose jobs were all busy sent none.
+
+## Cost
+
+`ClaimRevertRequest` has a new field, which a leader of 0.1.0 ignores.
+
+## Tests
+
+`builder.TestABacklogOfLargeCommitsIsReportedInParts` and `builder.TestABuilderReportsThatItsCommitsAreRefused`.

@@ -1,0 +1,29 @@
+# O4 = S6 = T21. A commit that git could not check out never failed
+
+## How it showed
+
+A file name of over 255 bytes kept a commit between "building" and "waiting" for ever, with no problem in `status`. The builder's jobs paused for all services, and it
+kept deleting its mirror. Git LFS did the same if it was installed. If it was not, the pointers shipped in place of the files, as empty submodules did.
+
+## Cause
+
+Every failed checkout was taken for the builder's own fault. Such faults went only to its log, and paused the whole job.
+
+## Fix
+
+A checkout that fails while the disk has room, and every file of the commit can be read from the mirror, is a failed build. The trial's control guards against a broken
+builder. Whatever else makes a builder let a commit go is a *setback*, which it reports. The leader gives it none of that service's commits while it backs off, and shows
+the reason from the second in a row until the commit needs no build.
+
+Checkouts never run LFS's filter. A build fails if its command leaves a pointer or an empty submodule that `source.paths` covers. Looking only at the output would have
+missed a pointer that was compiled in or compressed.
+
+## Cost
+
+A service whose repository has a submodule or an LFS file that it does not need stops building until `source.paths` excludes that. The failure says so. Each build runs
+two more git commands. `ClaimCommitRequest` has a new field. With a leader of 0.1.0 the whole job backs off, as before.
+
+## Tests
+
+`builder.TestACommitThatCannotBeCheckedOutHasFailed`, `builder.TestAPlaceholderNeverShipsInPlaceOfItsFiles`, `builder.TestABuilderSaysWhyItLetsACommitGo` and
+`buildqueue.TestABuilderThatKeepsLettingACommitGoIsShownAndLeavesItToOthers`. No test runs git-lfs itself.
