@@ -1346,7 +1346,11 @@ type PendingSettings struct {
 	// They will roll out by themselves, once the service is idle and not frozen.
 	RollOut bool `protobuf:"varint,4,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
 	// The keys whose changes have been rejected. They are listed even while other changes wait to roll out.
-	Rejected      []string `protobuf:"bytes,5,rep,name=rejected,proto3" json:"rejected,omitempty"`
+	Rejected []string `protobuf:"bytes,5,rep,name=rejected,proto3" json:"rejected,omitempty"`
+	// The secrets whose newest version has been rejected. Applying the file does not bring those back.
+	RejectedSecrets []string `protobuf:"bytes,6,rep,name=rejected_secrets,json=rejectedSecrets,proto3" json:"rejected_secrets,omitempty"`
+	// The service is frozen.
+	Frozen        bool `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1414,6 +1418,20 @@ func (x *PendingSettings) GetRejected() []string {
 		return x.Rejected
 	}
 	return nil
+}
+
+func (x *PendingSettings) GetRejectedSecrets() []string {
+	if x != nil {
+		return x.RejectedSecrets
+	}
+	return nil
+}
+
+func (x *PendingSettings) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
 }
 
 type ListServicesRequest struct {
@@ -6686,13 +6704,15 @@ const file_control_proto_rawDesc = "" +
 	"\x05stage\x18\t \x03(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\twithdrawn\x18\n" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\"\xa5\x01\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\"\xe8\x01\n" +
 	"\x0fPendingSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x18\n" +
 	"\achanges\x18\x02 \x03(\tR\achanges\x12%\n" +
 	"\x0ewithdrawn_with\x18\x03 \x01(\tR\rwithdrawnWith\x12\x19\n" +
 	"\broll_out\x18\x04 \x01(\bR\arollOut\x12\x1a\n" +
-	"\brejected\x18\x05 \x03(\tR\brejected\"\x15\n" +
+	"\brejected\x18\x05 \x03(\tR\brejected\x12)\n" +
+	"\x10rejected_secrets\x18\x06 \x03(\tR\x0frejectedSecrets\x12\x16\n" +
+	"\x06frozen\x18\a \x01(\bR\x06frozen\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
 	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xc3\x01\n" +

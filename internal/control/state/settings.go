@@ -181,6 +181,13 @@ func (svc *Service) PendingSettings() *api.PendingSettings {
 		Revision: svc.SettingsRevision, Changes: fleet.ChangedSettings(newest.Run, svc.next), Rejected: fleet.ChangedSettings(svc.next, svc.Spec.Run),
 		RollOut: slices.ContainsFunc(svc.waitingChanges(), func(c *api.SettingsChange) bool { return !c.Held && !svc.carrying(c) && svc.alters(c) }),
 	}
+	pending.Frozen = svc.FrozenBecause != ""
+	for _, change := range svc.Changes {
+		newest := change.Secret != nil && slices.ContainsFunc(fleet.SecretRefs(svc.Spec.Run), refersTo(change.Secret.Id))
+		if newest && change.State == api.SettingsChange_STATE_REJECTED {
+			pending.RejectedSecrets = append(pending.RejectedSecrets, change.Secret.Name)
+		}
+	}
 	for _, change := range svc.Changes {
 		if change.State == api.SettingsChange_STATE_REJECTED && len(fleet.ChangedSettings(newest.Run, svc.next)) == 0 {
 			pending.Changes, pending.WithdrawnWith = pending.Rejected, change.Rollout

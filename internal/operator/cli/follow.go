@@ -29,10 +29,10 @@ func (a *app) watchCommand() *cobra.Command {
 				ctx, cancel = context.WithTimeout(ctx, timeout)
 				defer cancel()
 			}
-			if err := a.awaitSettings(ctx, args[0]); err != nil {
-				return err
+			rollout, err := a.awaitSettings(ctx, args[0])
+			if rollout == nil && err == nil {
+				rollout, err = a.findRollout(ctx, args[0])
 			}
-			rollout, err := a.findRollout(ctx, args[0])
 			if connect.CodeOf(err) == connect.CodeUnavailable {
 				return &exitError{ExitUnknown, err}
 			} else if err != nil {

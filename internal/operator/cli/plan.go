@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -54,6 +55,10 @@ type plan struct {
 	Stages []stagePlan `json:"stages,omitempty"`
 	// Settings lists how the run section differs from what hosts run.
 	Settings []settingChange `json:"settings"`
+	// RejectedSecrets keep the version that hosts have.
+	RejectedSecrets []string `json:"rejected_secrets,omitempty"`
+	Frozen          bool     `json:"frozen,omitempty"`
+	hostMove
 	// Warnings says what some of the hosts lack for this service.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -84,6 +89,9 @@ func (a *app) planCommand() *cobra.Command {
 				return err
 			}
 			p := makePlan(service, current, hosts.Hosts, past.GetRollouts())
+			if p.hostMove, err = a.hostsMoved(ctx, service); err != nil {
+				return err
+			}
 			p.Warnings = a.limitWarnings(ctx, service.Run.GetLimits(), hosts.Hosts)
 			if len(args) > 1 {
 				source, err := cut(args[1])
@@ -118,16 +126,17 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 	if forge := next.Source.GetForge(); forge != nil {
 		p.Forge = forge.Url + "/" + forge.Project
 	}
+	p.Frozen, p.RejectedSecrets = current.GetFrozenBecause() != "", current.GetPendingSettings().GetRejectedSecrets()
+	if stable := current.GetGoal().GetStable(); stable != nil {
+		p.Settings = diffSettings(stable.Run, keepVersions(next.Run, stable.Run, p.RejectedSecrets))
+	}
 	if now := current.GetService(); now != nil {
 		p.Changes = servicefile.ChangedSections(now, next)
 		// Applying withdrawn settings again brings them back, so it is a change even if the file is the same.
-		if current.PendingSettings.GetWithdrawnWith() != "" && !slices.Contains(p.Changes, "run") {
+		if current.PendingSettings.GetWithdrawnWith() != "" && (len(p.Settings) > 0 || p.RejectedSecrets == nil) && !slices.Contains(p.Changes, "run") {
 			p.Changes = append(p.Changes, "run")
 		}
 		slices.Sort(p.Changes)
-	}
-	if stable := current.GetGoal().GetStable(); stable != nil {
-		p.Settings = diffSettings(stable.Run, next.Run)
 	}
 	for _, h := range hosts {
 		if canary := next.Policy.Canary; h.Node.ExcludedBecause == "" && canary != nil && fleet.Selects(canary.Hosts, h.Node) {
@@ -170,6 +179,19 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 	return p
 }
 
+// keepVersions returns new settings in which some secrets have the versions of the old ones.
+func keepVersions(next, old *api.Run, secrets []string) *api.Run {
+	next = proto.CloneOf(next)
+	for _, ref := range fleet.SecretRefs(next) {
+		for _, kept := range fleet.SecretRefs(old) {
+			if kept.Name == ref.Name && slices.Contains(secrets, ref.Name) {
+				ref.Version, ref.Id = kept.Version, kept.Id
+			}
+		}
+	}
+	return next
+}
+
 func (a *app) printPlan(p *plan) {
 	t := newTable()
 	switch {
@@ -180,11 +202,22 @@ func (a *app) printPlan(p *plan) {
 	default:
 		t.add("Service", p.Service+", with changes to "+strings.Join(p.Changes, ", "))
 	}
-	if len(p.Settings) > 0 {
+	if len(p.Settings) > 0 && p.Frozen {
+		t.add("Settings", "differ from what hosts run, and will roll out once the service is thawed")
+	} else if len(p.Settings) > 0 {
 		t.add("Settings", "differ from what hosts run, so applying the file starts a rollout")
 	}
 	for _, change := range p.Settings {
 		t.add("", change.String())
+	}
+	for _, name := range p.RejectedSecrets {
+		t.addf("Secret", "the newest version of %s was rejected, and stays out until the secret is set again", name)
+	}
+	if p.Leaving+p.Joining > 0 {
+		t.add("Change", p.hostMove.String())
+	}
+	if p.stopsMost() {
+		t.add("", "so apply needs --allow-stop")
 	}
 	t.addf("Hosts", "%d; a rollout can succeed with %d missing, and %d are silent now",
 		p.Hosts, p.MayBeMissing, p.Silent)

@@ -9,7 +9,9 @@ import (
 	"os"
 	"slices"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -41,11 +43,17 @@ func (a *app) initCommand() *cobra.Command {
 }
 
 func (a *app) applyCommand() *cobra.Command {
-	var retry, hold bool
+	var retry, hold, allowStop bool
 	c := a.order("apply FILE", "Create or change a service", func(ctx context.Context, key string, args []string) error {
 		service, err := servicefile.Read(args[0])
 		if err != nil {
 			return err
+		}
+		move, err := a.hostsMoved(ctx, service)
+		if err != nil {
+			return refusedError(err)
+		} else if move.stopsMost() && !allowStop {
+			return refusedError(fmt.Errorf("with this hosts section, %s. If that is meant, add --allow-stop", move))
 		}
 		applied, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key, Service: service, Retry: retry, RollOut: !hold})
 		if err != nil {
@@ -53,14 +61,18 @@ func (a *app) applyCommand() *cobra.Command {
 		}
 		return a.show(applied, func() {
 			a.printf("Applied %s, for %s.", service.Name, count(applied.HostCount, "host"))
-			if applied.HostCount == 0 {
+			if move.Leaving+move.Joining > 0 {
+				a.printf("Now %s.", move)
+			} else if applied.HostCount == 0 {
 				a.printf("No host matches yet: compare its hosts section with `fleetwave hosts`.")
 			}
 			if namesOnly(service) {
 				a.printf("It has no canaries, so %s.", namedNotReverted)
 			}
 			if applied.NeedsRollout {
-				a.printf("The run section has changed.")
+				if applied.PendingSettings == nil || applied.PendingSettings.WithdrawnWith == "" {
+					a.printf("The run section has changed.")
+				}
 				a.printOutlook(service.Name, applied.PendingSettings)
 				if applied.SettingsWithdrawnWith != "" {
 					a.printf("The settings that were applied last were withdrawn with rollout %s: "+
@@ -84,7 +96,43 @@ func (a *app) applyCommand() *cobra.Command {
 	})
 	holdFlag(c, &hold)
 	c.Flags().BoolVar(&retry, "retry", false, "lift every bar that was set under other settings than the file's")
+	c.Flags().BoolVar(&allowStop, "allow-stop", false, "apply a hosts section that stops the service on most of its hosts")
 	return c
+}
+
+// A hostMove is what a new hosts section does to a service that is running.
+type hostMove struct {
+	Leaving int `json:"hosts_leaving,omitempty"`
+	Joining int `json:"hosts_joining,omitempty"`
+	before  int
+}
+
+func (m hostMove) stopsMost() bool { return 2*m.Leaving > m.before }
+
+func (m hostMove) String() string {
+	return fmt.Sprintf("%d of its %s will stop the service at once, and %d will start it", m.Leaving, count(m.before, "host"), m.Joining)
+}
+
+func (a *app) hostsMoved(ctx context.Context, next *api.Service) (move hostMove, err error) {
+	current, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: next.Name})
+	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodePermissionDenied { // The order will say why not.
+		return move, nil
+	} else if err != nil || current.Goal.GetStable() == nil && current.ActiveRollout == "" || proto.Equal(current.Service.Hosts, next.Hosts) {
+		return move, err
+	}
+	all, err := a.allHosts(ctx, &api.ListHostsRequest{}, 0)
+	for _, h := range all.GetHosts() {
+		runs, willRun := fleet.Selects(current.Service.Hosts, h.Node), fleet.Selects(next.Hosts, h.Node)
+		if runs {
+			move.before++
+		}
+		if runs && !willRun {
+			move.Leaving++
+		} else if willRun && !runs {
+			move.Joining++
+		}
+	}
+	return move, err
 }
 
 const namedNotReverted = "a commit that fails on hosts is named as the likely culprit, but is not reverted"

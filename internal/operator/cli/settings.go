@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -26,6 +28,8 @@ func holdFlag(c *cobra.Command, hold *bool) {
 func (a *app) printOutlook(service string, pending *api.PendingSettings) {
 	switch {
 	case pending == nil:
+	case pending.RollOut && pending.Frozen:
+		a.printf("%s is frozen. Revision %d of the settings will roll out after `fleetwave thaw %[1]s`, or with a `ship`.", service, pending.Revision)
 	case pending.RollOut:
 		a.printf("Revision %d of the settings will roll out by itself: follow it with `fleetwave watch %s`.", pending.Revision, service)
 	default:
@@ -33,22 +37,74 @@ func (a *app) printOutlook(service string, pending *api.PendingSettings) {
 	}
 }
 
-// awaitSettings waits while an idle service has settings that are about to roll out. Otherwise a watch that follows an
-// apply would report the ending of the rollout before. If the name is not a service's, it returns at once.
-func (a *app) awaitSettings(ctx context.Context, name string) error {
-	for announced := false; ; announced = true {
-		now, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: name})
-		if ctx.Err() == nil && (err != nil || now.ActiveRollout != "" || !now.PendingSettings.GetRollOut()) {
-			return nil
+// awaitSettings returns the rollout of a service's settings that are about to roll out, once it has begun. Otherwise a watch that follows
+// an apply would report the ending of the rollout before. It returns nil at once if there are none, or if the name is not a service's.
+func (a *app) awaitSettings(ctx context.Context, name string) (*api.Rollout, error) {
+	var (
+		revision uint32 // of the settings that are awaited
+		before   string // the newest rollout when they were found waiting
+	)
+	for {
+		// The rollouts are read on both sides of the service, so that none which begins in between is missed.
+		var now *api.GetServiceResponse
+		rollouts, err := a.rolloutsAfter(ctx, name, before)
+		if err == nil {
+			now, err = a.client.GetService(ctx, &api.GetServiceRequest{Service: name})
 		}
-		if !announced && err == nil {
-			a.notef("Waiting for revision %d of the settings to start. If it does not, `fleetwave status %s` says why.",
-				now.PendingSettings.Revision, name)
+		due := now.GetPendingSettings().GetRollOut()
+		if err == nil && !due && revision != 0 {
+			rollouts, err = a.rolloutsAfter(ctx, name, before)
+		}
+		switch {
+		case ctx.Err() != nil || revision != 0 && connect.CodeOf(err) == connect.CodeUnavailable:
+		case connect.CodeOf(err) == connect.CodeUnavailable:
+			return nil, err
+		case revision == 0 && !due:
+			return nil, nil
+		case err != nil:
+			return nil, err
+		case revision == 0:
+			if revision = now.PendingSettings.Revision; len(rollouts) > 0 {
+				before = rollouts[len(rollouts)-1].Id
+			}
+			a.notef("Waiting for revision %d of the settings to start. If it does not, `fleetwave status %s` says why.", revision, name)
+		default:
+			if carrier := carrierOf(revision, rollouts, due); carrier != nil {
+				return a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: carrier.Id})
+			} else if !due && len(now.PendingSettings.GetRejected()) > 0 {
+				return nil, &exitError{ExitRolledBack, fmt.Errorf("%s has %s", name, describePending(now.PendingSettings))}
+			} else if !due {
+				return nil, &exitError{ExitUnknown, fmt.Errorf(
+					"revision %d of the settings has been replaced or held, and did not roll out: see `fleetwave status %s`", revision, name)}
+			}
 		}
 		if !wait.Sleep(ctx, settingsPoll) {
-			return &exitError{ExitUnknown, fmt.Errorf("stopped watching before the new settings of %s began to roll out", name)}
+			return nil, &exitError{ExitUnknown, fmt.Errorf("stopped watching before the new settings of %s began to roll out", name)}
 		}
 	}
+}
+
+// rolloutsAfter returns a service's recent rollouts that came after one, oldest first.
+func (a *app) rolloutsAfter(ctx context.Context, service, id string) ([]*api.Rollout, error) {
+	list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: service, Limit: planHistory})
+	rollouts := list.GetRollouts()
+	slices.Reverse(rollouts)
+	return rollouts[1+slices.IndexFunc(rollouts, func(r *api.Rollout) bool { return r.Id == id }):], err
+}
+
+// carrierOf returns the first rollout that has a revision of the settings, or nil. That revision may itself be held. So once none
+// is due any more, the last rollout that changed the settings will do.
+func carrierOf(revision uint32, rollouts []*api.Rollout, stillDue bool) (carrier *api.Rollout) {
+	for _, r := range rollouts {
+		switch {
+		case r.StageIndex > 0 || r.Previous != nil && len(fleet.ChangedSettings(r.Previous.Run, r.Release.GetRun())) == 0:
+		case r.Release.GetSettingsRevision() >= revision:
+			return r
+		case !stillDue:
+			carrier = r
+		}
+	}
+	return carrier
 }
 
 func describeRevision(r *api.Release) string {

@@ -126,6 +126,9 @@ func describePending(p *api.PendingSettings) string {
 	if len(p.Rejected) > 0 && p.WithdrawnWith == "" {
 		outlook += fmt.Sprintf(", and rejected ones (%s), which stay out until they are applied again", strings.Join(p.Rejected, ", "))
 	}
+	if len(p.RejectedSecrets) > 0 {
+		outlook += fmt.Sprintf("; a secret (%s) must be set again for that", strings.Join(p.RejectedSecrets, ", "))
+	}
 	return fmt.Sprintf("pending settings (revision %d: %s), which %s", p.Revision, strings.Join(p.Changes, ", "), outlook)
 }
 

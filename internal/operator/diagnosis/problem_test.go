@@ -65,7 +65,8 @@ func TestEachCauseIsOneProblem(t *testing.T) {
 		"canaries that were never labelled are not dead": {survey(), []*api.ServiceStatus{
 			{Service: "a", Canaries: &api.CanaryStatus{}}, {Service: "b", Canaries: &api.CanaryStatus{Hosts: 2, Groups: 1}},
 		}, []string{"No host of a is a canary", "No canary of b is alive"}},
-		"no majority": {survey("c1", "c2"), nil, []string{"1 of 3 controllers vote, and a majority is 2"}},
+		"a service that has lost its hosts": {survey(), []*api.ServiceStatus{silent("a", 0)}, []string{"a has no hosts"}},
+		"no majority":                       {survey("c1", "c2"), nil, []string{"1 of 3 controllers vote, and a majority is 2"}},
 	} {
 		var titles []string
 		for _, p := range Diagnose(c.nodes, c.services) {

@@ -115,6 +115,12 @@ func programsFailing(s *api.ServiceStatus) (problems []Problem) {
 	isDown := tooMany(s, down) || s.LacksHosts != "" && down.GetCount() > 0
 	ofPrograms := incident.GetKind() == api.Incident_KIND_PROGRAMS
 	switch {
+	case health != nil && health.Hosts == 0 && s.StableBuild != "":
+		problems = append(problems, Problem{
+			Kind: Outage, Grave: true, Title: s.Service + " has no hosts",
+			Detail: "It has a stable build, but no host counts for it: its hosts section matches none, or all are excluded or canaries.",
+			Next:   "compare its hosts section with `fleetwave hosts`, or `fleetwave delete " + s.Service + "`",
+		})
 	case isDown:
 		p := Problem{Kind: Outage, Grave: true, Next: logs, Detail: sentences(
 			when(down.Count < health.Hosts, "Nothing healthy runs on "+list(down.Names, down.Count)), when(health.Error != "", "On "+health.Error),
