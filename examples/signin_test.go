@@ -170,6 +170,24 @@ func (c *company) wantNodesToRefuseShopsLogs(dir string) {
 	}
 }
 
+func TestALoginReplacesOnlyASessionOfTheSameFleet(t *testing.T) {
+	c := newCompany(t)
+	other := &company{t: t, provider: c.provider, Fleet: devtest.Start(t)}
+	other.address = regexp.MustCompile(`--fleet (\S+)`).FindStringSubmatch(other.applyAccess(strings.NewReplacer()))[1]
+	login := func(to *company) []string {
+		return []string{"login", "--fleet", to.address, "--id-token-file", c.file(c.provider.IDToken("fleetwave", "ann"))}
+	}
+	ann := t.TempDir()
+	c.may(ann, login(c)...)
+	c.mayNot(ann, "another fleet", login(other)...)
+	c.may(ann, "status", "search")
+	c.may(ann, login(c)...)
+
+	strangers := t.TempDir()
+	os.WriteFile(filepath.Join(strangers, identity.RootsFile), []byte("somebody's"), 0o644)
+	c.mayNot(strangers, "already holds credentials", login(c)...)
+}
+
 func TestBadTokensAreRefusedWithTheReason(t *testing.T) {
 	c := newCompany(t)
 	// Each token takes the provider's polling interval, so they are fetched together.

@@ -96,6 +96,11 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func run(ctx context.Context, cfg Config, c controllers, s stores) error {
+	lock, err := lockFolder(ctx, cfg.DataDir)
+	if err != nil {
+		return fmt.Errorf("builder: %w", err)
+	}
+	defer lock.Close()
 	b, err := open(cfg)
 	if err != nil {
 		return fmt.Errorf("builder: %w", err)

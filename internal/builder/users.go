@@ -46,7 +46,7 @@ func newBuildUsers(cfg Config, data, workspaces string) (*buildUsers, error) {
 		return nil, err
 	}
 	group, _ := strconv.ParseUint(model.Gid, 10, 32)
-	u := &buildUsers{name: cfg.BuildUser, group: uint32(group), workspaces: workspaces, temporary: filepath.Join(data, "tmp")}
+	u := &buildUsers{name: cfg.BuildUser, group: uint32(group), workspaces: workspaces, temporary: filepath.Join(data, "build-tmp")}
 	uids := cmp.Or(cfg.BuildUIDs, DefaultBuildUIDs)
 	if _, err := fmt.Sscanf(uids, "%d-%d", &u.firstUID, &u.lastUID); err != nil || u.firstUID == 0 || u.lastUID < u.firstUID {
 		return nil, fmt.Errorf("--build-uids %s is not a range such as %s", uids, DefaultBuildUIDs)

@@ -34,11 +34,11 @@ func (a *app) accessCommand() *cobra.Command {
 			if _, err := a.client.SetAccess(ctx, &api.SetAccessRequest{Key: key, Access: access, SignOut: signOut}); err != nil {
 				return orderError(err, key)
 			}
-			if a.id.Node().Session != nil {
-				// The order may have ended this very session.
+			// The order may have ended this very session. It has been carried out, whatever becomes of the question.
+			if a.id.Node().Session != nil || a.showAccess(ctx) != nil {
 				return a.showf(access, "Applied %s.", args[0])
 			}
-			return a.showAccess(ctx)
+			return nil
 		})
 	apply.Flags().BoolVar(&signOut, "sign-out", false, "end every session, even if no role is taken away")
 	c.AddCommand(apply)

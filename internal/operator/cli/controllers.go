@@ -40,13 +40,23 @@ func (a *app) controllersCommand() *cobra.Command {
 	var replacing string
 	promote := a.order("promote NAME", "Give a controller a vote, once it has caught up",
 		func(ctx context.Context, key string, args []string) error {
-			err := a.changeController(ctx, key, api.ChangeControllerRequest_ACTION_PROMOTE, &api.Node{Name: args[0]})
-			if err == nil && replacing != "" {
-				old := &api.Node{Name: replacing}
-				err = a.changeController(ctx, key+"-replacing", api.ChangeControllerRequest_ACTION_REMOVE, old)
-			}
-			if err != nil {
+			if err := a.checkReplacement(ctx, args[0], replacing); err != nil {
 				return err
+			}
+			if err := a.changeController(ctx, key, api.ChangeControllerRequest_ACTION_PROMOTE, &api.Node{Name: args[0]}); err != nil {
+				return err
+			}
+			if replacing == "" {
+				return a.listControllers(ctx, nil)
+			}
+			removal := &api.ChangeControllerRequest{
+				Key: key + "-replacing", Action: api.ChangeControllerRequest_ACTION_REMOVE, Controller: &api.Node{Name: replacing},
+			}
+			if _, err := a.client.ChangeController(ctx, removal); client.Refused(err) {
+				return &exitError{ExitUnknown, fmt.Errorf("%s has its vote, but %s was not removed: %s\nRemove it with `fleetwave controllers remove`",
+					args[0], replacing, client.Message(err))}
+			} else if err != nil {
+				return orderError(fmt.Errorf("%s has its vote, and %s was to be removed: %s", args[0], replacing, client.Message(err)), key)
 			}
 			return a.listControllers(ctx, nil)
 		})
@@ -63,6 +73,26 @@ func (a *app) controllersCommand() *cobra.Command {
 		})
 	c.AddCommand(required(add, "from", "dir"), promote, remove)
 	return c
+}
+
+// checkReplacement refuses to promote a controller in place of one that does not exist. If the new one votes already, this may be a repeat
+// of an order that has removed the old one, and the controllers must answer it.
+func (a *app) checkReplacement(ctx context.Context, name, old string) error {
+	if old == "" {
+		return nil
+	} else if old == name {
+		return usageError("%s cannot replace itself", name)
+	}
+	bestEffort(ctx, a.client.RefreshMemberList)
+	nodes := a.id.Servers(api.Role_ROLE_CONTROLLER)
+	if slices.ContainsFunc(nodes, func(n *api.Node) bool { return n.Name == old }) {
+		return nil
+	}
+	answers, _ := probeAll(ctx, optionalCallTimeout, nodes, a.describeController)
+	if slices.ContainsFunc(answers, func(d *api.DescribeResponse) bool { return slices.Contains(d.GetVoters(), name) }) {
+		return nil
+	}
+	return refusedError(fmt.Errorf("there is no controller %s: see `fleetwave controllers`", old))
 }
 
 func parseController(spec string) (*api.Node, error) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -228,8 +229,10 @@ func (a *app) leaveCommand() *cobra.Command {
 		if connect.CodeOf(err) == connect.CodeUnauthenticated && strings.Contains(err.Error(), identity.ErrRevoked.Error()) {
 			done, err = &api.Done{}, nil
 		}
-		if err != nil {
-			return err
+		if client.Refused(err) {
+			return refusedError(err)
+		} else if err != nil {
+			return &exitError{ExitUnknown, fmt.Errorf("it is unknown whether this host has left: %s\nIt is safe to repeat the command", client.Message(err))}
 		}
 		return a.showf(done, "This host's key is revoked, and it is out of the fleet. `fleetwave drain` stops its programs.")
 	}))

@@ -51,16 +51,20 @@ func (l *login) run(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	// A folder that cannot be loaded is overwritten. Only a session may be replaced on purpose.
+	// Only a session may be replaced. An earlier try with a token may have left a key, which the next one uses again.
 	old, _ := identity.Load(dir)
-	if old != nil && (len(args) > 0 || old.Node().Session == nil) {
+	has := func(file string) bool { _, err := os.Lstat(filepath.Join(dir, file)); return err == nil }
+	occupied := has(identity.RootsFile) || has(identity.CertificateFile) || has(identity.KeyFile) && len(args) == 0
+	if occupied && (old == nil || len(args) > 0 || old.Node().Session == nil) {
 		return fmt.Errorf("%s already holds credentials: remove it, or choose another --context or --identity", dir)
 	}
 
 	var id *identity.Identity
 	if len(args) > 0 {
 		id, err = l.enrol(ctx, dir, args[0])
-	} else if id, err = l.signIn(ctx, old); err == nil {
+	} else if id, err = l.signIn(ctx, old); err == nil && old != nil && !id.SameFleet(old) {
+		err = fmt.Errorf("%s holds a session of another fleet: remove it, or choose another --context or --identity", dir)
+	} else if err == nil {
 		err = id.SaveTo(dir)
 	}
 	if err != nil {
@@ -86,7 +90,11 @@ func (l *login) chooseFolder() (dir string, remember func() (string, error), err
 	name := cmp.Or(l.contextName, "default")
 	dir = filepath.Join(filepath.Dir(saved.path), "identities", name)
 	if current, _ := identity.Load(saved.Folders[saved.Current]); l.contextName == "" && current != nil && current.Node().Session != nil {
-		name, dir = saved.Current, saved.Folders[saved.Current]
+		name = saved.Current
+	}
+	// A context that works keeps its folder, so that its name never comes to mean other credentials.
+	if _, err := identity.Load(saved.Folders[name]); err == nil && saved.Folders[name] != "" {
+		dir = saved.Folders[name]
 	}
 	remember = func() (string, error) {
 		saved.Current, saved.Folders[name] = name, dir

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/builder"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
@@ -47,6 +48,9 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		os.Unsetenv(tokenEnv) // Programs and build commands must not inherit it.
 
 		if role == api.Role_ROLE_HOST && !enrolOnly {
+			if builder.UsesFolder(n.dataDir) {
+				return fmt.Errorf("%s is a builder's data folder: give the agent a --data of its own", n.dataDir)
+			}
 			n.launcher, err = launcher.Enter(ctx, launcher.Config{
 				Folder: launcher.FolderIn(n.dataDir), Version: version(), Env: []string{tokenEnv + "=" + token}, Log: slog.Default(),
 				Progress: func() func() { return feedWatchdog(ctx, slog.Default()) },

@@ -12,6 +12,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/publish"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
 // branchLag is how far the repository that builders read may be behind the one that CI has read.
@@ -41,8 +42,10 @@ func (a *app) publishCommand() *cobra.Command {
 				return a.awaitCommit(ctx, where, timeout-time.Since(began))
 			}
 			found, err := a.client.GetCommit(ctx, where)
-			if err != nil {
-				return err
+			if err != nil { // The order has been carried out all the same.
+				a.notef("Published, but cannot say where the commit is now: %s", client.Message(err))
+				found = &api.GetCommitResponse{Service: request.Service, Commit: &api.Commit{Id: request.Commit}}
+				return a.show(found, func() {})
 			}
 			return a.show(found, func() { a.printCommit(found) })
 		})

@@ -210,3 +210,29 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAFileMeansTheSameHoweverAnEditorSavesIt(t *testing.T) {
+	const file = "name: web\nrun:\n  command: \"exec ./server\n    --require-login\"\n  env:\n    TEXT: |\n      a\n      b\n"
+	want, err := Parse("web.yaml", []byte(file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, saved := range []string{strings.ReplaceAll(file, "\n", "\r\n"), strings.ReplaceAll(file, "\n", "\r"), "\ufeff" + file} {
+		if got, err := Parse("web.yaml", []byte(saved)); err != nil || !proto.Equal(got, want) {
+			t.Errorf("%q gives %v, and the error %v", saved, got.GetRun(), err)
+		}
+	}
+}
+
+func TestATabInAValueIsKeptOrRefused(t *testing.T) {
+	for value, want := range map[string]string{
+		"-v\t-n": "", "-v \t-n": "", "-v\n      a\tb": "", "-v\t\t-n # x": "", "1\t2": "", "\"-v\t-n\"": "",
+		"'-v\t-n'": "-v\t-n", `"-v\t-n"`: "-v\t-n", "|-\n      -v\t-n": "-v\t-n", ">-\n      -v\t-n": "-v\t-n",
+		"-v\t# a\tcomment": "-v", "-v\t": "-v", "\t-v": "-v",
+	} {
+		s, err := Parse("web.yaml", []byte("name: web\nrun:\n  command: ./server\n  env:\n    FLAGS: "+value+"\n    OTHER: x\n"))
+		if got := s.GetRun().GetEnv()["FLAGS"]; got != want || want == "" && !strings.Contains(err.Error(), "tab") {
+			t.Errorf("%q gives %q, and the error %v", value, got, err)
+		}
+	}
+}

@@ -16,7 +16,9 @@ import (
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/parser"
+	"github.com/goccy/go-yaml/token"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -41,6 +43,12 @@ func (r *reader) parse(text []byte) (documents []value) {
 		fail(1, "this is not a text file")
 		return nil
 	}
+	// The library takes a byte order mark for a part of the first key, and misreads a value that goes on after a CR.
+	text = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.TrimPrefix(string(text), "\ufeff")))
+	if line := lineWithLostTab(string(text)); line > 0 {
+		fail(line, `a value has a tab: write it as \t in double quotes, or use spaces`)
+		return nil
+	}
 	file, err := parser.ParseBytes(text, 0)
 	if syntax, isSyntax := errors.AsType[yaml.Error](err); isSyntax && syntax.GetToken() != nil {
 		why := syntax.GetMessage()
@@ -58,6 +66,18 @@ func (r *reader) parse(text []byte) (documents []value) {
 		}
 	}
 	return documents
+}
+
+// lineWithLostTab returns the line of a value with a tab that the library would misread, or zero. It drops one that is not quoted, and
+// loses its place after one in double quotes.
+func lineWithLostTab(text string) int {
+	for _, t := range lexer.Tokenize(text) {
+		tabs := strings.Count(strings.TrimSpace(t.Origin), "\t")
+		if t.Type == token.DoubleQuoteType && tabs > 0 || t.Type != token.SingleQuoteType && t.Type != token.InvalidType && tabs > strings.Count(t.Value, "\t") {
+			return t.Position.Line
+		}
+	}
+	return 0
 }
 
 // errorIn returns the problems in the order of their lines, or nil if there are none.

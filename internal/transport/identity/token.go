@@ -50,6 +50,11 @@ func (id *Identity) FleetAddress() Token {
 	return address
 }
 
+// SameFleet reports whether two identities are of one fleet, however often its keys have been rotated in between.
+func (id *Identity) SameFleet(other *Identity) bool {
+	return (*id.roots.Load())[0].Equal((*other.roots.Load())[0])
+}
+
 // ParseToken is the inverse of String.
 func ParseToken(text string) (Token, error) {
 	text = strings.TrimSpace(text)

@@ -1,0 +1,23 @@
+# O11. A builder that shared an agent's `--data` killed that host's programs
+
+## How it showed
+
+The builder deleted the agent's entries in `services` every second, and each time the program was started again.
+
+## Cause
+
+Both keep a folder of that name, and nothing said whose a data folder was.
+
+## Fix
+
+The agent's lock file already tells, also in a folder of 0.1.0, and a builder refuses a folder that has it. A builder now holds a lock of its own, so an agent refuses
+its folder, and so does a second builder, which would have built in the first one's checkouts. The folder that a builder empties as it starts is now `build-tmp`, not `tmp`.
+That `--fetch-base` deleted other people's files was mended with A3.
+
+## Cost
+
+A builder that has shared a folder needs another, and fetches its mirrors again.
+
+## Tests
+
+The script `shared-data-folder`, and `builder.TestTwoBuildersDoNotShareAFolder`.
