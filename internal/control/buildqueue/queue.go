@@ -56,6 +56,7 @@ type Queue struct {
 	sourceErrors map[string]sourceError   // by service
 	uploads      map[string]*uploads      // by service
 	setbacks     map[string]setbacks      // by builder
+	backlogs     map[string]backlog       // by service
 }
 
 type claimKey struct{ service, commit string }
@@ -78,6 +79,34 @@ type job struct {
 	entry *state.Entry
 }
 
+// A backlog is what builders may have to do for one service. Every idle builder asks for work many times a second, under the lock that all
+// services share, so the waiting commits are gone through only once after each change.
+type backlog struct {
+	changedIndex uint64
+	toBuild      []*state.Entry // in the order of the agenda
+	toRevert     []*api.Commit  // oldest first
+}
+
+func (q *Queue) backlogOf(svc *state.Service) backlog {
+	b, known := q.backlogs[svc.Name()]
+	if known && b.changedIndex == svc.ChangedIndex {
+		return b
+	}
+	b = backlog{changedIndex: svc.ChangedIndex}
+	for _, e := range svc.Agenda() {
+		if svc.MayBuild(e.Commit) {
+			b.toBuild = append(b.toBuild, e)
+		}
+	}
+	for _, c := range svc.Queue() {
+		if svc.RevertWanted(c) {
+			b.toRevert = append(b.toRevert, c)
+		}
+	}
+	q.backlogs[svc.Name()] = b
+	return b
+}
+
 // New returns the queue of a term that began at the given fleet time. The function missing reports whether the connected
 // stores are known not to hold a build.
 func New(state *state.State, termBegan time.Duration, missing func(build string) bool) *Queue {
@@ -85,7 +114,7 @@ func New(state *state.State, termBegan time.Duration, missing func(build string)
 		state: state, missing: missing, termBegan: termBegan, claims: map[claimKey]*Claim{},
 		reverting: map[string]*Claim{}, idle: map[string]time.Duration{}, uploads: map[string]*uploads{},
 		lastServed: map[string]time.Duration{}, active: map[string]time.Duration{}, sourceErrors: map[string]sourceError{},
-		branchRead: map[string]time.Duration{}, setbacks: map[string]setbacks{},
+		branchRead: map[string]time.Duration{}, setbacks: map[string]setbacks{}, backlogs: map[string]backlog{},
 	}
 }
 
@@ -184,7 +213,7 @@ func (q *Queue) firstJob(now time.Duration, svc *state.Service, builder string) 
 	if svc.Spec.Source == nil || q.backsOff(now, builder, svc) {
 		return job{}, false
 	}
-	for _, e := range svc.Agenda() {
+	for _, e := range q.backlogOf(svc).toBuild {
 		mayBeReclaimed := fleet.Millis(e.Seen.FleetMs) < q.termBegan && now < q.termBegan+reclaimTime
 		if !q.needsBuilding(now, svc, e) || mayBeReclaimed || q.ClaimOn(now, svc, e.Commit) != nil || q.reservedForAnother(now, svc, e.Commit, builder) {
 			continue
@@ -194,11 +223,8 @@ func (q *Queue) firstJob(now time.Duration, svc *state.Service, builder string) 
 	return job{}, false
 }
 
-// needsBuilding reports whether a commit has never been built, is due for another try, or has had its build lost.
+// needsBuilding reports whether a commit that may be built has never been, is due for another try, or has had its build lost.
 func (q *Queue) needsBuilding(now time.Duration, svc *state.Service, e *state.Entry) bool {
-	if !svc.MayBuild(e.Commit) {
-		return false
-	}
 	built := fleet.Millis(e.Built.GetFleetMs())
 	switch failingFor := built - fleet.Millis(e.FirstFailed.GetFleetMs()); {
 	case e.Status == state.Unbuilt || e.Status != state.BuildFailed && svc.Build(e.Build) == nil:

@@ -23,14 +23,15 @@ func (q *Queue) ClaimRevert(at *api.Stamp, builder string) *api.RevertJob {
 		if claim := q.reverting[svc.Name()]; claim != nil && claim.Builder != builder && claim.expires > now {
 			continue
 		}
-		i := slices.IndexFunc(svc.Queue(), func(c *api.Commit) bool {
+		culprits := q.backlogOf(svc).toRevert
+		i := slices.IndexFunc(culprits, func(c *api.Commit) bool {
 			return mayRevert(svc, c, builder) && !svc.ProposalIsCurrent(c) && !svc.MayBeFixed(now, c, nil)
 		})
 		if i < 0 {
 			delete(q.reverting, svc.Name())
 			continue
 		}
-		c := svc.Queue()[i]
+		c := culprits[i]
 		q.reverting[svc.Name()] = &Claim{Builder: builder, Since: now, expires: now + claimLife}
 		return &api.RevertJob{
 			Service: svc.Spec, Culprit: svc.Change(c), Because: c.CulpritBecause, ProvedBy: slices.Clone(c.Revert.ProvedBy),

@@ -11,7 +11,12 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-const maxQueuedOrders = 64
+const (
+	maxQueuedOrders = 64
+	// To decide takes time for each waiting commit, under the lock that all services share. So while nothing is written to a service's
+	// record, it rests for this long for each commit between two decisions. With up to a thousand that is no longer than a step.
+	restPerCommit = 20 * time.Microsecond
+)
 
 // A service is what the leader holds in memory for one service. It collects decisions from its parts, and orders from
 // operators, and sends them to the log one at a time. No service waits for another.
@@ -32,6 +37,9 @@ type service struct {
 	slot   proposalSlot
 	// rejections holds back the leader's own commands, and never an order.
 	rejections rejections
+	// restsUntil is when it next decides, unless an order comes or its ChangedIndex is no longer decidedOn.
+	restsUntil time.Duration
+	decidedOn  uint64
 	// waiting is what the status shows the service to be waiting for.
 	waiting wait
 }
@@ -93,7 +101,7 @@ func (s *service) enqueue(svc *state.Service, order *Proposal) error {
 	if rollback := order.Command.GetRollback(); rollback != nil && rollback.Rollout == "" {
 		rollback.Rollout = svc.MeantByRollback(rollback.Stage, s.now()).GetId()
 	}
-	s.orders = append(s.orders, order)
+	s.orders, s.restsUntil = append(s.orders, order), 0
 	return nil
 }
 
@@ -103,8 +111,12 @@ func (s *service) step(out *Effects, svc *state.Service) {
 		s.permits.publish(svc.Goal)
 		out.Goals = append(out.Goals, svc.Goal)
 	}
-	if !s.slot.inFlight {
+	if !s.slot.inFlight && (s.now() >= s.restsUntil || s.decidedOn != svc.ChangedIndex) {
 		s.proposeNext(out, svc)
+		s.restsUntil, s.decidedOn = 0, svc.ChangedIndex
+		if rest := time.Duration(len(svc.Queue())) * restPerCommit; rest > StepEvery {
+			s.restsUntil = s.now() + rest
+		}
 	}
 	s.rollbacks.update(svc)
 }
