@@ -34,7 +34,7 @@ func isAgents(dataDir string) bool {
 // lockFolder keeps a data folder for this builder, until the file is closed.
 func lockFolder(ctx context.Context, dataDir string) (*os.File, error) {
 	if isAgents(dataDir) {
-		return nil, fmt.Errorf("%s is an agent's data folder: give the builder a --data of its own", dataDir)
+		return nil, fmt.Errorf("%s is an agent's data folder, since it has %s: give the builder a --data of its own", dataDir, agentLockName)
 	}
 	lock, err := os.OpenFile(filepath.Join(dataDir, lockName), os.O_RDONLY|os.O_CREATE, 0o600)
 	if err != nil {

@@ -28,7 +28,7 @@ const (
 	pollTimeout = 20 * time.Second
 	// A fetch is given up after stallTimeout without progress. Git is silent during some of its work, so each fetch that is given up
 	// doubles the next one's patience, up to maxPatience.
-	stallTimeout, maxPatience = 30 * time.Second, 8 * time.Minute
+	stallTimeout, maxPatience = 30 * time.Second, gitTimeout
 	// lookEvery is how often a fetch, or a wait for one, checks for a stall.
 	lookEvery = 20 * time.Millisecond
 	// maxMirrorFailures is how many consecutive failures make the builder assume that the mirror is damaged.
@@ -137,6 +137,10 @@ func (m *mirror) fetch(ctx context.Context, src *api.Source) (tip string, err er
 	if err := m.fetchLocked(ctx, src, "+refs/heads/"+src.Branch+":"+tipRef); err != nil {
 		return "", err
 	}
+	// This can be silent for long, so it is no part of the fetch. If it fails, the mirror only takes more room.
+	if _, err := m.git(ctx, "gc", "--auto", "--quiet"); err != nil {
+		m.opened = false
+	}
 	return m.git(ctx, "rev-parse", "--verify", tipRef)
 }
 
@@ -156,7 +160,7 @@ func (m *mirror) fetchLocked(ctx context.Context, src *api.Source, refspec strin
 
 	address, login := hideLogin(src.Repository)
 	_, err := m.account().with(login...).with("LC_ALL=C").watchGit(ctx, m.dir, &m.fetching, // progressLines are in English.
-		"fetch", "--progress", "--no-tags", "--no-write-fetch-head", "--", address, refspec)
+		"fetch", "--progress", "--no-auto-gc", "--no-tags", "--no-write-fetch-head", "--", address, refspec)
 	m.opened, m.patience = err == nil, 0 // An interrupted fetch can leave lock files.
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
 		m.patience = min(2*patience, maxPatience)
@@ -290,11 +294,13 @@ func (m *mirror) since(ctx context.Context, src *api.Source, head, tip string, k
 	// Each known commit contains the one before, so those that the tip contains come first. The tip itself does not count: if the
 	// branch was reset to it, it is queued again, because the fleet may be running a later one.
 	kept := sort.Search(len(branch), func(i int) bool {
-		if err != nil || branch[i] == tip || !m.has(ctx, branch[i]) {
-			return true
-		}
 		var contained bool
-		contained, err = m.contains(ctx, tip, branch[i])
+		if err == nil && branch[i] != tip {
+			contained, err = m.ask(ctx, "rev-parse", "--quiet", "--verify", "--end-of-options", branch[i]+"^{commit}")
+		}
+		if contained {
+			contained, err = m.contains(ctx, tip, branch[i])
+		}
 		return !contained
 	})
 	if err != nil {
@@ -347,7 +353,12 @@ func (m *mirror) descendants(ctx context.Context, from, to string) (map[string]c
 }
 
 func (m *mirror) contains(ctx context.Context, descendant, ancestor string) (bool, error) {
-	_, err := m.git(ctx, "merge-base", "--is-ancestor", ancestor, descendant)
+	return m.ask(ctx, "merge-base", "--is-ancestor", ancestor, descendant)
+}
+
+// ask runs a command that says no by exiting with 1. Any other failure is no answer.
+func (m *mirror) ask(ctx context.Context, args ...string) (bool, error) {
+	_, err := m.git(ctx, args...)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
 		return false, nil
 	}

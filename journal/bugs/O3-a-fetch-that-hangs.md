@@ -10,8 +10,8 @@ Every fetch had 30 minutes, and held a lock that no other work could stop waitin
 
 ## Fix
 
-A fetch is ended after 30 s in which git reports no progress. Git is silent during some of its work, so each such ending doubles the next fetch's patience, up to 8
-minutes. Other work waits for the lock only while the fetch makes progress, and then lets its claim go. A poll that has lasted 45 s shows in `status` and `doctor`.
+A fetch is ended after 30 s in which git reports no progress. Git is silent during some of its work, so each such ending doubles the next fetch's patience, up to 30
+minutes. Garbage collection runs apart from the fetch, since it is always silent. Other work waits for the lock only while the fetch makes progress, and then lets its claim go. A poll that has lasted 45 s shows in `status` and `doctor`.
 
 ## Cost
 

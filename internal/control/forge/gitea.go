@@ -42,7 +42,9 @@ func (g gitea) setStatus(ctx context.Context, commit string, s status) error {
 func (g gitea) findPullRequest(ctx context.Context, branch string) (*pullRequest, error) {
 	pr, _, err := g.with(ctx).GetPullRequestByBaseHead(g.owner, g.repo, g.src.Branch, branch)
 	if answered(err, http.StatusNotFound) {
-		return nil, nil
+		// That is also the answer if the token may no longer see the repository.
+		_, _, err := g.with(ctx).GetRepo(g.owner, g.repo)
+		return nil, err
 	} else if err != nil {
 		return nil, err
 	}

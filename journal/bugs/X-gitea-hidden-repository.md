@@ -1,0 +1,22 @@
+# X-gitea. A repository that Gitea hid made a pull request count as closed
+
+## How it showed
+
+It was found by reading, and reproduced against a stand-in. Gitea answers 404 for a repository that the token may not see. An open proposal was then recorded as closed without
+being merged, for good.
+
+## Cause
+
+Every 404 was taken to mean that there is no such pull request.
+
+## Fix
+
+After a 404 the leader asks for the repository. If that fails too, it is trouble with the forge, and is tried again.
+
+## Cost
+
+One more call before a pull request is opened.
+
+## Tests
+
+`forge.TestARepositoryThatGiteaHidesIsNotOneWithoutThePullRequest`.
