@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -34,7 +35,7 @@ type Urgency int
 
 // The urgencies.
 const (
-	// Blocking is a suspect, or a commit that must be tried before one can be found.
+	// Blocking is a suspect, or a commit that must be tried before one can be found or reverted.
 	Blocking Urgency = iota
 	// Newest is the commit that would carry the most others.
 	Newest
@@ -73,6 +74,9 @@ type Entry struct {
 
 	// needed means that the train or the search cannot go on without its build, which is therefore kept, or else made again.
 	needed bool
+	// lastChance is, for a culprit, the seq of the commit that was the newest at its conviction, or at a later thaw. That commit has
+	// whatever fix had been merged by then, so it is tried as it is before the culprit is reverted.
+	lastChance uint64
 	// skipped means that it is built ahead without having been tried as it is.
 	skipped  bool
 	without  []string
@@ -146,6 +150,8 @@ func (svc *Service) window() []*api.Commit {
 // A walk goes along a branch, and carries what the commits so far say about the next.
 type walk struct {
 	svc *Service
+	// head is the seq of the newest commit that is built.
+	head uint64
 	// earlier is what a first walk found, if this is the second.
 	earlier Line
 	// reverted are the commits whose revert is still to come.
@@ -169,13 +175,14 @@ func (svc *Service) deriveLine() {
 	if slices.ContainsFunc(svc.line, func(e *Entry) bool { return e.Ahead && e.Fault.Fixed }) {
 		svc.line = (&walk{svc: svc, earlier: svc.line}).along()
 	}
-	svc.agenda = svc.line.order(svc.ShippedSeq)
+	svc.agenda = svc.line.order(svc.ShippedSeq, svc.revertsCulprits())
 	svc.deriveUnrecordedFloor()
 	svc.markNeeded()
 }
 
 func (w *walk) along() (line Line) {
 	first := at(w.svc.window(), 0).GetSeq()
+	w.head = w.svc.newestWhere(func(*api.Commit) bool { return true })
 	for _, c := range w.svc.Commits {
 		if c.Dropped {
 			continue // If it has been pushed again since, it is further on too.
@@ -237,6 +244,9 @@ func (w *walk) next(c *api.Commit) *Entry {
 	case e.Convicted || !slices.ContainsFunc(w.faults, sameTest):
 		e.Suspect = !e.Convicted && e.failedWhereItsParentDidNot() && !(w.svc.BuildsElsewhere() && e.Status == BuildFailed) && !e.lostToEarlierBuild()
 		e.Fixed = c.Seq <= w.svc.ShippedSeq
+		if e.Convicted {
+			e.lastChance = w.svc.newestWhere(func(c *api.Commit) bool { return c.Seen.FleetMs <= e.convictedAt() || c.Seq <= w.svc.ThawedSeq })
+		}
 		w.faults = append(w.faults, e)
 	default:
 		w.recurred = true
@@ -281,11 +291,25 @@ func (w *walk) leftOut(more ...*api.Commit) (ids []string) {
 	return ids
 }
 
+// newestWhere returns the seq of the newest commit that is not skipped, among the oldest ones, of which early is true.
+func (svc *Service) newestWhere(early func(*api.Commit) bool) uint64 {
+	i := sort.Search(len(svc.Commits), func(i int) bool { return !early(svc.Commits[i]) }) - 1
+	for Skipped(at(svc.Commits, i)) {
+		i--
+	}
+	return at(svc.Commits, i).GetSeq()
+}
+
+// convictedAt returns the fleet time at which a culprit's trial ended.
+func (e *Entry) convictedAt() int64 {
+	return cmp.Or(e.bar.GetMade(), at(e.attempts.failures, len(e.attempts.failures)-1).GetEnded()).GetFleetMs()
+}
+
 // boundToFail reports whether an entry is not worth building as it is, since it will probably only show the same fault
-// again. Any commit may be the fix, though, so the newest is always built, and so is one that was merged after the trial
-// should have ended.
+// again. Any commit may be the fix, though, so the newest is always built. So is a culprit's last chance, and a commit that was merged
+// after the trial should have ended.
 func (w *walk) boundToFail(e *Entry) bool {
-	if !w.recurred || e.Status != Unbuilt || e.Id == w.svc.Head {
+	if !w.recurred || e.Status != Unbuilt || e.Seq == w.head || slices.ContainsFunc(w.faults, func(f *Entry) bool { return f.lastChance == e.Seq }) {
 		return false
 	}
 	failed := cmp.Or(at(e.Fault.attempts.failures, 0).GetEnded(), at(e.Fault.Canaries.Failures, 0).GetEnded()).GetFleetMs()
@@ -357,7 +381,7 @@ func (e *Entry) failedWhereItsParentDidNot() bool {
 }
 
 // order gives each entry its urgency, and returns the agenda. Among equals the newest goes first.
-func (l Line) order(shippedSeq uint64) []*Entry {
+func (l Line) order(shippedSeq uint64, reverts bool) []*Entry {
 	// These say what is true of the entries after the present one.
 	var passed, passedAhead, leavesOut bool
 	for _, e := range slices.Backward(l) {
@@ -383,6 +407,9 @@ func (l Line) order(shippedSeq uint64) []*Entry {
 	for _, e := range l {
 		if e.Failing() && !e.Fixed && !e.Ahead && (e.Fault == nil || e.Suspect) {
 			blocking = append(blocking, e.suspicion(shippedSeq)...)
+		}
+		if f := e.Fault; reverts && f != nil && f.lastChance == e.Seq && !f.Fixed && !e.Ahead && (e.Status == Unbuilt || e.Status == Untried) {
+			blocking = append(blocking, e)
 		}
 	}
 	// A parent that is being built ahead cannot be tried as it is.

@@ -109,10 +109,14 @@ func (svc *Service) RevertDue(fault *Entry) time.Duration {
 	return 0
 }
 
-// MayBeFixed reports whether a revert must wait for a later commit that could be the fix. That is one which the revert would
-// take out too, or the only one that has yet to be tried. A busy branch always has several, and does not wait for those.
+// MayBeFixed reports whether a revert must wait for a later commit that could be the fix. That is so until the branch, as it was at the
+// conviction or later, has failed as it is. Of the commits that have come since, it waits for one which the revert would take out too, or
+// which is the only one that has yet to be tried. A busy branch always has several, and does not wait for those.
 func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicting []string) bool {
-	var untried, lastFailed, lastSkipped uint64
+	var lastChance, untried, lastFailed, lastSkipped uint64
+	if e := svc.line.Entry(culprit); e != nil && svc.mayYetBeTried(e, now) {
+		lastChance = e.lastChance
+	}
 	for _, e := range svc.line {
 		switch {
 		case e.Seq <= culprit.Seq:
@@ -124,10 +128,17 @@ func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicti
 			untried++
 		}
 	}
-	return untried == 1 && lastSkipped <= lastFailed || slices.ContainsFunc(conflicting, func(id string) bool {
-		c := svc.CommitByID(id)
-		return c == nil || c.Seq > lastFailed && untried > 0
-	})
+	return untried > 0 && lastFailed < lastChance && culprit.Seq < lastChance || untried == 1 && lastSkipped <= lastFailed ||
+		slices.ContainsFunc(conflicting, func(id string) bool {
+			c := svc.CommitByID(id)
+			return c == nil || c.Seq > lastFailed && untried > 0
+		})
+}
+
+// mayYetBeTried reports whether a culprit's last chance can still be expected to get a result. It may never, as when the canaries have died.
+func (svc *Service) mayYetBeTried(culprit *Entry, now time.Duration) bool {
+	since := max(culprit.convictedAt(), svc.Commit(culprit.lastChance).GetSeen().GetFleetMs(), svc.Commit(culprit.lastChance).GetBuilt().GetFleetMs())
+	return now < fleet.Millis(since+svc.Spec.Source.GetBuildTimeoutMs()+svc.Spec.Policy.BakeMs)
 }
 
 // Change returns a commit together with the one that the branch had before it, which is what undoing it goes back to. That

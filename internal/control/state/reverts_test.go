@@ -182,9 +182,10 @@ func TestOnceAFaultHasRecurredOnlyTheNewestAndTheLateAreBuiltWithIt(t *testing.T
 
 func TestARevertWaitsForTheNewestCommitOnlyIfNoOtherWasSkipped(t *testing.T) {
 	l := reverting(t, 10)
-	l.Merge("bad", "next", "a")
+	l.Merge("bad", "next")
 	l.Time += time.Second
 	l.Broke("bad", "next")
+	l.Merge("a")
 	bad := l.Svc().CommitByID("bad")
 	if !l.Svc().MayBeFixed(l.Time, bad, nil) {
 		t.Error("on a quiet branch, the revert does not wait for what may be the fix")
@@ -389,8 +390,10 @@ func TestACulpritWhoseFixHasPassedTheCanariesIsNotReverted(t *testing.T) {
 
 func TestARevertWaitsForAConflictingCommitButNotForABusyBranch(t *testing.T) {
 	l := reverting(t, 10)
-	l.Merge("bad", "conflicts", "other", "another")
+	l.Merge("bad")
 	l.Broke("bad")
+	l.Time += time.Second
+	l.Merge("conflicts", "other", "another")
 	waits := func(conflicting ...string) bool {
 		return l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("bad"), conflicting)
 	}
@@ -546,5 +549,47 @@ func TestABuildWithoutASuspectIsKeptForTheSearchAfterItsRevert(t *testing.T) {
 	observe(l, &api.Commit{Id: "revert", Reverts: []string{"suspect"}})
 	if second := l.Svc().CommitByID("second"); l.Svc().Build(second.Build) == nil {
 		t.Errorf("the build is gone: %v", second)
+	}
+}
+
+func TestARevertWaitsUntilTheBranchAsItWasAtTheConvictionHasFailed(t *testing.T) {
+	for _, fixed := range []bool{false, true} {
+		l := reverting(t, 10)
+		l.Merge("bad", "next", "fix", "newest")
+		observe(l, &api.Commit{Id: "elsewhere", Ignored: true})
+		l.Time += time.Second
+		l.FailedOn("builder-a", "next")
+		l.Broke("bad")
+		l.Time += time.Millisecond
+		l.Merge("after", "the", "conviction")
+
+		newest := l.Svc().Line().Entry(l.Svc().CommitByID("newest"))
+		if !l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("bad"), nil) || newest.Ahead || newest.Urgency != state.Blocking {
+			t.Fatalf("the revert does not wait, or the commit that would show the fix is not built first and as it is: %v", newest.Commit)
+		}
+		if fixed {
+			l.Built("newest")
+		} else {
+			l.FailedOn("builder-a", "newest")
+		}
+		if reverted := pending(l, "bad") && !l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("bad"), nil); reverted == fixed {
+			t.Errorf("fixed is %v, and reverted is %v", fixed, reverted)
+		}
+	}
+}
+
+func TestARevertWaitsForWhatWasMergedWhileTheServiceWasFrozen(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("bad")
+	l.Broke("bad")
+	l.Must(&api.Command{Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "we are on it"}}})
+	l.Time += time.Minute
+	l.Merge("fix", "other")
+	l.Must(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
+	if !l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("bad"), nil) {
+		t.Error("the culprit is reverted at the thaw, with its fix untried")
+	}
+	if l.Svc().MayBeFixed(l.Time+24*time.Hour, l.Svc().CommitByID("bad"), nil) {
+		t.Error("the revert waits for ever for commits that nothing tries")
 	}
 }
