@@ -6004,10 +6004,13 @@ type ClaimCommitResponse struct {
 	// The changes that the commit is to be built without, oldest first.
 	LeaveOut []*Change `protobuf:"bytes,20,rep,name=leave_out,json=leaveOut,proto3" json:"leave_out,omitempty"`
 	// Set for a round of a trial: the commit before this one, which is built at the same time, without the same changes. Both
-	// get clean checkouts. The control's output is thrown away.
-	Control       string `protobuf:"bytes,21,opt,name=control,proto3" json:"control,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// get clean checkouts. The control's output is thrown away, unless publish_control is set.
+	Control string `protobuf:"bytes,21,opt,name=control,proto3" json:"control,omitempty"`
+	// The two builds are for a trial on hosts, so the control is published too. It is then built without these changes instead.
+	PublishControl  bool      `protobuf:"varint,22,opt,name=publish_control,json=publishControl,proto3" json:"publish_control,omitempty"`
+	ControlLeaveOut []*Change `protobuf:"bytes,23,rep,name=control_leave_out,json=controlLeaveOut,proto3" json:"control_leave_out,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClaimCommitResponse) Reset() {
@@ -6073,6 +6076,20 @@ func (x *ClaimCommitResponse) GetControl() string {
 		return x.Control
 	}
 	return ""
+}
+
+func (x *ClaimCommitResponse) GetPublishControl() bool {
+	if x != nil {
+		return x.PublishControl
+	}
+	return false
+}
+
+func (x *ClaimCommitResponse) GetControlLeaveOut() []*Change {
+	if x != nil {
+		return x.ControlLeaveOut
+	}
+	return nil
 }
 
 // What one commit did to a branch.
@@ -6494,8 +6511,10 @@ type FinishCommitRequest struct {
 	// For a round of a trial: the control, and why it failed to build, if it did.
 	Control        string `protobuf:"bytes,23,opt,name=control,proto3" json:"control,omitempty"`
 	ControlFailure string `protobuf:"bytes,24,opt,name=control_failure,json=controlFailure,proto3" json:"control_failure,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The control's build, if the claim asked for it.
+	ControlBuild  string `protobuf:"bytes,25,opt,name=control_build,json=controlBuild,proto3" json:"control_build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishCommitRequest) Reset() {
@@ -6601,6 +6620,13 @@ func (x *FinishCommitRequest) GetControl() string {
 func (x *FinishCommitRequest) GetControlFailure() string {
 	if x != nil {
 		return x.ControlFailure
+	}
+	return ""
+}
+
+func (x *FinishCommitRequest) GetControlBuild() string {
+	if x != nil {
+		return x.ControlBuild
 	}
 	return ""
 }
@@ -7111,13 +7137,15 @@ const file_control_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
-	"backoff_ms\x18\x04 \x01(\x03R\tbackoffMs\"\xe8\x01\n" +
+	"backoff_ms\x18\x04 \x01(\x03R\tbackoffMs\"\xd3\x02\n" +
 	"\x13ClaimCommitResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12%\n" +
 	"\x0eclean_checkout\x18\x03 \x01(\bR\rcleanCheckout\x121\n" +
 	"\tleave_out\x18\x14 \x03(\v2\x14.fleetwave.v1.ChangeR\bleaveOut\x12\x18\n" +
-	"\acontrol\x18\x15 \x01(\tR\acontrol\"8\n" +
+	"\acontrol\x18\x15 \x01(\tR\acontrol\x12'\n" +
+	"\x0fpublish_control\x18\x16 \x01(\bR\x0epublishControl\x12@\n" +
+	"\x11control_leave_out\x18\x17 \x03(\v2\x14.fleetwave.v1.ChangeR\x0fcontrolLeaveOut\"8\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"R\n" +
@@ -7144,7 +7172,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06upload\x18d \x01(\bR\x06upload\"=\n" +
 	"\x13ExtendClaimResponse\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12\x12\n" +
-	"\x04wait\x18d \x01(\bR\x04wait\"\xc4\x02\n" +
+	"\x04wait\x18d \x01(\bR\x04wait\"\xe9\x02\n" +
 	"\x13FinishCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -7157,7 +7185,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"built_from\x18\x16 \x01(\tR\tbuiltFrom\x12\x18\n" +
 	"\acontrol\x18\x17 \x01(\tR\acontrol\x12'\n" +
-	"\x0fcontrol_failure\x18\x18 \x01(\tR\x0econtrolFailure2\xfa\x15\n" +
+	"\x0fcontrol_failure\x18\x18 \x01(\tR\x0econtrolFailure\x12#\n" +
+	"\rcontrol_build\x18\x19 \x01(\tR\fcontrolBuild2\xfa\x15\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -7437,125 +7466,126 @@ var file_control_proto_depIdxs = []int32{
 	100, // 73: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
 	108, // 74: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	86,  // 75: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	83,  // 76: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	100, // 77: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	86,  // 78: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	113, // 79: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	113, // 80: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	84,  // 81: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 82: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 83: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 84: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 85: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 86: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 87: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 88: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 89: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 90: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 91: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 92: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 93: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 94: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 95: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 96: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 97: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 98: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 99: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 100: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	39,  // 101: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	41,  // 102: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	38,  // 103: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	37,  // 104: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	43,  // 105: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	47,  // 106: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	49,  // 107: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	48,  // 108: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	114, // 109: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	115, // 110: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	51,  // 111: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	52,  // 112: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	58,  // 113: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	60,  // 114: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	59,  // 115: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	59,  // 116: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	55,  // 117: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	57,  // 118: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	61,  // 119: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	63,  // 120: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	64,  // 121: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	64,  // 122: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	77,  // 123: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	116, // 124: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	117, // 125: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	78,  // 126: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	81,  // 127: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 128: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	80,  // 129: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	82,  // 130: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	83,  // 131: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	90,  // 132: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	92,  // 133: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	87,  // 134: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	89,  // 135: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 136: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 137: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 138: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 139: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 140: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 141: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 142: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 143: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 144: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 145: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	118, // 146: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	107, // 147: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	107, // 148: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 149: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	107, // 150: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 151: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	107, // 152: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	107, // 153: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 154: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	40,  // 155: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	42,  // 156: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 157: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 158: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	44,  // 159: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	106, // 160: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	50,  // 161: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 162: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 163: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	119, // 164: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 165: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	53,  // 166: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 167: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	61,  // 168: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 169: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 170: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	56,  // 171: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 172: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	62,  // 173: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 174: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	65,  // 175: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	65,  // 176: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	79,  // 177: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	120, // 178: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	79,  // 179: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	79,  // 180: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	105, // 181: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 182: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 183: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 184: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	85,  // 185: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	91,  // 186: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 187: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	88,  // 188: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 189: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	136, // [136:190] is the sub-list for method output_type
-	82,  // [82:136] is the sub-list for method input_type
-	82,  // [82:82] is the sub-list for extension type_name
-	82,  // [82:82] is the sub-list for extension extendee
-	0,   // [0:82] is the sub-list for field type_name
+	86,  // 76: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	83,  // 77: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	100, // 78: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	86,  // 79: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	113, // 80: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	113, // 81: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	84,  // 82: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 83: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 84: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 85: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 86: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 87: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 88: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 89: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 90: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 91: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 92: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 93: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 94: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 95: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 96: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 97: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 98: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 99: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 100: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 101: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	39,  // 102: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	41,  // 103: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	38,  // 104: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	37,  // 105: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	43,  // 106: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	47,  // 107: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	49,  // 108: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	48,  // 109: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	114, // 110: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	115, // 111: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	51,  // 112: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	52,  // 113: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	58,  // 114: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	60,  // 115: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	59,  // 116: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	59,  // 117: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	55,  // 118: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	57,  // 119: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	61,  // 120: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	63,  // 121: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	64,  // 122: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	64,  // 123: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	77,  // 124: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	116, // 125: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	117, // 126: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	78,  // 127: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	81,  // 128: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 129: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	80,  // 130: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	82,  // 131: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	83,  // 132: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	90,  // 133: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	92,  // 134: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	87,  // 135: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	89,  // 136: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 137: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 138: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 139: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 140: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 141: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 142: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 143: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 144: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 145: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 146: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	118, // 147: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	107, // 148: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	107, // 149: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 150: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	107, // 151: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 152: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	107, // 153: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	107, // 154: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 155: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	40,  // 156: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	42,  // 157: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 158: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 159: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	44,  // 160: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	106, // 161: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	50,  // 162: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 163: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 164: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	119, // 165: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 166: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	53,  // 167: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 168: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	61,  // 169: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 170: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 171: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	56,  // 172: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 173: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	62,  // 174: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 175: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	65,  // 176: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	65,  // 177: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	79,  // 178: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	120, // 179: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	79,  // 180: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	79,  // 181: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	105, // 182: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 183: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 184: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 185: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	85,  // 186: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	91,  // 187: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 188: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	88,  // 189: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 190: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	137, // [137:191] is the sub-list for method output_type
+	83,  // [83:137] is the sub-list for method input_type
+	83,  // [83:83] is the sub-list for extension type_name
+	83,  // [83:83] is the sub-list for extension extendee
+	0,   // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -2806,7 +2806,9 @@ type CanaryRun struct {
 	// For a failed run: the release had passed in those regions before, so the failure is not held against it.
 	HadPassed bool `protobuf:"varint,19,opt,name=had_passed,json=hadPassed,proto3" json:"had_passed,omitempty"`
 	// For the suspect's run in a trial: the commit that ran beside it.
-	Beside        string `protobuf:"bytes,20,opt,name=beside,proto3" json:"beside,omitempty"`
+	Beside string `protobuf:"bytes,20,opt,name=beside,proto3" json:"beside,omitempty"`
+	// For the run that has convicted a suspect: the hosts on which that failed in the two rounds.
+	ConvictedBy   []string `protobuf:"bytes,21,rep,name=convicted_by,json=convictedBy,proto3" json:"convicted_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2979,6 +2981,13 @@ func (x *CanaryRun) GetBeside() string {
 		return x.Beside
 	}
 	return ""
+}
+
+func (x *CanaryRun) GetConvictedBy() []string {
+	if x != nil {
+		return x.ConvictedBy
+	}
+	return nil
 }
 
 type TrafficPolicy struct {
@@ -4415,8 +4424,10 @@ type Incident struct {
 	// Absent while it lasts.
 	Ended *Stamp `protobuf:"bytes,4,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The regions in which programs failed, and some of the hosts or builders.
-	Regions       []string `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`
-	FailedOn      []string `protobuf:"bytes,6,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"`
+	Regions  []string `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`
+	FailedOn []string `protobuf:"bytes,6,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"`
+	// For an incident of builds: commits can be built, but even one that had passed comes out as a program that fails.
+	SpoiltBuilds  bool `protobuf:"varint,7,opt,name=spoilt_builds,json=spoiltBuilds,proto3" json:"spoilt_builds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4491,6 +4502,13 @@ func (x *Incident) GetFailedOn() []string {
 		return x.FailedOn
 	}
 	return nil
+}
+
+func (x *Incident) GetSpoiltBuilds() bool {
+	if x != nil {
+		return x.SpoiltBuilds
+	}
+	return false
 }
 
 // The body of a webhook.
@@ -4942,6 +4960,9 @@ type BuildResult struct {
 	// For a round of a trial: the commit that was built beside it, and whether that failed.
 	Control       string `protobuf:"bytes,9,opt,name=control,proto3" json:"control,omitempty"`
 	ControlFailed bool   `protobuf:"varint,10,opt,name=control_failed,json=controlFailed,proto3" json:"control_failed,omitempty"`
+	// The commit had been built, and was built again beside its control for a trial on hosts. This is then the control's build, if one was published.
+	Pair          bool   `protobuf:"varint,11,opt,name=pair,proto3" json:"pair,omitempty"`
+	ControlBuild  string `protobuf:"bytes,12,opt,name=control_build,json=controlBuild,proto3" json:"control_build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5044,6 +5065,20 @@ func (x *BuildResult) GetControlFailed() bool {
 		return x.ControlFailed
 	}
 	return false
+}
+
+func (x *BuildResult) GetPair() bool {
+	if x != nil {
+		return x.Pair
+	}
+	return false
+}
+
+func (x *BuildResult) GetControlBuild() string {
+	if x != nil {
+		return x.ControlBuild
+	}
+	return ""
 }
 
 // One commit on the first-parent line of a service's branch. The fields about its build, its canary run and its blame are
@@ -5611,7 +5646,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bCanaries\x12,\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xc9\x05\n" +
+	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xec\x05\n" +
 	"\tCanaryRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -5635,7 +5670,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\toutlasted\x18\x12 \x01(\bR\toutlasted\x12\x1d\n" +
 	"\n" +
 	"had_passed\x18\x13 \x01(\bR\thadPassed\x12\x16\n" +
-	"\x06beside\x18\x14 \x01(\tR\x06beside\"\\\n" +
+	"\x06beside\x18\x14 \x01(\tR\x06beside\x12!\n" +
+	"\fconvicted_by\x18\x15 \x03(\tR\vconvictedBy\"\\\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRESULT_PASSED\x10\x01\x12\x11\n" +
@@ -5792,14 +5828,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\rhealthy_count\x18\x06 \x01(\rR\fhealthyCount\x123\n" +
 	"\amissing\x18\a \x03(\v2\x19.fleetwave.v1.MissingHostR\amissing\x12\x1a\n" +
 	"\bcanaries\x18d \x03(\tR\bcanaries\x12\x19\n" +
-	"\aignored\x18\xa0\x01 \x03(\tR\aignored\"\xa2\x02\n" +
+	"\aignored\x18\xa0\x01 \x03(\tR\aignored\"\xc7\x02\n" +
 	"\bIncident\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fleetwave.v1.Incident.KindR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +
 	"\x05began\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x05began\x12)\n" +
 	"\x05ended\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\x05ended\x12\x18\n" +
 	"\aregions\x18\x05 \x03(\tR\aregions\x12\x1b\n" +
-	"\tfailed_on\x18\x06 \x03(\tR\bfailedOn\"@\n" +
+	"\tfailed_on\x18\x06 \x03(\tR\bfailedOn\x12#\n" +
+	"\rspoilt_builds\x18\a \x01(\bR\fspoiltBuilds\"@\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_PROGRAMS\x10\x01\x12\x0f\n" +
@@ -5850,7 +5887,7 @@ const file_fleet_proto_rawDesc = "" +
 	"STATE_OPEN\x10\x01\x12\x10\n" +
 	"\fSTATE_MERGED\x10\x02\x12\x12\n" +
 	"\x0eSTATE_DECLINED\x10\x03\x12\x13\n" +
-	"\x0fSTATE_WITHDRAWN\x10\x04\"\xb3\x02\n" +
+	"\x0fSTATE_WITHDRAWN\x10\x04\"\xec\x02\n" +
 	"\vBuildResult\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12\x18\n" +
 	"\abuilder\x18\x02 \x01(\tR\abuilder\x12)\n" +
@@ -5863,7 +5900,9 @@ const file_fleet_proto_rawDesc = "" +
 	"built_from\x18\b \x01(\tR\tbuiltFrom\x12\x18\n" +
 	"\acontrol\x18\t \x01(\tR\acontrol\x12%\n" +
 	"\x0econtrol_failed\x18\n" +
-	" \x01(\bR\rcontrolFailed\"\x96\t\n" +
+	" \x01(\bR\rcontrolFailed\x12\x12\n" +
+	"\x04pair\x18\v \x01(\bR\x04pair\x12#\n" +
+	"\rcontrol_build\x18\f \x01(\tR\fcontrolBuild\"\x96\t\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +

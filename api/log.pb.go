@@ -2464,7 +2464,7 @@ type ServiceRecord struct {
 	LastSequence uint64 `protobuf:"varint,171,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// Absent unless the service has a forge.
 	Forge *ForgeRecord `protobuf:"bytes,250,opt,name=forge,proto3" json:"forge,omitempty"`
-	// When the build command or its output last changed, on the fleet's clock. Earlier builds were made differently.
+	// Only version 0.1.0 used this.
 	RecipeChangedMs int64 `protobuf:"varint,232,opt,name=recipe_changed_ms,json=recipeChangedMs,proto3" json:"recipe_changed_ms,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

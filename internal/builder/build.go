@@ -1,7 +1,6 @@
 package builder
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,9 +31,6 @@ const (
 	maxBackoff = 30 * time.Second
 	// idleGap is the pause after a request for a commit that returned none.
 	idleGap = 200 * time.Millisecond
-
-	// controlLogBytes is how much of the end of a control's output goes into the build log.
-	controlLogBytes = 256 << 10
 )
 
 var errClaimLost = errors.New("the claim has passed to another builder, or the commit is no longer needed")
@@ -216,13 +212,21 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 		pushing.Go(func() error { return b.pushOwnCommits(ctx, space.mirror, service.Source, revisions...) })
 	}
 
-	tree, free := space.takeCheckout(account)
-	claimed := attempt{space, tree, service, revisions[0], log}
-	var output *artifact.Source
+	var attempts []*attempt
+	for _, revision := range revisions {
+		tree, free := space.takeCheckout(account)
+		a := &attempt{space: space, tree: tree, service: service, commit: revision, log: log, slots: b.slots, free: free}
+		defer func() { a.free() }()
+		attempts = append(attempts, a)
+	}
+	claimed := attempts[0]
+	var output, controlOutput *artifact.Source
 	if job.Control == "" {
 		output, err = claimed.makeOutput(ctx)
 	} else {
-		output, result.ControlFailure, err = claimed.makeOutputBeside(ctx, revisions[1])
+		var control outcome
+		output, control, err = claimed.makeOutputBeside(ctx, *attempts[1])
+		controlOutput, result.ControlFailure = control.output, control.failure
 	}
 	if pushErr := pushing.Wait(); pushErr != nil {
 		fmt.Fprintf(log, "fleetwave: this build cannot ship, because its commit was not pushed: %v\n", pushErr)
@@ -230,45 +234,74 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 		result.BuiltFrom = revisions[0]
 	}
 	if err != nil {
-		free()
 		return err
 	}
 
-	folder, path := tree.filesToShip(service)
-	if kept, release := space.outputs.keep(checkout{dir: folder}, path, output); kept != nil {
-		free()
-		output, free = kept, release
+	// Until a second region has a build, this builder has its only spare copy, so the files stay reserved. The job
+	// does not wait for that, and only the latest job's builds are reserved, so a store that stays down neither stops builds nor
+	// fills the disk.
+	var reserved []func(context.Context)
+	defer func() {
+		if len(reserved) > 0 {
+			space.setBackgroundTask(func(ctx context.Context) {
+				for _, untilReady := range reserved {
+					untilReady(ctx)
+				}
+			})
+		}
+	}()
+	if job.PublishControl && controlOutput != nil {
+		untilReady, err := b.publish(ctx, job, attempts[1], controlOutput)
+		if err != nil {
+			return err
+		}
+		reserved, result.ControlBuild = append(reserved, untilReady), controlOutput.Manifest.ID()
+	}
+	untilReady, err := b.publish(ctx, job, claimed, output)
+	if err != nil {
+		return err
+	}
+	reserved, result.Build = append(reserved, untilReady), output.Manifest.ID()
+	return nil
+}
+
+// publish uploads an attempt's output. The function that it returns waits until two regions have that, and then frees the files.
+func (b *builder) publish(ctx context.Context, job *api.ClaimCommitResponse, a *attempt, output *artifact.Source) (func(context.Context), error) {
+	folder, path := a.tree.filesToShip(a.service)
+	if kept, release := a.space.outputs.keep(checkout{dir: folder}, path, output); kept != nil {
+		a.free()
+		output, a.free = kept, release
 	}
 
 	publishing, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
 	// A builder that is late with its base waits for it. A larger upload would only make a busy line later still.
-	b.fetchBases(publishing, service.Name, space, 1)
-	awaitReady, err := b.stores.publish(publishing, job, output, space.bases.Held())
+	b.fetchBases(publishing, a.service.Name, a.space, 1)
+	awaitReady, err := b.stores.publish(publishing, job, output, a.space.bases.Held())
 	if err != nil {
-		free()
-		return err
+		return nil, err
 	}
-	// Until a second region has the build, this builder has its only spare copy, so the files stay reserved. The job
-	// does not wait for that, and only the latest build is reserved, so a store that stays down neither stops builds nor
-	// fills the disk.
-	space.setBackgroundTask(func(ctx context.Context) {
+	free := a.free
+	a.free = func() {}
+	return func(ctx context.Context) {
 		defer free()
 		if err := awaitReady(ctx); err != nil && ctx.Err() == nil {
 			b.log.Warn("a build did not reach two regions", "build", fleet.Short(output.Manifest.ID()), "err", err)
 		}
-	})
-	result.Build = output.Manifest.ID()
-	return nil
+	}, nil
 }
 
 // revisionsToBuild returns what to check out for a claim's commit, and then for its control if it has one.
 func revisionsToBuild(ctx context.Context, m *mirror, job *api.ClaimCommitResponse) (revisions []string, err error) {
-	for _, commit := range []string{job.Commit.Id, job.Control} {
+	for i, commit := range []string{job.Commit.Id, job.Control} {
 		if commit == "" {
 			continue
 		}
-		revision, err := m.without(ctx, job.Service.Source, commit, job.LeaveOut)
+		leaveOut := job.LeaveOut
+		if i > 0 && job.PublishControl {
+			leaveOut = job.ControlLeaveOut
+		}
+		revision, err := m.without(ctx, job.Service.Source, commit, leaveOut)
 		if err != nil {
 			return nil, err
 		}
@@ -284,39 +317,22 @@ type attempt struct {
 	service *api.Service
 	commit  string // It is in the mirror. If changes are left out, it is the commit that was made without them.
 	log     io.Writer
+	slots   slots
+	// free releases the checkout, or wherever the output has been moved to.
+	free func()
 }
 
-// makeOutputBeside is makeOutput for a round of a trial. It builds a control at the same time, so that whatever is wrong
-// outside the two commits is wrong for both. If this builder fails at either, it stops the other.
-func (a attempt) makeOutputBeside(ctx context.Context, commit string) (output *artifact.Source, controlFailure string, err error) {
-	tree, free := a.space.takeCheckout(a.tree.account)
-	defer free()
-	controlLog := &tail.Buffer{MaxBytes: controlLogBytes}
-	control := attempt{a.space, tree, a.service, commit, controlLog}
-
-	both, ctx := errgroup.WithContext(ctx)
-	both.Go(func() error {
-		output, err = a.makeOutput(ctx)
-		_, own := commitFailure(err)
-		return own
-	})
-	both.Go(func() (own error) {
-		_, err := control.makeOutput(ctx)
-		controlFailure, own = commitFailure(err)
-		return own
-	})
-	own := both.Wait()
-	fmt.Fprintf(a.log, "\nfleetwave: for comparison, commit %s was built at the same time, and printed:\n%s\n", fleet.Short(commit), controlLog)
-	if own != nil {
-		return nil, "", own
-	}
-	headline, _, _ := strings.Cut(cmp.Or(controlFailure, "it succeeded"), "\n")
-	fmt.Fprintf(a.log, "fleetwave: the result of commit %s: %s\n", fleet.Short(commit), headline)
-	return output, controlFailure, err
-}
-
-// makeOutput checks the commit out, builds it, and hashes and verifies the result.
+// makeOutput waits for a slot, and makes the output in it.
 func (a attempt) makeOutput(ctx context.Context) (*artifact.Source, error) {
+	if err := a.slots.take(ctx); err != nil {
+		return nil, err
+	}
+	return a.makeOutputInSlot(ctx)
+}
+
+// makeOutputInSlot checks the commit out, builds it, and hashes and verifies the result. It gives back the slot that was taken for it.
+func (a attempt) makeOutputInSlot(ctx context.Context) (*artifact.Source, error) {
+	defer a.slots.giveBack()
 	src := a.service.GetSource()
 	external, err := a.checkOut(ctx)
 	if err != nil {

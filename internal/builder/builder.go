@@ -79,6 +79,7 @@ type builder struct {
 	dir         string
 	users       *buildUsers // nil if builds run as the builder
 	counters    counters
+	slots       slots
 	// claiming lets one job at a time ask for a commit. Commits that arrive together then go to different builders, and
 	// a builder that freezes while it asks delays at most one.
 	claiming sync.Mutex
@@ -119,10 +120,7 @@ func run(ctx context.Context, cfg Config, c controllers, s stores) error {
 	}
 	group.Go(func() error { b.followServices(ctx); return nil })
 	group.Go(func() error { b.keepReverting(ctx); return nil })
-	if cfg.Jobs <= 0 {
-		cfg.Jobs = DefaultJobs
-	}
-	for range cfg.Jobs {
+	for range cap(b.slots) {
 		group.Go(func() error { b.work(ctx); return nil })
 	}
 	return group.Wait()
@@ -133,8 +131,11 @@ func open(cfg Config) (*builder, error) {
 	if err != nil {
 		return nil, err
 	}
+	if cfg.Jobs <= 0 {
+		cfg.Jobs = DefaultJobs
+	}
 	b := &builder{
-		log: cfg.Log, dir: filepath.Join(data, "services"),
+		slots: make(slots, cfg.Jobs), log: cfg.Log, dir: filepath.Join(data, "services"),
 		watchers: map[string]*watcher{}, workspaces: map[string]*workspace{}, setbacks: map[string]setback{},
 	}
 	if err := os.MkdirAll(b.dir, 0o755); err != nil {

@@ -55,6 +55,43 @@ func TestASuspectAndItsControlAreBuiltTogetherInCleanCheckouts(t *testing.T) {
 	}
 }
 
+func TestBuildsThatGetInEachOthersWayConvictNobody(t *testing.T) {
+	for _, jobs := range []int{1, 2} {
+		t.Run(fmt.Sprint(jobs), func(t *testing.T) {
+			w := newRevertWorld(t)
+			w.service.Source.BuildTimeoutMs = time.Minute.Milliseconds()
+			// The control holds a lock until the suspect has tried to take it, or for two seconds.
+			world := t.TempDir()
+			control := w.change("build", "out=$PWD/out; cd "+world+`; mkdir lock; touch begun
+			for i in $(seq 100); do [ -e tried ] || sleep 0.02; done; rmdir lock; echo control > $out`)
+			suspect := w.change("build", "out=$PWD/out; cd "+world+`; until [ -e begun ]; do sleep 0.02; done
+			[ ! -e lock ] || { touch tried; exit 1; }; echo suspect > $out`)
+			if result := w.mustClaim(w.builder(Config{Jobs: jobs}), suspect, control); result.Failure != "" || result.ControlFailure != "" {
+				t.Errorf("with %d jobs, the result is %v", jobs, result)
+			}
+			if _, err := os.Stat(filepath.Join(world, "tried")); err == nil && jobs == 1 {
+				t.Error("two builds ran at once on a builder with one job")
+			}
+		})
+	}
+}
+
+func TestTheControlOfATrialOnHostsIsPublishedToo(t *testing.T) {
+	w := newRevertWorld(t)
+	w.change("build", "echo $(cat *.txt) > out")
+	reverted := w.change("b.txt", "bad")
+	job := &api.ClaimCommitResponse{
+		Service: w.service, Commit: &api.Commit{Id: w.change("b.txt", "good")},
+		Control: reverted, PublishControl: true, ControlLeaveOut: []*api.Change{w.job(reverted).Culprit},
+	}
+	b := w.builder(Config{})
+	result, err := b.runClaim(t.Context(), job)
+	b.workspaces["web"].setBackgroundTask(nil)
+	if err != nil || !strings.Contains(w.builds[result.Build], "good") || w.builds[result.ControlBuild] == "" || strings.Contains(w.builds[result.ControlBuild], "bad") {
+		t.Errorf("the result is %v, the error %v, and the builds are %v", result, err, w.builds)
+	}
+}
+
 func TestATrialReportsBothOutcomesOrNeither(t *testing.T) {
 	w := newRevertWorld(t)
 	b := w.builder(Config{})

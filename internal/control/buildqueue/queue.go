@@ -229,8 +229,13 @@ func (q *Queue) needsBuilding(now time.Duration, svc *state.Service, e *state.En
 	switch failingFor := built - fleet.Millis(e.FirstFailed.GetFleetMs()); {
 	case e.Status == state.Unbuilt || e.Status != state.BuildFailed && svc.Build(e.Build) == nil:
 		return true
+	case e.Status == state.Failed && e.Suspect && e.Control.Pair == nil:
+		return true
+	case e.AwaitsPair():
+		last := fleet.Millis(e.Control.Pair.Ended.FleetMs)
+		return now >= last+fleet.ProbePause(last-fleet.Millis(e.Seen.FleetMs))
 	case e.Status != state.BuildFailed:
-		return now > max(built, q.termBegan)+LostAfter && q.missing(e.Build)
+		return now > max(built, q.termBegan)+LostAfter && (q.missing(e.Build) || e.Control.Conclusive && q.missing(e.Control.Build))
 	case !e.Suspect:
 		return len(e.FailedOn) == 1 || now >= built+fleet.RetryPause(failingFor)
 	case e.Results[len(e.Results)-1].ControlFailed:
@@ -250,7 +255,7 @@ func (q *Queue) reservedForAnother(now time.Duration, svc *state.Service, c *api
 	doubt := func(builder string) int {
 		if slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Builder == builder && r.ControlFailed }) {
 			return 2
-		} else if last.Builder == builder && last.Failure != "" && slices.Equal(last.Without, c.Without) {
+		} else if last.Builder == builder && (last.Failure != "" || last.Pair) && slices.Equal(last.Without, c.Without) {
 			return 1
 		}
 		return 0

@@ -462,3 +462,18 @@ func TestTheSearchHasTheBuildsThatItNeedsMadeAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestACommitWithTheBytesThatALaterStageRunsIsConvictedOnce(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.stageRegions(&api.RolloutStage{Approval: true}, &api.RolloutStage{})
+	r.land("new")
+	r.runFor(time.Minute)
+	r.applyChange(func(s *api.Service) { s.Run.Command = append(s.Run.Command, "--for-the-new-code") })
+	r.runFor(time.Minute)
+	r.crashes = func(h *host, build string) bool { return h.Number <= 2 && is("base")(h, build) }
+	r.Merge("undo")
+	r.BuiltAs("undo", "base")
+	if r.settle("undo"); r.Svc().Bars != nil || !r.Svc().Line().Head().Convicted {
+		t.Errorf("the bars are %v, and the commit is %v", r.Svc().Bars, r.Svc().Line().Head().Commit)
+	}
+}

@@ -159,7 +159,8 @@ func (k *canaries) waitedSinceFailure(e *state.Entry, pause func(age time.Durati
 // trialOf returns the groups that a suspect's trial needs, and its start if they are all free. If the failures were in one
 // region, both sides are there if it has two canaries.
 func (k *canaries) trialOf(svc *state.Service, e *state.Entry, available []*canaryGroup) (groups []*canaryGroup, start *api.StartCanaryRound) {
-	if !ready(svc, e) || !ready(svc, e.Parent) || e.Canaries.Last.Round > 0 && !k.waitedSinceFailure(e, fleet.ProbePause) {
+	if !ready(svc, e) || svc.Build(e.Control.Build).GetReady() == nil || e.AwaitsPair() ||
+		e.Canaries.Last.Round > 0 && !k.waitedSinceFailure(e, fleet.ProbePause) {
 		return nil, nil
 	}
 	failed, eligible := k.state.HostsNamed(e.Canaries.FailedOn()), k.trusted()
@@ -191,7 +192,7 @@ func (k *canaries) trialOf(svc *state.Service, e *state.Entry, available []*cana
 	}
 	return groups, &api.StartCanaryRound{Sides: []*api.StartCanaryRound_Side{
 		{Commit: e.Id, Build: e.Build, Hosts: fleet.EncodeHosts(sides[0])},
-		{Commit: e.Parent.Id, Build: e.Parent.Build, Hosts: fleet.EncodeHosts(sides[1])},
+		{Commit: e.Parent.Id, Build: e.Control.Build, Hosts: fleet.EncodeHosts(sides[1])},
 	}}
 }
 

@@ -55,9 +55,6 @@ type canaryRun struct {
 	failedAt      time.Duration
 	failedBecause string
 
-	// leastLife is how long a control must stay healthy, however soon the suspect fails.
-	leastLife time.Duration
-
 	fetchedBytes int64
 	progressedAt time.Duration
 }
@@ -75,14 +72,6 @@ func newCanaryRound(t *term, svc *state.Service, record *api.CanaryRound) *canar
 		r.worseTraffic = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id, ByTraffic: true})
 		r.compared = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id})
 		round.runs = append(round.runs, r)
-	}
-	// The parent may only be slower to notice an outage. So before a conviction it serves a whole bake, unless it has been doing
-	// so while the suspect failed.
-	if suspect := record.Sides[0].Run; suspect.Round == 2 {
-		if e := svc.Line().Entry(svc.CommitByID(suspect.Commit)); e != nil && e.Suspect && e.Status == state.Failed &&
-			e.Parent.Canaries.PassedAt < e.Canaries.Failures[0].Ended.FleetMs {
-			round.runs[1].leastLife = fleet.Millis(svc.Spec.Policy.BakeMs)
-		}
 	}
 	return round
 }
@@ -240,7 +229,11 @@ func (r *canaryRun) outlast(suspect *canaryRun, failed *roaring.Bitmap) *ending 
 		return nil
 	}
 	lasted, end := suspect.lasted(suspect.provenFailures()), &ending{Result: api.CanaryRun_RESULT_CANCELLED, FailedHosts: fleet.EncodeHosts(failed)}
-	life := max(lasted+margin, r.leastLife)
+	life := lasted + margin
+	if r.record.Round == 2 {
+		// The parent may only be slower to notice an outage. So before a conviction it serves a whole bake.
+		life = max(life, fleet.Millis(r.policy.BakeMs))
+	}
 	if r.outlasting == nil {
 		r.outlasting = r.askHealth(life)
 	}

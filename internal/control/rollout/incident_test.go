@@ -189,6 +189,72 @@ func (r *rig) applyChange(change func(*api.Service)) {
 	r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
 }
 
+// buildWith plays a builder from now on. The function returns the word that stands for the bytes of a commit's build.
+func (r *rig) buildWith(bytesOf func(id string) string) {
+	r.ownBuilder = true
+	r.afterStep = func() {
+		if r.Time%(5*time.Second) >= step {
+			return
+		}
+		if svc, c := r.leader.Claim(r.Stamp(), "builder-a"); c == nil {
+			return
+		} else if job := svc.BuildJob(c); job.PublishControl {
+			r.Paired(c.Id, bytesOf(c.Id), bytesOf(job.Control))
+		} else {
+			r.BuiltAs(c.Id, bytesOf(c.Id))
+		}
+	}
+}
+
+func TestAMirrorThatSpoilsBuildsIsAnIncidentAfterWhichTheyAreMadeAgain(t *testing.T) {
+	for _, reproducible := range []bool{true, false} {
+		t.Run(fmt.Sprint("reproducible=", reproducible), func(t *testing.T) {
+			r := newCanaryRig(t, 2, 2)
+			broken, spoilt := true, map[string]bool{}
+			r.crashes = func(_ *host, build string) bool { return spoilt[build] }
+			r.buildWith(func(word string) string {
+				if !reproducible {
+					word += r.Time.String()
+				}
+				if broken {
+					word += " spoilt"
+					spoilt[statetest.BuildID(word)] = true
+				}
+				return word
+			})
+			r.Merge("a", "b", "c")
+			r.runFor(5 * time.Minute)
+			if r.wantNobodyBlamed(); !r.Svc().Incident(api.Incident_KIND_BUILDS).GetSpoiltBuilds() || len(r.Svc().Incidents) != 1 {
+				t.Errorf("the incidents are %v", r.Svc().Incidents)
+			}
+			broken = false
+			r.untilShipped("c")
+			if r.wantNobodyBlamed(); r.Svc().Incident(api.Incident_KIND_BUILDS) != nil {
+				t.Errorf("the incidents are %v", r.Svc().Incidents)
+			}
+		})
+	}
+}
+
+func TestBuildsThatAreNeverTheSameTwiceHideNeitherACulpritNorAnOutage(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	bad := map[string]bool{}
+	r.buildWith(func(id string) string {
+		word := id + r.Time.String()
+		bad[statetest.BuildID(word)] = id == "bad"
+		return word
+	})
+	r.crashes = nothingStarts
+	r.Merge("sound")
+	r.runUntil("an incident", r.inIncident)
+	r.crashes = func(_ *host, build string) bool { return bad[build] }
+	r.untilShipped("sound")
+	r.Merge("bad")
+	if r.settle("bad"); !r.Svc().Line().Head().Convicted || len(r.Svc().Incidents) != 1 {
+		t.Errorf("the commit is %v, and the incidents are %v", r.Svc().Line().Head().Commit, r.Svc().Incidents)
+	}
+}
+
 func TestABuildCommandThatMakesCrashingProgramsRevertsNobody(t *testing.T) {
 	r := newCanaryRig(t, 2, 2)
 	r.applyChange(func(s *api.Service) {
@@ -196,9 +262,10 @@ func TestABuildCommandThatMakesCrashingProgramsRevertsNobody(t *testing.T) {
 		s.Source.BuildCommand += " --mistyped"
 	})
 	r.crashes = func(_ *host, build string) bool { return build != statetest.BuildID("base") } // All that is built from now on.
-	r.land("sound")
+	r.buildWith(func(id string) string { return "mistyped " + id })
+	r.Merge("sound")
 	r.runFor(2 * time.Minute)
-	if c := r.Svc().CommitByID("sound"); r.Svc().RevertPending(c) {
+	if c := r.Svc().CommitByID("sound"); r.Svc().RevertPending(c) || len(r.Svc().CanaryRuns) < 3 {
 		t.Errorf("a sound commit is to be reverted: %s", c.CulpritBecause)
 	}
 }

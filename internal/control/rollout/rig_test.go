@@ -40,6 +40,8 @@ type rig struct {
 	// switchTakes is how long a host has nothing serving when it switches.
 	switchTakes time.Duration
 	afterStep   func()
+	// ownBuilder means that the test itself builds each suspect beside its control.
+	ownBuilder bool
 	// rejects, if it is set, may reject one of the leader's commands in place of the replicated state.
 	rejects func(*api.Command) error
 }
@@ -114,6 +116,9 @@ func (r *rig) waitingFor() string { return r.leader.Status(r.Svc()).WaitingFor }
 
 func (r *rig) step() {
 	r.Time += step
+	if !r.ownBuilder {
+		r.Reproduce()
+	}
 	r.report()
 	effects := r.leader.Step(r.Stamp())
 	for _, p := range effects.Proposals {

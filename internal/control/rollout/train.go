@@ -289,6 +289,10 @@ func whyNotReady(svc *state.Service, e *state.Entry, gated bool) wait {
 		return waitf("a builder to revert commit %s (%s)", fleet.Short(fault.Id), fault.Subject)
 	case e.Status == state.BuildFailed && svc.Incident(api.Incident_KIND_BUILDS) != nil:
 		return waitf("the end of an incident: %s", fleet.Line(svc.Incident(api.Incident_KIND_BUILDS).Reason, fleet.MaxTroubleBytes))
+	case fault != nil && fault.Status == state.Failed && svc.IncidentBehind(fault) != nil:
+		return waitf("the end of an incident: %s", fleet.Line(svc.IncidentBehind(fault).Reason, fleet.MaxTroubleBytes))
+	case fault != nil && fault.AwaitsPair() && fault.CulpritBecause == "":
+		return waitf("a builder to make commit %s (%s) and its parent again, for its trial", fleet.Short(fault.Id), fault.Subject)
 	case fault != nil && fault.Suspect && fault.CulpritBecause == "" && (e.Failing() || e.Ahead):
 		return waitf("the trial of commit %s (%s)", fleet.Short(fault.Id), fault.Subject)
 	case e.Status == state.Unbuilt && svc.BuildsElsewhere():

@@ -241,11 +241,11 @@ func explainRevert(svc *state.Service, c *api.Commit) string {
 // explainFailure names the stage of a waiting commit that has failed, and explains it. It is "failed" only if the commit will not
 // ship until a person does something.
 func explainFailure(svc *state.Service, e *state.Entry) (stage, explanation string) {
-	detail, kind := buildOutput(e.Commit), api.Incident_KIND_BUILDS
+	detail := buildOutput(e.Commit)
 	if stage = "building"; e.Status != state.BuildFailed {
-		stage, detail, kind = "canary", ": "+cmp.Or(e.Bar().GetReason(), e.Canary.GetReason()), api.Incident_KIND_PROGRAMS
+		stage, detail = "canary", ": "+cmp.Or(e.Bar().GetReason(), e.Canary.GetReason())
 	}
-	switch incident, fault := svc.Incident(kind), e.Fault; {
+	switch incident, fault := svc.IncidentBehind(e), e.Fault; {
 	case svc.RevertPending(e.Commit) && e.Revert.Proposal.GetState() == api.Proposal_STATE_OPEN:
 		return "failed", fmt.Sprintf("it is the culprit, and is reverted once %s is merged: %s", e.Revert.Proposal.Url, e.CulpritBecause) +
 			buildOutput(e.Commit)

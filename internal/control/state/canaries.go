@@ -281,6 +281,11 @@ func (s *State) endCanaryRound(svc *Service, cmd *api.Command, end *api.EndCanar
 	firstRound := svc.standing(runs[0].Build, runs[0].Settings, 0).Last
 
 	s.judgeHosts(svc, round, end, runs)
+	for _, run := range runs {
+		if run.Commit != "" && (run.Result == api.CanaryRun_RESULT_PASSED || run.Control && runs[0].Outlasted) {
+			s.endSpoiling(svc, run, runs[0])
+		}
+	}
 	s.recordRound(svc, round, runs)
 	switch {
 	case len(runs) == 2:
@@ -369,7 +374,7 @@ func (s *State) continueTrial(svc *Service, cmd *api.Command, round *api.CanaryR
 		}
 		svc.CanaryRounds = append(svc.CanaryRounds, second)
 	case suspect.Outlasted && firstRound.GetOutlasted():
-		s.convict(svc, cmd, round, slices.Concat(firstRound.FailedOn, suspect.FailedOn), suspect.Reason)
+		s.convict(svc, cmd, round, slices.Concat(firstRound.FailedOn, suspect.FailedOn), suspect)
 	case suspect.Outlasted != firstRound.GetOutlasted():
 		// The suspect fails on one side only. If that is a single host, the host is the likelier cause.
 		if hosts := slices.Concat(firstRound.GetFailedOn(), suspect.FailedOn); len(hosts) == 1 && len(svc.standing(suspect.Build, suspect.Settings, 0).Failures) == 0 {
@@ -385,23 +390,36 @@ func (svc *Service) HasNextSettings(run *api.CanaryRun) bool { return run.Settin
 func (svc *Service) OnTrial(round *api.CanaryRound) bool {
 	suspect, control := round.Sides[0].Run, round.Sides[1].Run
 	e := svc.line.Entry(svc.CommitByID(suspect.Commit))
-	return e != nil && e.Suspect && e.Build == suspect.Build && e.Parent.Build == control.Build &&
+	return e != nil && e.Suspect && e.Build == suspect.Build && e.Control.Build == control.Build &&
 		svc.HasNextSettings(suspect) && svc.Incident(api.Incident_KIND_PROGRAMS) == nil
 }
 
 // convict bars a suspect's build, and rolls it back if an operator has sent it ahead of the canaries.
-func (s *State) convict(svc *Service, cmd *api.Command, round *api.CanaryRound, provedBy []string, failure string) {
-	suspect, parent := round.Sides[0].Release, round.Sides[1].Release
-	if svc.line.Entry(svc.CommitByID(suspect.Commit)).differsInMore() {
-		return // It is not barred, so that there can be another trial if a nearer build comes yet.
+func (s *State) convict(svc *Service, cmd *api.Command, round *api.CanaryRound, provedBy []string, last *api.CanaryRun) {
+	suspect := round.Sides[0].Release
+	e := svc.line.Entry(svc.CommitByID(suspect.Commit))
+	if e.Control.spoilt {
+		s.beginSpoiling(svc, e.Control)
 	}
-	reason := fmt.Sprintf("it failed both rounds of a trial beside its parent %s, which did not: %s", fleet.Short(parent.Commit), failure)
+	if !e.Control.Conclusive || len(e.Skips) > 0 {
+		return // It is not barred, so that there can be another trial once it has a better control.
+	}
+	last.ConvictedBy = provedBy
+	reason := conviction(last).Reason
 	if r := svc.Running(); r.GetRelease().GetBuild() == suspect.Build {
 		s.withdraw(svc, withdrawal{bad: r, cause: api.Cause_CAUSE_VERDICT, reason: reason, decided: cmd.Decided})
 	}
 	s.bar(svc, suspect, &api.Bar{Cause: api.Cause_CAUSE_VERDICT, Reason: reason})
 	if bar := svc.Barred(suspect.Build); bar != nil {
 		bar.Convicted, bar.ProvedBy = suspect.Commit, provedBy
+	}
+}
+
+// conviction returns the bar for the run that has convicted a suspect.
+func conviction(last *api.CanaryRun) *api.Bar {
+	return &api.Bar{
+		Build: last.Build, Settings: last.Settings, Made: last.Ended, Cause: api.Cause_CAUSE_VERDICT, Convicted: last.Commit, ProvedBy: last.ConvictedBy,
+		Reason: fmt.Sprintf("it failed both rounds of a trial beside its parent %s, which did not: %s", fleet.Short(last.Beside), last.Reason),
 	}
 }
 

@@ -136,16 +136,21 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 // finishCommit records one attempt to build a commit.
 func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommitRequest) error {
 	c := svc.CommitByID(done.Commit)
-	switch {
-	case c == nil:
+	if c == nil {
 		return reject(NotFound, "%s has no commit %s", svc.Name(), fleet.Short(done.Commit))
+	}
+	built := svc.attemptsAt(c, done.Without, 0).settled != nil
+	pair := built && done.Control != ""
+	switch {
 	case (done.Build == "") == (done.Failure == "") && !done.Conflicts:
 		return reject(Invalid, "give either the build or the failure")
 	case done.Build != "" && svc.Build(done.Build) == nil:
 		return reject(NotFound, "build %s is not registered", fleet.Short(done.Build))
+	case done.ControlBuild != "" && svc.Build(done.ControlBuild) == nil:
+		return reject(NotFound, "build %s is not registered", fleet.Short(done.ControlBuild))
 	case done.Build == "" && done.Attempt != c.Rebuilds+1:
 		return nil // The report is late, or has been repeated.
-	case svc.attemptsAt(c, done.Without, 0).settled != nil && !(svc.MayBuild(c) && done.Build != ""):
+	case built && !(svc.MayBuild(c) && (done.Build != "" || pair)):
 		return nil // Another builder finished first.
 	}
 	result := &api.BuildResult{
@@ -153,10 +158,12 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 		Failure: fleet.Clip(done.Failure, maxFailureBytes), BuiltFrom: fleet.Line(done.BuiltFrom, maxSubjectBytes),
 		Control: fleet.Line(done.Control, maxSubjectBytes), ControlFailed: done.ControlFailure != "",
 	}
-	if c.Results = append(c.Results, result); len(c.Results) > keptBuildResults {
-		oldest := max(0, slices.IndexFunc(c.Results, func(r *api.BuildResult) bool { return r.Failure != "" }))
-		c.Results = slices.Delete(c.Results, oldest, oldest+1)
+	if result.Pair = pair; pair && done.Build != "" {
+		result.ControlBuild = done.ControlBuild
+	} else if pair && done.Conflicts { // The commit itself has been built, so the conflict is its control's.
+		result.Conflicts, result.Failure = false, "the commit before it conflicts with leaving the others out"
 	}
+	c.Results = withResult(c.Results, result)
 	if done.Build == "" {
 		svc.requeue(c)
 	} else if slices.Equal(done.Without, c.Without) {
@@ -166,6 +173,8 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 	// If a later commit has been built, that was the cure for whatever this one and its control lack.
 	cured := slices.ContainsFunc(svc.line, func(e *Entry) bool { return e.Seq > c.Seq && e.Status >= Untried && !e.Ahead })
 	switch {
+	case svc.buildsAreSpoilt():
+	case pair && done.Build == "" && !svc.line.Entry(c).AwaitsPair(): // Its trial may yet clear it, and then nothing would end an incident.
 	case done.Build != "" || result.Control != "" && !result.ControlFailed && !done.Conflicts:
 		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs-done.TookMs)
 	case result.ControlFailed && !cured && len(done.Without) == 0: // Otherwise the control is a commit that has never been built.
@@ -173,6 +182,22 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 		s.beginIncident(svc, api.Incident_KIND_BUILDS, reason, nil, []string{builder})
 	}
 	return nil
+}
+
+// withResult adds a commit's latest result. If there are too many, it drops the oldest that is a failure or has been replaced.
+func withResult(results []*api.BuildResult, latest *api.BuildResult) []*api.BuildResult {
+	if results = append(results, latest); len(results) <= keptBuildResults {
+		return results
+	}
+	for i, r := range results[:len(results)-1] {
+		replaces := func(later *api.BuildResult) bool {
+			return later.Failure == "" && slices.Equal(later.Without, r.Without)
+		}
+		if r.Failure != "" || slices.ContainsFunc(results[i+1:], replaces) {
+			return slices.Delete(results, i, i+1)
+		}
+	}
+	return results[1:]
 }
 
 // requeue makes the attempts at a commit that are under way obsolete.
@@ -203,9 +228,6 @@ func (svc *Service) worthRebuilding(c *api.Commit) bool {
 // sourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings. With other
 // paths, the commits that have been ignored since the last build may matter after all.
 func (s *State) sourceChanged(svc *Service, next *api.Source) {
-	if old := svc.Spec.Source; old.GetBuildCommand() != next.GetBuildCommand() || old.GetOutput() != next.GetOutput() {
-		svc.RecipeChangedMs = s.data.Now.FleetMs
-	}
 	if next.GetBuildCommand() == "" {
 		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs) // No builder could show that any more.
 	}
@@ -252,7 +274,7 @@ func (svc *Service) MayBuild(c *api.Commit) bool {
 		// One failure may be an accident, which would hide the fix if the commit is one.
 		return e.Suspect || len(e.attempts.failures) == 1 && e.Urgency < Spare && !e.Fixed || svc.WorthRetrying(e)
 	case e.Status == Untried || e.Status == Passed || e.Status == Failed:
-		return e.needed && svc.Build(e.Build).GetReady() == nil
+		return e.needed && svc.Build(e.Build).GetReady() == nil || svc.wantsPair(e)
 	default:
 		return e.Status == Unbuilt
 	}
@@ -270,7 +292,14 @@ func (svc *Service) BuildJob(c *api.Commit) *api.ClaimCommitResponse {
 	for _, id := range c.Without {
 		job.LeaveOut = append(job.LeaveOut, svc.Change(svc.CommitByID(id)))
 	}
-	if e := svc.line.Entry(c); e != nil && e.Suspect && e.Status == BuildFailed {
+	switch e := svc.line.Entry(c); {
+	case e == nil || !e.Suspect:
+	case e.Status == Failed:
+		job.Control, job.PublishControl = e.Control.commit, true
+		for _, id := range e.Control.without {
+			job.ControlLeaveOut = append(job.ControlLeaveOut, svc.Change(svc.CommitByID(id)))
+		}
+	default:
 		// An ignored commit may have broken the build, if source.paths leaves out something that the build reads.
 		if job.Control = e.Parent.Id; len(c.Without) > 0 || svc.CommitByID(svc.Change(c).Before).GetIgnored() {
 			job.Control = svc.Change(c).Before

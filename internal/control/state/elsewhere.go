@@ -85,9 +85,8 @@ func (e *Entry) skipUnbuilt() {
 // lostToEarlierBuild reports whether an entry has failed both rounds of a trial beside a commit that is earlier than its
 // real parent. That cannot convict it, since the fault may be in a commit between the two.
 func (e *Entry) lostToEarlierBuild() bool {
-	rounds := e.Canaries.Failures[max(0, len(e.Canaries.Failures)-failuresToConvict):]
-	other := func(run *api.CanaryRun) bool { return !run.Outlasted || run.Beside != e.Parent.Id }
-	return e.differsInMore() && e.Parent != nil && len(rounds) == failuresToConvict && !slices.ContainsFunc(rounds, other)
+	other := func(run *api.CanaryRun) bool { return run.Beside != e.Parent.Id }
+	return len(e.Skips) > 0 && e.Parent != nil && e.Canaries.lostTwice() && !slices.ContainsFunc(e.Canaries.lastRounds(), other)
 }
 
 // awaitsBuild reports whether an unbuilt commit can be expected to get a build. CI is given as long as a builder would be.

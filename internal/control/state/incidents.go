@@ -48,10 +48,11 @@ func (s *State) beginIncident(svc *Service, kind api.Incident_Kind, reason strin
 	if svc.Incident(kind) != nil {
 		return
 	}
-	incident := &api.Incident{
-		Kind: kind, Reason: fleet.Clip(reason, maxFailureBytes), Began: s.data.Now,
-		Regions: regions, FailedOn: failedOn[:min(len(failedOn), maxIncidentHosts)],
-	}
+	s.addIncident(svc, &api.Incident{Kind: kind, Reason: reason, Regions: regions, FailedOn: failedOn[:min(len(failedOn), maxIncidentHosts)]})
+}
+
+func (s *State) addIncident(svc *Service, incident *api.Incident) {
+	incident.Reason, incident.Began = fleet.Clip(incident.Reason, maxFailureBytes), s.data.Now
 	svc.Incidents = newest(append(svc.Incidents, incident), keptIncidents)
 	s.announceIncident(svc, incident, "began")
 }

@@ -59,12 +59,12 @@ type Entry struct {
 	Parent *Entry
 	// Skips are the ids of the commits in between, for which CI has published no build.
 	Skips []string
-	// NewRecipe means that the build command has changed between its parent's build and its own.
-	NewRecipe bool
 	// Fault is the nearest earlier entry in which a failure began that this one has not been shown to be free of, or nil.
 	Fault *Entry
 	// Suspect means that it failed where its parent did not, and is to have a trial.
 	Suspect bool
+	// Control is set for a suspect that has failed on hosts.
+	Control Control
 	// Convicted means that it has failed its trial.
 	Convicted bool
 	// Fixed means that it failed, and that a later commit has passed the same test or shipped.
@@ -104,14 +104,6 @@ func (svc *Service) fixed(c *api.Commit) bool {
 	e := svc.line.Entry(c)
 	return e != nil && e.Fixed
 }
-
-func (e *Entry) builtBefore(fleetMs int64) bool {
-	built := e.attempts.settled
-	return built != nil && built.Ended.FleetMs-built.TookMs < fleetMs
-}
-
-// differsInMore reports whether something besides its own change sets its build apart from its parent's. No trial can then convict it.
-func (e *Entry) differsInMore() bool { return len(e.Skips) > 0 || e.NewRecipe }
 
 // Region returns where the entry must pass, because an earlier fault has shown more than once and only there. It is usually empty.
 func (e *Entry) Region() string {
@@ -156,6 +148,8 @@ type walk struct {
 	earlier Line
 	// reverted are the commits whose revert is still to come.
 	reverted []*api.Commit
+	// leftOutBefore has the ids of those whose revert was still to come at the commit before.
+	leftOutBefore []string
 	// faults are the entries in which a failure began that no later one has fixed.
 	faults []*Entry
 	// recurred means that a later commit has failed on top of them, and conflicting are those that a revert would take with them.
@@ -188,6 +182,7 @@ func (w *walk) along() (line Line) {
 			continue // If it has been pushed again since, it is further on too.
 		}
 		before := slices.Clone(w.reverted)
+		w.leftOutBefore = w.leftOut()
 		w.reach(c)
 		switch {
 		case c.Ignored:
@@ -232,8 +227,6 @@ func (w *walk) next(c *api.Commit) *Entry {
 	e.Parent, e.Fault, w.parent = w.parent, at(w.faults, len(w.faults)-1), e
 	if w.svc.BuildsElsewhere() {
 		e.skipUnbuilt()
-	} else if e.Parent != nil {
-		e.NewRecipe = e.Parent.builtBefore(w.svc.RecipeChangedMs) && !e.builtBefore(w.svc.RecipeChangedMs)
 	}
 
 	sameTest := func(f *Entry) bool { return (f.Status == BuildFailed) == (e.Status == BuildFailed) }
@@ -244,6 +237,9 @@ func (w *walk) next(c *api.Commit) *Entry {
 	case e.Convicted || !slices.ContainsFunc(w.faults, sameTest):
 		e.Suspect = !e.Convicted && e.failedWhereItsParentDidNot() && !(w.svc.BuildsElsewhere() && e.Status == BuildFailed) && !e.lostToEarlierBuild()
 		e.Fixed = c.Seq <= w.svc.ShippedSeq
+		if e.Suspect && e.Status == Failed {
+			e.Control = w.controlFor(e)
+		}
 		if e.Convicted {
 			e.lastChance = w.svc.newestWhere(func(c *api.Commit) bool { return c.Seen.FleetMs <= e.convictedAt() || c.Seq <= w.svc.ThawedSeq })
 		}
@@ -261,6 +257,9 @@ func (w *walk) examine(c *api.Commit, without []string) *Entry {
 	build := e.attempts.settled.GetBuild()
 	if build != "" || c.Storing != "" {
 		e.Canaries, e.bar = w.svc.standing(cmp.Or(build, c.Storing), w.svc.nextDigest, w.runClearedAt), w.svc.barOn(c, build)
+	}
+	if last := at(e.Canaries.Failures, len(e.Canaries.Failures)-1); e.bar == nil && len(last.GetConvictedBy()) > 0 && last.Commit == c.Id {
+		e.bar = conviction(last) // A later stage runs the same build, which therefore cannot be barred.
 	}
 	switch {
 	case len(e.attempts.failures) > 0:
@@ -338,7 +337,7 @@ func (w *walk) ahead(e *Entry) *Entry {
 // likelyToBeReverted is true of a fault even before it is a suspect, while its parent has yet to finish the same test.
 func (w *walk) likelyToBeReverted(f *Entry) bool {
 	switch seen := w.earlier.Entry(f.Commit); {
-	case !w.svc.revertsCulprits() || w.svc.BuildsElsewhere() || w.svc.Incident(f.test()) != nil || seen != nil && seen.Fixed:
+	case !w.svc.revertsCulprits() || w.svc.BuildsElsewhere() || w.svc.IncidentBehind(f) != nil || seen != nil && seen.Fixed:
 		return false
 	case f.Convicted:
 		return len(f.Revert.GetRefusedOn()) == 0
@@ -432,7 +431,7 @@ func (svc *Service) markNeeded() {
 		newest = newest && !couldShip
 		switch {
 		case e.Suspect && e.Status == Failed:
-			e.Parent.needed = true
+			e.needed, e.Parent.needed = true, true
 		case e.Status == Barred && e.Fault == nil && !e.Convicted:
 			// It has failed in a rollout, so the train halves the commits before it.
 			var gap []*Entry
@@ -496,9 +495,6 @@ func (svc *Service) showLine() {
 			c.OtherCandidates = e.Skips[max(0, len(e.Skips)-maxNamedCommits):]
 			c.CulpritBecause += fmt.Sprintf(". The fault may instead have begun in a commit that has no build: %s", shortIDs(c.OtherCandidates))
 		}
-		if c.CulpritBecause != "" && e.NewRecipe && !e.Convicted {
-			c.CulpritBecause += ". The change to source.build since then may be at fault instead"
-		}
 		if c.CulpritBecause != "" && !named {
 			svc.announce(fmt.Sprintf("%s-blamed-%d", fleet.Short(c.Id), svc.ChangedIndex), &api.Notice{Type: "commit.blamed", Commit: c.Id})
 		}
@@ -554,6 +550,9 @@ func (svc *Service) accusation(e *Entry) (because string, provedBy []string) {
 		return fmt.Sprintf("its build is the same as that of the culprit %s", fleet.Short(e.bar.Convicted)), nil
 	case e.lostToEarlierBuild():
 		return fmt.Sprintf("it is the likely culprit: it failed both rounds of a trial beside the earlier commit %s: %s", parent, e.Canaries.Last.Reason), nil
+	case svc.lacksControl(e):
+		return fmt.Sprintf("it is the likely culprit: it failed both rounds of a trial beside an old build of its parent %s, of which no new one could be made: %s",
+			parent, e.Canaries.Last.Reason), nil
 	case e.Status == Barred && svc.parentOutdid(e.Parent, e.bar):
 		return fmt.Sprintf("it is the likely culprit: its parent %s succeeded, and %s", parent, e.bar.Reason), nil
 	case e.Suspect && len(alone) >= likelyAfter:

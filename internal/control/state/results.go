@@ -89,6 +89,17 @@ func (s Standing) clearedBy(run *api.CanaryRun) bool {
 	return passed && passedBefore || (passed || passedBefore) && len(s.FailedOn()) == 1
 }
 
+// lastRounds returns the latest failures, as many as a trial has rounds.
+func (s Standing) lastRounds() []*api.CanaryRun {
+	return s.Failures[max(0, len(s.Failures)-failuresToConvict):]
+}
+
+// lostTwice reports whether a control has outlasted each of the latest failures.
+func (s Standing) lostTwice() bool {
+	rounds := s.lastRounds()
+	return len(rounds) == failuresToConvict && !slices.ContainsFunc(rounds, func(run *api.CanaryRun) bool { return !run.Outlasted })
+}
+
 // PassedIn reports whether the build has passed in a region, and no failure counts against it. An empty region means any.
 func (s Standing) PassedIn(region string) bool {
 	return s.succeeded || len(s.Failures) == 0 && len(s.passedIn) > 0 && (region == "" || slices.Contains(s.passedIn, region))

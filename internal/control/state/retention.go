@@ -131,6 +131,9 @@ func (svc *Service) mayYetRun(e *Entry) (builds []string) {
 	if e.Seq > svc.ShippedSeq && !(doomed && e.Failing() && !e.Ahead) && !e.Convicted || toBeTried || e.needed && !e.Failing() {
 		builds = append(builds, e.Build)
 	}
+	if toBeTried {
+		builds = append(builds, e.attempts.settled.GetControlBuild())
+	}
 	for _, r := range e.Results {
 		// The suspect may yet be cleared, or reverted.
 		if e.Ahead && !doomed || e.Seq > svc.ShippedSeq && e.Fault != nil && len(r.Without) > 0 {
@@ -152,7 +155,7 @@ func (s *State) awaitsCommit(svc *Service, b *api.Build) bool {
 		return false
 	}
 	for _, c := range slices.Backward(svc.Commits) {
-		if slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Build == b.Id }) {
+		if slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Build == b.Id || r.ControlBuild == b.Id }) {
 			return false
 		}
 	}

@@ -52,28 +52,14 @@ func (s *State) whyNotRevert(svc *Service, e *Entry) string {
 		return fmt.Sprintf("%s was closed without being merged. `fleetwave rebuild %s` proposes it again", proposal.Url, fleet.Short(e.Id))
 	case len(e.Skips) > 0 && e.Status != BuildFailed:
 		return "an earlier commit that has no build may be at fault instead: revert whichever is"
-	case e.NewRecipe && !e.Convicted:
-		return "source.build has changed since its parent was built, and may be at fault instead: correct that, or revert it yourself"
 	case !e.Convicted:
 		return "only a trial can convict a commit, and this one can have none: revert it yourself if it is at fault"
 	case slices.ContainsFunc(e.Reverts, func(id string) bool { return svc.CommitByID(id).GetRevertedWith() != "" }):
 		return "it reverts another culprit, which undoing it would bring back"
-	case e.Status == Barred && svc.onlyOldBuildsPass(e):
-		return "it directly follows another culprit, and nothing that was built since has passed, so the builders or something that " +
-			"they fetch may be at fault instead: it is reverted as soon as a build without it passes"
 	case recent >= limit:
 		return fmt.Sprintf("the limit of %d reverts an hour (source.max_reverts_per_hour) has been reached", limit)
 	}
 	return ""
-}
-
-// onlyOldBuildsPass reports whether a culprit has lost its trial to the same build as the culprit before it, while no later commit has
-// passed. A trial starts the parent afresh but does not build it afresh, so whatever spoils every new build would convict them all.
-func (svc *Service) onlyOldBuildsPass(e *Entry) bool {
-	return slices.ContainsFunc(e.without, func(id string) bool {
-		earlier := svc.CommitByID(id)
-		return e.Parent != nil && earlier.GetSeq() > e.Parent.Seq && earlier.RevertedWith == id && earlier.BuildFailure == ""
-	}) && !slices.ContainsFunc(svc.line, func(later *Entry) bool { return later.Seq > e.Seq && later.Status == Passed })
 }
 
 // RevertWanted reports whether a builder should push a revert of this commit, even if others have failed to.

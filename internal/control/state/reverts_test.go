@@ -260,8 +260,14 @@ func try(l *Log, id string, ending *api.EndCanaryRound_Side) {
 
 // trial plays a suspect's trial beside "sound". It takes the endings of the suspect and of its parent, round by round.
 func trial(l *Log, id string, endings ...*api.EndCanaryRound_Side) {
+	l.Reproduce()
+	trialBeside(l, id, "sound", endings...)
+}
+
+// trialBeside is like trial, but nothing is built first, and the parent has the build that a word stands for.
+func trialBeside(l *Log, id, control string, endings ...*api.EndCanaryRound_Side) {
 	startRound(l, &api.StartCanaryRound_Side{Commit: id, Build: BuildID(id), Hosts: fleet.EncodeHosts(roaring.BitmapOf(1))},
-		&api.StartCanaryRound_Side{Commit: "sound", Build: BuildID("sound"), Hosts: fleet.EncodeHosts(roaring.BitmapOf(2))})
+		&api.StartCanaryRound_Side{Commit: "sound", Build: BuildID(control), Hosts: fleet.EncodeHosts(roaring.BitmapOf(2))})
 	l.Must(&api.Command{Kind: &api.Command_OpenCanaryRound{OpenCanaryRound: l.Svc().CanaryRounds[0].Sides[0].Run.Id}})
 	for round := range slices.Chunk(endings, 2) {
 		endRound(l, round...)
@@ -298,8 +304,8 @@ func TestABuildThatFailedWithoutACulpritIsKeptForItsOwnTrial(t *testing.T) {
 	}
 }
 
-// If a builder or a mirror spoils every new build, each commit in turn loses a trial to the same old build.
-func TestASecondCulpritInARowIsRevertedOnlyOnceANewerBuildHasPassed(t *testing.T) {
+// If a builder or a mirror spoils every new build, each commit in turn would lose a trial to the same old build.
+func TestASecondCulpritInARowIsRevertedOnlyOnceItHasLostToANewBuild(t *testing.T) {
 	l := suspected(t)
 	trial(l, "suspect", fails, outlasts, fails, outlasts)
 	l.Merge("second")
@@ -307,12 +313,35 @@ func TestASecondCulpritInARowIsRevertedOnlyOnceANewerBuildHasPassed(t *testing.T
 	l.Built("second", "revert")
 	try(l, "second", fails)
 	try(l, "revert", fails)
-	trial(l, "second", fails, outlasts, fails, outlasts)
-	if pending(l, "second") || !strings.Contains(refusal(l, "second"), "nothing that was built since") {
-		t.Fatalf("the second culprit's revert is %v", l.Svc().CommitByID("second").Revert)
+	trialBeside(l, "second", "sound", fails, outlasts, fails, outlasts)
+	if second := l.Svc().CommitByID("second"); second.Revert != nil || second.CulpritBecause != "" || l.Svc().Barred(second.Build) != nil {
+		t.Fatalf("after it has lost to an old build, the second commit is %v", second)
 	}
-	if l.BuiltAs("revert", "sound"); !pending(l, "second") {
-		t.Errorf("without it the branch passes, and its revert is %v", l.Svc().CommitByID("second").Revert)
+	l.Paired("second", "second", "sound again")
+	if trialBeside(l, "second", "sound again", fails, outlasts, fails, outlasts); !pending(l, "second") {
+		t.Errorf("after it has lost to a new build, the second commit is %v", l.Svc().CommitByID("second"))
+	}
+}
+
+func TestTheControlOfATrialOnHostsIsTheBranchAsItWasJustBefore(t *testing.T) {
+	l := suspected(t)
+	trial(l, "suspect", fails, outlasts, fails, outlasts)
+	observe(l, &api.Commit{Id: "elsewhere", Ignored: true})
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"suspect"}})
+	l.Built("revert")
+	try(l, "revert", fails)
+	job := l.Svc().BuildJob(l.Svc().CommitByID("revert"))
+	if !job.PublishControl || job.Control != "elsewhere" || len(job.ControlLeaveOut) != 1 || job.ControlLeaveOut[0].Commit != "suspect" || job.LeaveOut != nil {
+		t.Errorf("the job is %v", job)
+	}
+}
+
+func TestASuspectWhoseParentCannotBeBuiltAgainIsOnlyNamed(t *testing.T) {
+	l := suspected(t)
+	l.Finish("builder-a", &api.FinishCommitRequest{Commit: "suspect", Build: BuildID("suspect"), ControlFailure: "no such package"})
+	trialBeside(l, "suspect", "sound", fails, outlasts, fails, outlasts)
+	if c := l.Svc().CommitByID("suspect"); pending(l, "suspect") || !strings.Contains(c.CulpritBecause, "likely") || !l.Svc().MayBuild(c) {
+		t.Errorf("the commit is %v", c)
 	}
 }
 

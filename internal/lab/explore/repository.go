@@ -49,8 +49,13 @@ func (r repository) Build(job *world.Job) {
 		done.BuiltFrom = "own-" + fleet.Short(b.id)
 	}
 	if job.Control != "" {
-		control, _ := r.source.buildWithout(r.source.commits[job.Control], leftOut)
-		r.compile(job, control, func(failure string) { done.ControlFailure = failure })
+		control, _ := r.source.buildWithout(r.source.commits[job.Control], r.source.lookUp(job.ControlWithout))
+		r.compile(job, control, func(failure string) {
+			if done.ControlFailure = failure; failure == "" && job.PublishControl {
+				done.ControlBuild = control.id
+				r.people.publish(&api.RegisterBuildRequest{Build: control.id, Commit: job.Commit, Attempt: job.Attempt})
+			}
+		})
 	}
 	r.compile(job, b, func(failure string) {
 		if done.Failure = failure; failure == "" {

@@ -96,20 +96,25 @@ func (b *builder) Build(job *world.Job) {
 		case outage, output.behaviour.Kind == scenario.BuildFails, output.behaviour.Kind == scenario.BuildFlaky && !c.flaked.Swap(true):
 			done.Failure = "exit status 1"
 			finish()
+		case job.PublishControl && done.ControlFailure == "":
+			done.Build, done.ControlBuild = output.ID, control.ID
+			b.publish(job, control, func() { b.publish(job, output, finish) })
 		default:
 			done.Build = output.ID
 			b.publish(job, output, finish)
 		}
 	}
-	if len(job.Without) == 0 {
+	if len(job.Without)+len(job.ControlWithout) == 0 {
 		b.After(gitTime+svc.Build.Duration(), run)
 		return
 	}
 	b.w.inDirector(b.Process, func() {
-		if parent != nil {
-			control, _ = svc.buildWithout(parent, job.Without)
+		if parent != nil && len(job.ControlWithout) > 0 {
+			control, _ = svc.buildWithout(parent, job.ControlWithout)
 		}
-		output, done.BuiltFrom = svc.buildWithout(c, job.Without)
+		if len(job.Without) > 0 {
+			output, done.BuiltFrom = svc.buildWithout(c, job.Without)
+		}
 	}, func() {
 		if output == nil || parent != nil && control == nil {
 			run() // Git finds a conflict before anything is built.

@@ -40,8 +40,11 @@ type Job struct {
 	Attempt         uint32
 	// Without has the commits that the build is to leave out.
 	Without []string
-	// Control is set for a round of a trial. That commit is built at the same time, without the same others.
+	// Control is set for a round of a trial. That commit is built at the same time.
 	Control string
+	// PublishControl means that the trial is on hosts, which need the control's build too. ControlWithout is what that leaves out.
+	PublishControl bool
+	ControlWithout []string
 	// Over is set once the job has ended, or the leader has taken the claim away.
 	Over bool
 
@@ -143,6 +146,12 @@ func (b *builderNode) newJob(claim *api.ClaimCommitResponse) *Job {
 	job := &Job{Service: claim.Service.Name, Commit: claim.Commit.Id, Attempt: claim.Commit.Rebuilds + 1, Control: claim.Control, builder: b}
 	for _, change := range claim.LeaveOut {
 		job.Without = append(job.Without, change.Commit)
+	}
+	if job.PublishControl = claim.PublishControl; !job.PublishControl {
+		job.ControlWithout = job.Without
+	}
+	for _, change := range claim.ControlLeaveOut {
+		job.ControlWithout = append(job.ControlWithout, change.Commit)
 	}
 	return job
 }

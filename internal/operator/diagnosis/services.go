@@ -149,7 +149,9 @@ func programsFailing(s *api.ServiceStatus) (problems []Problem) {
 
 func incidentProblem(s *api.ServiceStatus) Problem {
 	what := "even builds that had passed now fail on hosts"
-	if s.Incident.Kind == api.Incident_KIND_BUILDS {
+	if s.Incident.SpoiltBuilds {
+		what = "even commits that had passed are now built into programs that fail"
+	} else if s.Incident.Kind == api.Incident_KIND_BUILDS {
 		what = "even commits that had been built now fail to build"
 	}
 	p := Problem{

@@ -137,6 +137,22 @@ func (l *Log) BuiltAs(id, word string) {
 	l.Finish("", &api.FinishCommitRequest{Commit: id, Build: l.Publish(word), BuiltFrom: "ref-" + id})
 }
 
+// Paired says that a suspect has been built again beside its control, and that the two have the bytes that these words stand for.
+func (l *Log) Paired(id, word, control string) {
+	l.T.Helper()
+	l.Finish("builder-a", &api.FinishCommitRequest{Commit: id, ControlBuild: l.Publish(control), Build: l.Publish(word), BuiltFrom: "ref-" + id})
+}
+
+// Reproduce plays a builder whose builds are reproducible, for every suspect that has yet to be built beside its control.
+func (l *Log) Reproduce() {
+	l.T.Helper()
+	for _, e := range l.Svc().Line() {
+		if e.Suspect && e.Status == state.Failed && !e.Control.Conclusive && l.Svc().MayBuild(e.Commit) {
+			l.Finish("builder-a", &api.FinishCommitRequest{Commit: e.Id, Build: e.Build, ControlBuild: e.Control.Build, BuiltFrom: "ref-" + e.Id})
+		}
+	}
+}
+
 // Finish reports the result of the job that a builder would be given for a commit now.
 func (l *Log) Finish(builder string, done *api.FinishCommitRequest) {
 	l.T.Helper()

@@ -1,0 +1,39 @@
+# T4 and T8. A trial on hosts compared a new build with an old one
+
+## How it showed
+
+T4: for 40 s a mirror served a package that kept every new build from starting. A sound commit was reverted, its revert was named, no incident was
+shown, and nothing shipped after the mirror had been mended.
+
+T8: of three culprits in a row only the first was reverted, because the guard against T4 waited for a pass that could not come.
+
+## Cause
+
+The parent ran the build that it already had. That differs from the suspect's in everything that has changed since: the mirror, the builder and the build command.
+
+## Fix
+
+As soon as a commit is a suspect on hosts, one builder makes it and its parent again, and publishes both (`state/trials.go`). Only a trial of that pair convicts.
+If the suspect comes out with other bytes, those are tried by themselves first, and may simply pass. The control is the commit directly before, even if `source.paths` ignores it.
+
+The trial does not wait for the pair. Beside the parent's old build it can still clear the suspect or show an outage, and if the pair has the same bytes it simply goes on.
+If the new control fails, the old build is tried again. If that fails too there is an outage. If it does well, there is an incident of spoilt builds, in which the pair is
+made again and again, on another builder if there is one. The first new build that does well ends it, and all that failed meanwhile is built again.
+
+If the parent can no longer be built, the suspect is named as the likely culprit, and is not reverted. The parent now always serves a whole bake in the second round.
+
+This replaces `onlyOldBuildsPass`, `NewRecipe`, `RecipeChangedMs` and `leastLife`. With builds from CI nobody can be asked for a pair, and LIMITS.md says so.
+
+## Cost
+
+By reasoning: two more builds for each suspect on hosts. A conviction comes up to one bake later, and one build and one more trial later if builds are slow or not reproducible.
+The messages between builders and controllers, `BuildResult` and `Incident` have new fields. A builder of version 0.1.0 publishes no control, so with only such builders a
+commit that fails on hosts is named, and not reverted.
+
+## Tests
+
+`TestAMirrorThatSpoilsBuildsIsAnIncidentAfterWhichTheyAreMadeAgain`, `TestBuildsThatAreNeverTheSameTwiceHideNeitherACulpritNorAnOutage`,
+`TestTheControlOfATrialOnHostsIsTheBranchAsItWasJustBefore`, `TestASuspectWhoseParentCannotBeBuiltAgainIsOnlyNamed` and `TestTheControlOfATrialOnHostsIsPublishedToo`.
+
+`TestASecondCulpritInARowIsRevertedOnlyOnceANewerBuildHasPassed` asserted T8. `TestASecondCulpritInARowIsRevertedOnlyOnceItHasLostToANewBuild` replaces it, and also demands that
+an old build gets nobody named or barred. The tests' `trial` and rig now play a builder that makes the pair, and so does `TestABuildCommandThatMakesCrashingProgramsRevertsNobody`.
