@@ -22,6 +22,8 @@ const (
 	failureGrace = time.Second
 	// leastMargin is how much longer than the suspect its parent must run. It is at least two health checks.
 	leastMargin = 2 * time.Second
+	// nextFailurePatience is how long a trial waits for the suspect to fail again, if its parent was started only after the last time.
+	nextFailurePatience = 15 * time.Second
 )
 
 // An ending says how one run ends.
@@ -44,7 +46,11 @@ type canaryRun struct {
 	// live are the hosts that are reporting, and doubted are those whose failures are no evidence.
 	live, doubted *roaring.Bitmap
 
-	healthySince map[uint32]time.Duration // when each host was first seen healthy
+	// These say when each host was first seen to have started the release, and to be healthy on it.
+	startedAt, healthySince map[uint32]time.Duration
+	// failures is how many the hosts have reported, and lastFailure is when the latest was first seen.
+	failures    int
+	lastFailure time.Duration
 	// What the hosts have proved.
 	health       *proofs // that they were healthy for a whole bake
 	failure      *proofs // that the release failed
@@ -66,7 +72,7 @@ func newCanaryRound(t *term, svc *state.Service, record *api.CanaryRound) *canar
 		policy.BakeMs = side.BakeMs
 		r := &canaryRun{
 			bake: newBake(t, svc.Name(), side.Release, policy), hosts: state.Hosts(side.Hosts),
-			healthySince: map[uint32]time.Duration{}, progressedAt: t.now(),
+			startedAt: map[uint32]time.Duration{}, healthySince: map[uint32]time.Duration{}, progressedAt: t.now(),
 		}
 		r.failure = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id})
 		r.worseTraffic = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id, ByTraffic: true})
@@ -86,6 +92,7 @@ func (c *canaryRound) observe(doubted *roaring.Bitmap) {
 			continue
 		}
 		r.watch(r.hosts)
+		r.noteAttempts()
 		for host := range roaring.Values(r.healthy) {
 			if _, seen := r.healthySince[host]; seen {
 				continue
@@ -95,6 +102,23 @@ func (c *canaryRound) observe(doubted *roaring.Bitmap) {
 				r.healthySince[host] = opened // A new leader has missed the true time. The host's proof will tell.
 			}
 		}
+	}
+}
+
+// noteAttempts records the order of a trial's starts and failures.
+func (r *canaryRun) noteAttempts() {
+	if r.record.Round == 0 {
+		return
+	}
+	for host := range roaring.Values(r.started) {
+		r.startedAt[host] = cmp.Or(r.startedAt[host], r.now())
+	}
+	failures := count(r.failed)
+	for _, hosts := range r.reports.failures(r.service, r.release.Rollout) {
+		failures += count(roaring.And(hosts, r.hosts))
+	}
+	if failures > r.failures {
+		r.failures, r.lastFailure = failures, r.now()
 	}
 }
 
@@ -240,11 +264,17 @@ func (r *canaryRun) outlast(suspect *canaryRun, failed *roaring.Bitmap) *ending 
 	candidates := r.healthyFor(life)
 	r.outlasting.want(candidates)
 	proven := roaring.And(candidates, r.outlasting.proven)
+	startedLate := lasted == 0 && !slices.ContainsFunc(proven.ToArray(), func(host uint32) bool { return r.startedAt[host] <= suspect.lastFailure })
 	switch {
 	case !r.needNotWaitBeyond(proven, failed) || proven.IsEmpty():
 		return nil
 	case suspect.failedComparison() != "" && r.pendingComparison(suspect.failedAt, func(*api.Comparison) bool { return false }) != "":
 		return nil
+	case startedLate && r.now() < suspect.lastFailure+nextFailurePatience:
+		return nil
+	case startedLate:
+		// Whatever made the suspect fail may have been over by then.
+		end.Reason = "it had not been started yet when the suspect last failed"
 	case lasted > 0 && r.healthySince[proven.Minimum()] > suspect.failedAt:
 		// Whatever made the suspect fail may also have kept this program from becoming ready.
 		end.Reason = "it was not running yet when the suspect failed"

@@ -469,3 +469,25 @@ func TestTheTrainWaitsForSilentCanariesInAnIncidentOfAStopFirstService(t *testin
 	r.crashes = is()
 	r.untilShipped("sound")
 }
+
+// Each outage is over before the parent's host gets round to starting it.
+func TestARoundInWhichTheParentStartsAfterTheSuspectsLastFailureCountsForNothing(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.crashes = is("sound")
+	r.afterStep = func() {
+		for _, h := range r.hosts {
+			run := fleet.Assign(r.goal, h.Node).Release
+			late := slices.ContainsFunc(r.Svc().CurrentCanaryRuns(), func(c *api.CanaryRun) bool {
+				return c.Control && c.Opened != nil && c.Id == run.GetRollout() && r.Time < fleet.Millis(c.Opened.FleetMs)+5*time.Second
+			})
+			if late {
+				h.serving, h.started[run.Rollout] = nil, false
+			}
+		}
+	}
+	r.land("sound")
+	r.runFor(3 * time.Minute)
+	if r.wantNobodyBlamed(); !slices.ContainsFunc(r.runsOf("sound"), func(run *api.CanaryRun) bool { return run.Round > 0 }) {
+		t.Errorf("there has been no trial: %v", r.runsOf("sound"))
+	}
+}

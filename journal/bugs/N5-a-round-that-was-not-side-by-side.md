@@ -1,0 +1,23 @@
+# N5. A round of a trial counted although the parent was started after the suspect's last failure
+
+## How it showed
+
+In `explore --seed 51801761` the suspect crashed for the last time at 38.16 s, and its parent was started at 38.46 s. The round counted. That commit was bad, but
+an outage that ended in between would have looked the same.
+
+## Cause
+
+The rule that the parent must have been running made an exception for a suspect that never becomes healthy.
+
+## Fix
+
+Such a round counts only if the leader saw the parent's start no later than one of the suspect's failures. If it did not, it waits 15 s for another failure, and then ends the round
+without a result. The order is that of the hosts' reports, so a report that is held up can still disguise it, and a new leader does not know it.
+
+## Cost
+
+By reasoning: a trial is repeated if one of its hosts is several seconds slower to start a program than the other.
+
+## Tests
+
+`TestARoundInWhichTheParentStartsAfterTheSuspectsLastFailureCountsForNothing`.
