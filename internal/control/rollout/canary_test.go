@@ -394,7 +394,7 @@ func newLoneCanaryRig(t *testing.T, ships bool) *rig {
 	}
 	r.land("parent")
 	r.runFor(time.Minute)
-	if !r.Svc().Line().Head().Canaries.PassedIn("") || (r.Svc().Stable() != nil) != ships {
+	if !r.Svc().Line().Head().Canaries.PassedIn() || (r.Svc().Stable() != nil) != ships {
 		t.Fatalf("the runs are %v, and the stable release is %v", r.Svc().CanaryRuns, r.Svc().Stable())
 	}
 	return r
@@ -475,5 +475,26 @@ func TestACommitWithTheBytesThatALaterStageRunsIsConvictedOnce(t *testing.T) {
 	r.BuiltAs("undo", "base")
 	if r.settle("undo"); r.Svc().Bars != nil || !r.Svc().Line().Head().Convicted {
 		t.Errorf("the bars are %v, and the commit is %v", r.Svc().Bars, r.Svc().Line().Head().Commit)
+	}
+}
+
+func TestAFaultInTwoRegionsIsNoIncident(t *testing.T) {
+	r := newCanaryRig(t, 6, 2)
+	r.Svc().Spec.Policy.EveryMs = time.Hour.Milliseconds() // The train would otherwise find the fault first.
+	// The commit is first tried on canaries in one region alone.
+	for _, h := range r.hosts[:6] {
+		h.dead = h.Region != "c"
+	}
+	r.runFor(fleet.ReportLife + time.Second)
+	r.crashes = func(h *host, build string) bool { return h.Region != "c" && is("bad", "child")(h, build) }
+	r.land("bad")
+	r.runUntil("a pass", func() bool { return r.runsOf("bad") != nil })
+	for _, h := range r.hosts[:6] {
+		h.dead = h.Region == "c"
+	}
+	r.runFor(fleet.ReportLife + time.Second)
+	r.land("child")
+	if r.settle("bad"); r.Svc().Incidents != nil {
+		t.Errorf("the incidents are %v", r.Svc().Incidents)
 	}
 }

@@ -52,7 +52,7 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 	var uploading []*state.Entry
 	first := svc.Floor()
 	for _, e := range svc.Agenda() {
-		switch region := k.regionFor(e); {
+		switch {
 		case len(available) == 0:
 			return placed
 		case e.Canaries.Running != nil || offLimits(svc, e, first) || svc.Build(cmp.Or(e.Build, e.Storing)) == nil:
@@ -72,21 +72,21 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 			}
 			unproven := count(k.trusted()) == 1 && !slices.ContainsFunc(svc.CanaryRuns, passedSince)
 			if unproven && svc.Stable() != nil {
-				place(nil, k.trustedIn(""))
+				place(nil, k.trustedIn())
 			} else if unproven && e.Suspect && ready(svc, e.Parent) {
-				place(e.Parent, k.trustedIn(""))
+				place(e.Parent, k.trustedIn())
 			} else if k.waitedSinceFailure(e, fleet.RetryPause) && ready(svc, e) {
-				place(e, k.trustedIn(k.ifTrusted(e.Canaries.ConfinedTo())))
+				place(e, k.trustedIn(k.ifTrusted(e.Canaries.FailedIn())...))
 			}
 		case e.Failing() || k.cleared(e) || svc.Barred(e.Storing) != nil:
 		case ready(svc, e):
-			place(e, k.trustedIn(region))
+			place(e, k.trustedIn(k.regionsFor(e)...))
 		case e.Status == state.Unbuilt && k.builds.BuiltOrUploading(k.now(), svc, e.Commit):
 			uploading = append(uploading, e)
 		}
 	}
 	for _, e := range uploading { // A group that has nothing better to do can fetch a build while the stores do.
-		place(e, func(g *canaryGroup) bool { return g.free && k.trustedIn(k.regionFor(e))(g) })
+		place(e, func(g *canaryGroup) bool { return g.free && k.trustedIn(k.regionsFor(e)...)(g) })
 	}
 	place(nil, func(g *canaryGroup) bool {
 		return incident == nil && g.free && !g.live.IsEmpty() && g.trusted.IsEmpty() && k.now() >= fleet.Millis(g.Freed.GetFleetMs())+probeDoubtedEvery
@@ -125,29 +125,30 @@ func (k *canaries) trusted() *roaring.Bitmap {
 	return hosts
 }
 
-// trustedIn returns a test for the groups that have a trusted host in a region. An empty region means any.
-func (k *canaries) trustedIn(region string) func(*canaryGroup) bool {
+// trustedIn returns a test for the groups that have a trusted host in one of some regions. With no regions, any will do.
+func (k *canaries) trustedIn(regions ...string) func(*canaryGroup) bool {
+	there := func(region string) bool { return slices.Contains(regions, region) }
 	return func(g *canaryGroup) bool {
-		return !g.trusted.IsEmpty() && (region == "" || slices.Contains(k.state.RegionsOf(g.trusted), region))
+		return !g.trusted.IsEmpty() && (len(regions) == 0 || slices.ContainsFunc(k.state.RegionsOf(g.trusted), there))
 	}
 }
 
-// ifTrusted returns the region if it has a canary that could judge a build, or if it is too early to tell. Otherwise it
-// returns "", which means any region.
-func (k *canaries) ifTrusted(region string) string {
-	if region == "" || k.hadTimeForReports() && !slices.ContainsFunc(k.groups, k.trustedIn(region)) {
-		return ""
+// ifTrusted returns the regions if they have a canary that could judge a build, or if it is too early to tell. Otherwise it
+// returns none, which means any region.
+func (k *canaries) ifTrusted(regions []string) []string {
+	if len(regions) == 0 || k.hadTimeForReports() && !slices.ContainsFunc(k.groups, k.trustedIn(regions...)) {
+		return nil
 	}
-	return region
+	return regions
 }
 
-// regionFor returns where a commit must pass before the train may take it. It is usually empty, for anywhere.
-func (k *canaries) regionFor(e *state.Entry) string { return k.ifTrusted(e.Region()) }
+// regionsFor returns the regions in one of which a commit must pass before the train may take it. There are usually none, for anywhere.
+func (k *canaries) regionsFor(e *state.Entry) []string { return k.ifTrusted(e.Regions()) }
 
 // cleared reports whether the canaries have passed a commit, or can say nothing about it.
 func (k *canaries) cleared(e *state.Entry) bool {
 	return e != nil && !e.Failing() && e.Build != "" &&
-		(e.Canaries.PassedIn(k.regionFor(e)) || e.Canaries.Cancelled >= maxCancelledRuns && e.Canaries.Running == nil)
+		(e.Canaries.PassedIn(k.regionsFor(e)...) || e.Canaries.Cancelled >= maxCancelledRuns && e.Canaries.Running == nil)
 }
 
 // waitedSinceFailure reports whether a pause has gone by since a failing commit's last run. It grows with the failure's age.
@@ -156,15 +157,15 @@ func (k *canaries) waitedSinceFailure(e *state.Entry, pause func(age time.Durati
 	return k.now() >= last+pause(last-first)
 }
 
-// trialOf returns the groups that a suspect's trial needs, and its start if they are all free. If the failures were in one
-// region, both sides are there if it has two canaries.
+// trialOf returns the groups that a suspect's trial needs, and its start if they are all free. Both sides are in the
+// regions of the failures, if those have two canaries.
 func (k *canaries) trialOf(svc *state.Service, e *state.Entry, available []*canaryGroup) (groups []*canaryGroup, start *api.StartCanaryRound) {
 	if !ready(svc, e) || svc.Build(e.Control.Build).GetReady() == nil || e.AwaitsPair() ||
 		e.Canaries.Last.Round > 0 && !k.waitedSinceFailure(e, fleet.ProbePause) {
 		return nil, nil
 	}
 	failed, eligible := k.state.HostsNamed(e.Canaries.FailedOn()), k.trusted()
-	near := roaring.And(eligible, k.hostsInRegions([]string{e.Canaries.ConfinedTo()}))
+	near := roaring.And(eligible, k.hostsInRegions(e.Canaries.FailedIn()))
 	if count(near) > 1 {
 		eligible = near
 	}

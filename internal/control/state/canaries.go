@@ -344,7 +344,7 @@ func (s *State) judgeHosts(svc *Service, round *api.CanaryRound, end *api.EndCan
 				s.endIncident(svc, api.Incident_KIND_PROGRAMS, run.Started.FleetMs)
 			}
 		case api.CanaryRun_RESULT_FAILED:
-			if run.HadPassed = run.Commit == "" || svc.standing(run.Build, run.Settings, 0).PassedIn(onlyOne(regions)); !run.HadPassed || superseded {
+			if run.HadPassed = run.Commit == "" || svc.standing(run.Build, run.Settings, 0).PassedIn(run.Regions...); !run.HadPassed || superseded {
 				continue
 			}
 			if failed.GetCardinality() > 1 && !roaring.AndNot(failed, doubted).IsEmpty() {

@@ -105,12 +105,12 @@ func (svc *Service) fixed(c *api.Commit) bool {
 	return e != nil && e.Fixed
 }
 
-// Region returns where the entry must pass, because an earlier fault has shown more than once and only there. It is usually empty.
-func (e *Entry) Region() string {
+// Regions returns where an earlier fault has shown, if it has more than once. The entry must pass in one of them.
+func (e *Entry) Regions() []string {
 	if f := e.Fault; f != nil && (len(f.Canaries.Failures) > 1 || len(f.Canaries.FailedOn()) > 1) {
-		return f.Canaries.ConfinedTo()
+		return f.Canaries.FailedIn()
 	}
-	return ""
+	return nil
 }
 
 // A Line is the recent commits of a branch, oldest first, without those that are dropped, ignored or left out of later builds.
@@ -272,7 +272,7 @@ func (w *walk) examine(c *api.Commit, without []string) *Entry {
 		e.Status, e.Convicted = Barred, e.bar.Convicted == c.Id
 	case len(e.Canaries.Failures) > 0:
 		e.Status = Failed
-	case e.Canaries.PassedIn(""):
+	case e.Canaries.PassedIn():
 		e.Status = Passed
 	default:
 		e.Status = Untried
@@ -362,7 +362,7 @@ func (e *Entry) fixes(fault *Entry) bool {
 	case fault.Status == Barred && fault.bar.Convicted == "":
 		return false
 	}
-	return e.Status == Passed && e.Canaries.PassedIn(fault.Canaries.ConfinedTo())
+	return e.Status == Passed && e.Canaries.PassedIn(fault.Canaries.FailedIn()...)
 }
 
 // failedWhereItsParentDidNot reports whether a trial could convict a failing entry.

@@ -100,9 +100,10 @@ func (s Standing) lostTwice() bool {
 	return len(rounds) == failuresToConvict && !slices.ContainsFunc(rounds, func(run *api.CanaryRun) bool { return !run.Outlasted })
 }
 
-// PassedIn reports whether the build has passed in a region, and no failure counts against it. An empty region means any.
-func (s Standing) PassedIn(region string) bool {
-	return s.succeeded || len(s.Failures) == 0 && len(s.passedIn) > 0 && (region == "" || slices.Contains(s.passedIn, region))
+// PassedIn reports whether the build has passed in one of some regions, and no failure counts against it. With no regions, any will do.
+func (s Standing) PassedIn(regions ...string) bool {
+	there := func(region string) bool { return len(regions) == 0 || slices.Contains(regions, region) }
+	return s.succeeded || len(s.Failures) == 0 && slices.ContainsFunc(s.passedIn, there)
 }
 
 // FailedOn returns the hosts of the failures, in order of name.
@@ -113,24 +114,15 @@ func (s Standing) FailedOn() (hosts []string) {
 	return distinct(hosts)
 }
 
-// ConfinedTo returns the region of the failures if they are all in one, and is otherwise empty. Such a fault may show only
-// there, so a pass elsewhere says nothing about it.
-func (s Standing) ConfinedTo() string {
-	var regions []string
+// FailedIn returns the regions of the failures. The fault may show only there, so a pass elsewhere says nothing about it.
+func (s Standing) FailedIn() (regions []string) {
 	for _, run := range s.Failures {
 		regions = append(regions, run.Regions...)
 	}
-	return onlyOne(distinct(regions))
+	return distinct(regions)
 }
 
 func distinct(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
-
-func onlyOne(names []string) string {
-	if len(names) != 1 {
-		return ""
-	}
-	return names[0]
-}
 
 // setCanaryRuns replaces the list of ended runs, and its index.
 func (svc *Service) setCanaryRuns(runs []*api.CanaryRun) {
