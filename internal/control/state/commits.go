@@ -112,7 +112,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 	if len(svc.seqOf) > 2*len(svc.Commits) {
 		svc.indexCommits()
 	}
-	seq := at(svc.Commits, len(svc.Commits)-1).GetSeq()
+	seq, published := at(svc.Commits, len(svc.Commits)-1).GetSeq(), svc.publishedForDropped()
 	for _, c := range seen.Commits {
 		seq++
 		svc.Commits = append(svc.Commits, &api.Commit{
@@ -126,6 +126,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 				Author: fleet.Line(merged.Author, maxSubjectBytes),
 			})
 		}
+		svc.Commit(seq).Results = slices.Clone(published[c.Id])
 		svc.Head, svc.seqOf[c.Id] = c.Id, seq
 		svc.recogniseProposals(svc.Commit(seq))
 		s.noteReverts(svc, svc.Commit(seq))

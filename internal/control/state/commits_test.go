@@ -172,3 +172,20 @@ func TestACommitThatHasShippedIsNotNamedWhenALaterOneWithItsBytesFails(t *testin
 		t.Errorf("the culprits are %v", got)
 	}
 }
+
+func TestACommitThatAForcePushBringsBackKeepsWhatCIPublished(t *testing.T) {
+	l := New(t, 3, nil)
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Source.BuildCommand, spec.Source.Output = "", ""
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	publish := func(id, word string) *api.Command {
+		return &api.Command{By: "ci", Kind: &api.Command_Publish{Publish: &api.PublishRequest{Commit: id, Build: l.Publish(word)}}}
+	}
+	l.Merge("c0", "c1", "c2")
+	l.Must(publish("c1", "c1"))
+	back := &api.ObserveCommitsRequest{After: "c2", Rewritten: true, Fork: "c0", Commits: []*api.Commit{{Id: "c1"}}}
+	l.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: back}})
+	if c := l.Svc().CommitByID("c1"); !l.Svc().Shippable(c) || l.Do(publish("c1", "other bytes")).Err == nil {
+		t.Errorf("the commit is %v", c)
+	}
+}

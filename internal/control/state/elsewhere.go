@@ -51,6 +51,21 @@ func (svc *Service) publishedFor(c *api.Commit) string {
 	return svc.attemptsAt(c, nil, 0).settled.GetBuild()
 }
 
+// publishedForDropped returns, by id, what CI has reported of the commits that a force push has dropped. If one comes back, CI will not
+// run for it again. A build that is no longer kept is left out, so that the commit is shown as waiting for one.
+func (svc *Service) publishedForDropped() map[string][]*api.BuildResult {
+	results := map[string][]*api.BuildResult{}
+	for _, c := range svc.Commits {
+		if !c.Dropped || !svc.BuildsElsewhere() {
+			continue
+		}
+		if build := svc.publishedFor(c); build == "" || svc.Build(build) != nil || svc.Barred(build) != nil {
+			results[c.Id] = c.Results
+		}
+	}
+	return results
+}
+
 // publish records the result of a CI job. It takes the place of any earlier one, since only a failure or a lost build can be replaced.
 func (s *State) publish(svc *Service, by string, req *api.PublishRequest) error {
 	c, err := s.commitToPublish(svc, req.Commit, req.Build)
