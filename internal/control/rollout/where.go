@@ -23,7 +23,7 @@ func (s statusReader) WhereInAll(now *api.Stamp, services []*state.Service, pref
 	for _, svc := range services {
 		c, err := svc.FindCommit(prefix)
 		if err == nil {
-			all, having = append(all, s.Where(now, svc, c)), append(having, svc)
+			all, having = append(all, s.Where(now, svc, svc.RevertedInside(c, prefix))), append(having, svc)
 		} else if rejection, ok := errors.AsType[*state.Rejection](err); ok && rejection.Kind == state.NotFound {
 			notFound, lacking = rejection, append(lacking, svc)
 		} else {

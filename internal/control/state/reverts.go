@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -145,6 +146,26 @@ func (svc *Service) RevertedWith(culprit string) (commits []*api.Commit) {
 		}
 	}
 	return commits
+}
+
+// RevertedInside takes what FindCommit has returned for a prefix. If that is a merge, and the commit that was meant has been reverted by
+// itself, it returns a record of that commit, which is not part of the state. Otherwise it returns what it was given.
+func (svc *Service) RevertedInside(found *api.Commit, prefix string) *api.Commit {
+	i := slices.IndexFunc(found.Merged, func(id string) bool { return strings.HasPrefix(id, prefix) })
+	if i < 0 || found.Dropped || found.RevertedBy != "" {
+		return found
+	}
+	id := found.Merged[i]
+	for _, later := range svc.Commits[found.Seq-svc.Commits[0].Seq:] {
+		if !later.Dropped && slices.Contains(later.Reverts, id) {
+			own := at(found.MergedCommits, slices.IndexFunc(found.MergedCommits, func(c *api.Commit) bool { return c.Id == id }))
+			return &api.Commit{
+				Id: id, Seq: found.Seq, Seen: found.Seen, Subject: own.GetSubject(), Author: own.GetAuthor(),
+				ShippedIn: found.ShippedIn, Shipped: found.Shipped, RevertedBy: later.Id,
+			}
+		}
+	}
+	return found
 }
 
 func (s *State) announceRefusal(svc *Service, c *api.Commit) {
