@@ -333,3 +333,46 @@ func TestAServerThatIsAwayHasRefusedNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestARevertCountsOnlyIfItLeavesNothingOfTheChangeInTheServicesPaths(t *testing.T) {
+	for name, c := range map[string]struct {
+		paths  []string
+		keeps  string // The revert leaves this file as it is.
+		edited bool   // A commit in between has changed ours.txt again.
+		counts bool
+	}{
+		"whole":                     {counts: true},
+		"half":                      {keeps: "ours.txt"},
+		"their half":                {paths: []string{"ours.txt"}, keeps: "ours.txt"},
+		"their half, after an edit": {paths: []string{"ours.txt"}, keeps: "ours.txt", edited: true},
+		"our half":                  {paths: []string{"ours.txt"}, keeps: "theirs.txt", counts: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newRevertWorld(t)
+			w.service.Source.Paths = c.paths
+			w.write("theirs.txt", "bad")
+			bad := w.change("ours.txt", "bad")
+			if c.edited {
+				w.change("ours.txt", "worse")
+			}
+			for _, file := range []string{"ours.txt", "theirs.txt"} {
+				if file != c.keeps {
+					w.git("rm", file)
+				}
+			}
+			revert := w.commit("Revert\n\nThis reverts commit " + bad + ".\nThis reverts commit " + strings.Repeat("1", len(bad)) + ".")
+			w.git("push", "origin", "main")
+
+			space, release := w.builder(Config{}).workspace("web")
+			defer release()
+			tip, err := space.mirror.fetch(t.Context(), w.service.Source)
+			if err != nil {
+				t.Fatal(err)
+			}
+			later, err := space.mirror.commitsAfter(t.Context(), w.job(bad), tip)
+			if counts := FindRevert(records(later), bad) == revert; err != nil || counts != c.counts {
+				t.Errorf("that it counts is %v, and the error is %v", counts, err)
+			}
+		})
+	}
+}

@@ -47,6 +47,11 @@ func (m *mirror) commitsAfter(ctx context.Context, job *api.RevertJob, tip strin
 		if err := m.describe(ctx, c, before); err != nil {
 			return nil, err
 		}
+		if slices.Contains(c.Reverts, job.Culprit.Commit) {
+			if err := m.checkReverts(ctx, job.Service.GetSource().GetPaths(), c, before); err != nil {
+				return nil, err
+			}
+		}
 		before = c.Id
 	}
 	return later, nil
@@ -175,4 +180,62 @@ func (m *mirror) commitTree(ctx context.Context, tree, parent string, options ..
 	account := m.account()
 	account.env = slices.Concat(fleetwaveAsAuthor, account.env)
 	return account.git(ctx, m.dir, append([]string{"commit-tree", "-p", parent, tree + "^{tree}"}, options...)...)
+}
+
+// checkReverts removes from what a commit says that it reverts every change of which something is still there in a service's paths.
+func (m *mirror) checkReverts(ctx context.Context, paths []string, c commit, before string) error {
+	if c.revertedFor() != "" || before == "" {
+		return nil // Fleetwave's own reverts are whole.
+	}
+	var gone []string
+	for _, id := range c.Reverts {
+		remains, err := m.remainsAfter(ctx, paths, &api.Change{Commit: c.Id, Before: before}, id)
+		if err != nil {
+			return err
+		}
+		if !remains {
+			gone = append(gone, id)
+		}
+	}
+	c.Reverts = gone
+	return nil
+}
+
+// remainsAfter reports whether a revert has left something of a commit's change in some paths. A merge may have been reverted
+// to any of its parents. Nothing remains of a commit that the repository does not have.
+func (m *mirror) remainsAfter(ctx context.Context, paths []string, revert *api.Change, id string) (remains bool, err error) {
+	found, err := m.log(ctx, "-1", "--ignore-missing", id)
+	if err != nil || len(found) == 0 {
+		return false, err
+	}
+	for _, parent := range found[0].parents {
+		changed, err := m.changedFiles(ctx, paths, parent, id)
+		if err != nil {
+			return false, err
+		} else if len(changed) == 0 {
+			continue
+		}
+		var left []string
+		tree, err := m.applyChange(ctx, revert.Commit, id, parent)
+		if _, oldGit := errors.AsType[refusal](err); oldGit || errors.Is(err, errConflict) {
+			// Git cannot tell, as when later commits have changed the same lines. The revert must at least have touched every file.
+			left, err = m.untouchedBy(ctx, paths, revert, changed)
+		} else if err == nil {
+			left, err = m.changedFiles(ctx, paths, revert.Commit, tree)
+		}
+		if remains = len(left) > 0; err != nil || !remains {
+			return false, err
+		}
+	}
+	return remains, nil
+}
+
+// untouchedBy returns those of some files that a change leaves alone.
+func (m *mirror) untouchedBy(ctx context.Context, paths []string, change *api.Change, files []string) ([]string, error) {
+	touched, err := m.changedFiles(ctx, paths, change.Before, change.Commit)
+	slices.Sort(touched)
+	return slices.DeleteFunc(files, func(file string) bool {
+		_, found := slices.BinarySearch(touched, file)
+		return found
+	}), err
 }

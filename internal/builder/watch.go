@@ -223,6 +223,9 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 			c.Ignored = len(changed) == 0
 		}
 		c.Reverts = c.Reverts[:min(len(c.Reverts), maxReverts)]
+		if err := m.checkReverts(ctx, w.source.Paths, c, before); err != nil {
+			return err
+		}
 		req.Commits, before = append(req.Commits, c.Commit), c.Id
 		if i < len(found.commits)-1 && len(req.Commits) < maxBatch && proto.Size(req) < maxBatchBytes {
 			continue
