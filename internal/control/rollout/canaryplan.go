@@ -31,12 +31,12 @@ type placement struct {
 
 // plan gives the available groups, best first, the most urgent rounds that they can make.
 func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []placement) {
-	if len(available) == 0 || svc.FrozenBecause != "" || k.now() < svc.FloorSettles() {
+	incident, frozen := svc.Incident(api.Incident_KIND_PROGRAMS), k.commitsMustWait(svc)
+	if len(available) == 0 || frozen && incident == nil {
 		return nil
 	}
-	incident := svc.Incident(api.Incident_KIND_PROGRAMS)
 	if incident != nil {
-		if placed = k.probeIncident(svc, incident); !k.onlyLaterStageFails() {
+		if placed = k.probeIncident(svc, incident); frozen || !k.onlyLaterStageFails() {
 			return placed
 		}
 		available = slices.DeleteFunc(available, func(g *canaryGroup) bool { return g.Borrowed })
@@ -92,6 +92,11 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 		return incident == nil && g.free && !g.live.IsEmpty() && g.trusted.IsEmpty() && k.now() >= fleet.Millis(g.Freed.GetFleetMs())+probeDoubtedEvery
 	})
 	return placed
+}
+
+// commitsMustWait reports whether the service is frozen, or has only just been thawed.
+func (k *canaries) commitsMustWait(svc *state.Service) bool {
+	return svc.FrozenBecause != "" || k.now() < svc.FloorSettles()
 }
 
 func ready(svc *state.Service, e *state.Entry) bool {
@@ -241,6 +246,9 @@ func (k *canaries) probeIncident(svc *state.Service, incident *api.Incident) []p
 	var nextTried time.Duration
 	first := svc.Floor()
 	for _, e := range slices.Backward(svc.Line()) {
+		if k.commitsMustWait(svc) {
+			break // The stable release is what the hosts run already, so to start it again changes nothing.
+		}
 		if e.Seq <= svc.ShippedSeq || e.Seq < first || g.Stage > 0 || !ready(svc, e) || e.Status < state.Untried || e.Status == state.Barred {
 			continue
 		}

@@ -491,3 +491,17 @@ func TestARoundInWhichTheParentStartsAfterTheSuspectsLastFailureCountsForNothing
 		t.Errorf("there has been no trial: %v", r.runsOf("sound"))
 	}
 }
+
+func TestAFrozenServiceFindsTheEndOfAnIncidentWithItsStableReleaseAlone(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.crashes = nothingStarts
+	r.land("sound")
+	r.runUntil("an incident", r.inIncident)
+	r.Must(&api.Command{Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "there is an outage"}}})
+	runs := len(r.runsOf("sound"))
+	r.runFor(time.Minute)
+	r.crashes = is()
+	if r.runFor(time.Minute); r.inIncident() || len(r.runsOf("sound")) != runs {
+		t.Errorf("the incidents are %v, and the commit has had %d more runs", r.Svc().Incidents, len(r.runsOf("sound"))-runs)
+	}
+}

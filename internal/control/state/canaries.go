@@ -149,7 +149,8 @@ func (s *State) tidyCanaries(svc *Service) {
 
 // startCanaryRound has free groups fetch the builds of a round. A run by itself opens at once if its build is ready.
 func (s *State) startCanaryRound(svc *Service, start *api.StartCanaryRound) error {
-	if svc.FrozenBecause != "" {
+	probe := len(start.Sides) == 1 && start.Sides[0].Commit == "" && svc.Incident(api.Incident_KIND_PROGRAMS) != nil
+	if svc.FrozenBecause != "" && !probe {
 		return reject(Conflict, "%s is frozen (%s)", svc.Name(), svc.FrozenBecause)
 	}
 	round, taken := &api.CanaryRound{}, roaring.New()
