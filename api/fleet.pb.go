@@ -2808,7 +2808,9 @@ type CanaryRun struct {
 	// For the suspect's run in a trial: the commit that ran beside it.
 	Beside string `protobuf:"bytes,20,opt,name=beside,proto3" json:"beside,omitempty"`
 	// For the run that has convicted a suspect: the hosts on which that failed in the two rounds.
-	ConvictedBy   []string `protobuf:"bytes,21,rep,name=convicted_by,json=convictedBy,proto3" json:"convicted_by,omitempty"`
+	ConvictedBy []string `protobuf:"bytes,21,rep,name=convicted_by,json=convictedBy,proto3" json:"convicted_by,omitempty"`
+	// For a cancelled run: its requests failed, but so did those of the hosts on the stable build. It is repeated after the incident.
+	ControlFails  bool `protobuf:"varint,22,opt,name=control_fails,json=controlFails,proto3" json:"control_fails,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2988,6 +2990,13 @@ func (x *CanaryRun) GetConvictedBy() []string {
 		return x.ConvictedBy
 	}
 	return nil
+}
+
+func (x *CanaryRun) GetControlFails() bool {
+	if x != nil {
+		return x.ControlFails
+	}
+	return false
 }
 
 type TrafficPolicy struct {
@@ -5646,7 +5655,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bCanaries\x12,\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xec\x05\n" +
+	"group_size\x18\x02 \x01(\rR\tgroupSize\"\x91\x06\n" +
 	"\tCanaryRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -5671,7 +5680,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"had_passed\x18\x13 \x01(\bR\thadPassed\x12\x16\n" +
 	"\x06beside\x18\x14 \x01(\tR\x06beside\x12!\n" +
-	"\fconvicted_by\x18\x15 \x03(\tR\vconvictedBy\"\\\n" +
+	"\fconvicted_by\x18\x15 \x03(\tR\vconvictedBy\x12#\n" +
+	"\rcontrol_fails\x18\x16 \x01(\bR\fcontrolFails\"\\\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRESULT_PASSED\x10\x01\x12\x11\n" +

@@ -3684,6 +3684,7 @@ type EndCanaryRound_Side struct {
 	HealthyHosts  []byte `protobuf:"bytes,3,opt,name=healthy_hosts,json=healthyHosts,proto3" json:"healthy_hosts,omitempty"`
 	FailedHosts   []byte `protobuf:"bytes,4,opt,name=failed_hosts,json=failedHosts,proto3" json:"failed_hosts,omitempty"`
 	FailedAtStart bool   `protobuf:"varint,5,opt,name=failed_at_start,json=failedAtStart,proto3" json:"failed_at_start,omitempty"`
+	ControlFails  bool   `protobuf:"varint,6,opt,name=control_fails,json=controlFails,proto3" json:"control_fails,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3749,6 +3750,13 @@ func (x *EndCanaryRound_Side) GetFailedHosts() []byte {
 func (x *EndCanaryRound_Side) GetFailedAtStart() bool {
 	if x != nil {
 		return x.FailedAtStart
+	}
+	return false
+}
+
+func (x *EndCanaryRound_Side) GetControlFails() bool {
+	if x != nil {
+		return x.ControlFails
 	}
 	return false
 }
@@ -3978,17 +3986,18 @@ const file_log_proto_rawDesc = "" +
 	"\x04Side\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x14\n" +
-	"\x05hosts\x18\x03 \x01(\fR\x05hosts\"\xd8\x02\n" +
+	"\x05hosts\x18\x03 \x01(\fR\x05hosts\"\xfd\x02\n" +
 	"\x0eEndCanaryRound\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x127\n" +
 	"\x05sides\x18\x02 \x03(\v2!.fleetwave.v1.EndCanaryRound.SideR\x05sides\x122\n" +
-	"\x04next\x18\x03 \x01(\v2\x1e.fleetwave.v1.StartCanaryRoundR\x04next\x1a\xc6\x01\n" +
+	"\x04next\x18\x03 \x01(\v2\x1e.fleetwave.v1.StartCanaryRoundR\x04next\x1a\xeb\x01\n" +
 	"\x04Side\x126\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x1e.fleetwave.v1.CanaryRun.ResultR\x06result\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
 	"\rhealthy_hosts\x18\x03 \x01(\fR\fhealthyHosts\x12!\n" +
 	"\ffailed_hosts\x18\x04 \x01(\fR\vfailedHosts\x12&\n" +
-	"\x0ffailed_at_start\x18\x05 \x01(\bR\rfailedAtStart\"\x89\x02\n" +
+	"\x0ffailed_at_start\x18\x05 \x01(\bR\rfailedAtStart\x12#\n" +
+	"\rcontrol_fails\x18\x06 \x01(\bR\fcontrolFails\"\x89\x02\n" +
 	"\vCanaryRound\x124\n" +
 	"\x05sides\x18\x01 \x03(\v2\x1e.fleetwave.v1.CanaryRound.SideR\x05sides\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x1a\xab\x01\n" +

@@ -295,6 +295,10 @@ func (r *canaryRun) finishBake(failed *roaring.Bitmap) *ending {
 	if undecided || r.pendingComparison(r.bakeEnds(), func(*api.Comparison) bool { return true }) != "" {
 		return nil
 	}
+	if r.traffic.decides() && r.traffic.watch.ControlFails {
+		return &ending{Result: api.CanaryRun_RESULT_CANCELLED, ControlFails: true,
+			Reason: "requests fail on the stable build too, so the traffic is " + r.traffic.describe()}
+	}
 	if r.health == nil {
 		r.health = r.askHealth(fleet.Millis(r.policy.BakeMs))
 	}

@@ -70,3 +70,34 @@ func TestWhatAVerdictFromTheTrafficDoesToARollout(t *testing.T) {
 		})
 	}
 }
+
+func TestNoBuildPassesItsCanariesWhileTheStableOneFailsItsRequestsToo(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.Svc().Spec.Policy.Traffic = &api.TrafficPolicy{WarmUpMs: 1000}
+	outage := true
+	r.afterStep = func() {
+		arm := func(hosts uint32) *api.TrafficArm {
+			arm := traffic.NewArm()
+			if arm.Requests = 1000; outage {
+				arm.HostsByLeastFailing, arm.HostsByMostFailing = append(make([]uint32, 19), hosts), append(make([]uint32, 20), hosts)
+			}
+			return arm
+		}
+		sums := &api.TrafficSums{}
+		for _, run := range r.Svc().CurrentCanaryRuns() {
+			sums.Sums = append(sums.Sums, &api.TrafficSum{Rollout: run.Id, Region: r.hosts[0].Region, Candidate: arm(2), Control: arm(3)})
+		}
+		if err := r.leader.Summary("relay", &api.Summary{Traffic: sums}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.land("untested")
+	if r.runFor(10 * time.Minute); r.Svc().Latest().Release.Commit != "base" || !r.inIncident() || len(r.Svc().Incidents) != 1 {
+		t.Fatalf("the train has taken %s, and the incidents are %v", r.Svc().Latest().Release.Commit, r.Svc().Incidents)
+	}
+	outage = false
+	r.untilShipped("untested")
+	if runs := r.runsOf("untested"); runs[len(runs)-1].Result != api.CanaryRun_RESULT_PASSED {
+		t.Errorf("it has shipped without a pass: %v", runs[len(runs)-1])
+	}
+}

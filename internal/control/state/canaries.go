@@ -311,6 +311,8 @@ func (s *State) endedRun(svc *Service, side *api.CanaryRound_Side, end *api.EndC
 		run.FailedAtStart = end.FailedAtStart
 	case end.Result != api.CanaryRun_RESULT_CANCELLED:
 		return nil, reject(Conflict, "canary run %s has given no grounds for %v", run.Id, end.Result)
+	default:
+		run.ControlFails = end.ControlFails
 	}
 	return run, nil
 }
@@ -343,6 +345,10 @@ func (s *State) judgeHosts(svc *Service, round *api.CanaryRound, end *api.EndCan
 				run.Started.FleetMs >= svc.Latest().GetEnding().GetEnded().GetFleetMs()
 			if svc.incidentShowedIn(run.Regions) || noneLeft {
 				s.endIncident(svc, api.Incident_KIND_PROGRAMS, run.Started.FleetMs)
+			}
+		case api.CanaryRun_RESULT_CANCELLED:
+			if run.ControlFails {
+				s.beginIncident(svc, api.Incident_KIND_PROGRAMS, run.Reason, s.RegionsOf(s.HostsNamed(run.Hosts)), run.Hosts)
 			}
 		case api.CanaryRun_RESULT_FAILED:
 			if run.HadPassed = run.Commit == "" || svc.standing(run.Build, run.Settings, 0).PassedIn(run.Regions...); !run.HadPassed || superseded {

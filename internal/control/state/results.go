@@ -21,7 +21,7 @@ type Standing struct {
 	Failures []*api.CanaryRun
 	// PassedAt is the fleet time at which its latest pass ended, or zero.
 	PassedAt int64
-	// Cancelled counts the runs that showed nothing.
+	// Cancelled counts the runs that showed nothing, other than for an incident.
 	Cancelled int
 
 	passedIn []string
@@ -51,7 +51,7 @@ func (svc *Service) standing(build, settings string, since int64) (s Standing) {
 			s.Failures = append(s.Failures, run)
 		case run.Control:
 			continue
-		case run.Result == api.CanaryRun_RESULT_CANCELLED:
+		case run.Result == api.CanaryRun_RESULT_CANCELLED && !run.ControlFails:
 			s.Cancelled++
 		}
 		if len(s.Failures) > 0 && s.clearedBy(run) {

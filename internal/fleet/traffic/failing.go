@@ -127,6 +127,12 @@ func (c *comparison) plainlyFails() bool {
 	return c.candidate.leastFailing.from(max(hosts.share, aloneShare)) > 0 && !alwaysFailed
 }
 
+// bothFail reports whether the control fails so many requests that it would hide a candidate which fails many of its own.
+func (c *comparison) bothFail() bool {
+	failing := c.candidate.leastFailing.median()
+	return failing >= aloneShare && c.census().share > failing
+}
+
 func (c *comparison) describeFailing() string {
 	return c.describeAs(failed, func(a *arm) string {
 		return fmt.Sprintf("%.0f of %.0f hosts failing", a.leastFailing.from(c.census().share), a.leastFailing.from(0))

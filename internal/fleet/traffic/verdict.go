@@ -78,7 +78,9 @@ type Verdict struct {
 	Requests float64
 	// Controlled is false if the candidate could be compared only with the past.
 	Controlled bool
-	Evidence   string
+	// ControlFails means that the candidate fails many requests somewhere, and the control too many for that to count against it.
+	ControlFails bool
+	Evidence     string
 }
 
 func (v Verdict) String() string { return string(v.Result) + ": " + v.Evidence }
@@ -188,6 +190,9 @@ func judge(sums []*api.TrafficSum) Verdict {
 		case hosts.failing > hosts.working:
 			v.Result, v.Evidence = Undecided, cmp.Or(v.Evidence, c.describeFailing())
 		}
+	}
+	if i := slices.IndexFunc(places, (*comparison).bothFail); i >= 0 {
+		v.ControlFails, v.Result, v.Evidence = true, Undecided, cmp.Or(v.Evidence, places[i].describeFailing())
 	}
 	if fleet.candidate.count(failed, minScore) == 0 {
 		v.Result, v.Evidence = Undecided, "no host on the new build has served enough requests on a good one"
