@@ -28,6 +28,10 @@ type canaries struct {
 	restingUntil map[uint32]time.Duration
 	// usualDelay is a moving average of the time from a commit's merge to its pass, or zero before the first.
 	usualDelay time.Duration
+	// besideCanaries means that there is an incident, and canaries to probe it. borrowedPassedAt is when a borrowed host first passed
+	// beside them, or zero.
+	besideCanaries   bool
+	borrowedPassedAt time.Duration
 }
 
 type canaryGroup struct {
@@ -53,6 +57,10 @@ func (k *canaries) observe(svc *state.Service) {
 	}
 	for _, round := range k.rounds {
 		round.observe(k.doubted)
+	}
+	incident := svc.Incident(api.Incident_KIND_PROGRAMS)
+	if k.besideCanaries = incident != nil && k.canariesProbe(svc, incident); !k.besideCanaries {
+		k.borrowedPassedAt = 0
 	}
 }
 
@@ -126,10 +134,11 @@ func (k *canaries) decide(svc *state.Service) (commands []*api.Command, work dec
 	for _, round := range k.rounds {
 		d := round.decide(svc)
 		work.challenges, work.analyses = append(work.challenges, d.challenges...), append(work.analyses, d.analyses...)
-		if d.command != nil {
-			commands = append(commands, d.command)
-		}
 		end := d.command.GetEndCanaryRound()
+		if d.command == nil || k.holdsBack(svc, round, end) {
+			continue
+		}
+		commands = append(commands, d.command)
 		if len(end.GetSides()) != 1 || end.Sides[0].Result != api.CanaryRun_RESULT_PASSED {
 			continue
 		}
@@ -194,7 +203,7 @@ func (k *canaries) newLayout(svc *state.Service) *api.GroupCanaries {
 	return layout
 }
 
-// hostToBorrow returns the counted host that is to show when an incident is over, if one is needed because no canary can. It is
+// hostToBorrow returns the counted host that is to show when an incident is over, if one is needed because no canary can, or they may be broken. It is
 // zero, though needed, while the right host is silent.
 func (k *canaries) hostToBorrow(svc *state.Service) (host uint32, needed bool) {
 	if !svc.MayBorrow() || svc.Stable() == nil {
@@ -206,8 +215,11 @@ func (k *canaries) hostToBorrow(svc *state.Service) (host uint32, needed bool) {
 		silent = roaring.AndNot(hosts, k.reports.Present())
 		hosts.AndNot(silent)
 	}
-	if hosts.Intersects(k.state.Canaries(svc)) {
+	if k.besideCanaries && !k.mayBeTheCanaries(svc, incident) {
 		return 0, false
+	}
+	if k.besideCanaries && !k.hostsInRegions(incident.Regions).Intersects(k.state.Countable(svc)) {
+		hosts = k.reports.Present().Clone() // Those regions have nothing but canaries.
 	}
 	hosts.And(k.state.Countable(svc))
 	// The hosts that failed may be broken themselves, so another is better, unless its healthy program would have to be stopped.
@@ -258,6 +270,9 @@ func (k *canaries) probedSince(svc *state.Service, incident *api.Incident) (host
 // a permit in time.
 func (k *canaries) hasHadItsTurn(svc *state.Service, incident *api.Incident, host uint32) bool {
 	for _, run := range slices.Backward(svc.CanaryRuns) {
+		if run.Started.FleetMs >= incident.Began.FleetMs && k.ranOnCanaries(svc, run) {
+			continue
+		}
 		if run.Started.FleetMs < incident.Began.FleetMs || !k.state.HostsNamed(run.Hosts).Contains(host) {
 			break
 		}
@@ -281,7 +296,7 @@ func (k *canaries) heldByIncident(svc *state.Service) wait {
 // onlyLaterStageFails reports whether an incident is being probed in a stage after the first. A commit that cures it can
 // get there only through the canaries and the first stage, so those keep taking new commits.
 func (k *canaries) onlyLaterStageFails() bool {
-	return len(k.groups) > 0 && k.groups[len(k.groups)-1].Stage > 0
+	return len(k.groups) > 0 && k.groups[len(k.groups)-1].Stage > 0 && !k.besideCanaries
 }
 
 // scopesBeforeSuccess returns the canaries' permits that the running rollout's success will revoke, once that is near. They

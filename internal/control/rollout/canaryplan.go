@@ -36,7 +36,10 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 		return nil
 	}
 	if incident != nil {
-		if placed = k.probeIncident(svc, incident); frozen || !k.onlyLaterStageFails() {
+		if placed = k.probeIncident(svc, incident); placed == nil && k.besideCanaries {
+			placed = k.checkOnCanaries(svc, incident)
+		}
+		if frozen || !k.onlyLaterStageFails() {
 			return placed
 		}
 		available = slices.DeleteFunc(available, func(g *canaryGroup) bool { return g.Borrowed })
@@ -66,11 +69,12 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 			}
 			available = slices.DeleteFunc(available, func(g *canaryGroup) bool { return slices.Contains(groups, g) })
 		case e.Status == state.Failed && (e.Suspect || svc.WorthRetrying(e)):
-			// A canary that is alone first shows that it can run something else: the stable release, or failing that the parent.
+			// A canary that is alone first shows that it can run something else: the stable release, or failing that the parent. So do
+			// canaries on which nothing has passed under the next settings, since no trial would ever show that they are broken.
 			passedSince := func(run *api.CanaryRun) bool {
 				return run.Result == api.CanaryRun_RESULT_PASSED && run.Started.FleetMs >= e.Canaries.Last.Ended.FleetMs
 			}
-			unproven := count(k.trusted()) == 1 && !slices.ContainsFunc(svc.CanaryRuns, passedSince)
+			unproven := (count(k.trusted()) == 1 || svc.PendingSettings() != nil) && !slices.ContainsFunc(svc.CanaryRuns, passedSince)
 			if unproven && svc.Stable() != nil {
 				place(nil, k.trustedIn())
 			} else if unproven && e.Suspect && ready(svc, e.Parent) {
@@ -227,7 +231,7 @@ func (k *canaries) groupsIn(svc *state.Service, incident *api.Incident) []*canar
 // probeIncident keeps trying the stable release where the incident showed. The cure may be any of the waiting commits, so each gets
 // a try at once, and then they are tried again in turn. If only one group is there, the stable release has every other run.
 func (k *canaries) probeIncident(svc *state.Service, incident *api.Incident) []placement {
-	groups := k.groupsIn(svc, incident)
+	groups := slices.DeleteFunc(k.groupsIn(svc, incident), func(g *canaryGroup) bool { return g.Borrowed && k.besideCanaries })
 	if len(groups) > 0 && svc.Spec.Run.Replace == api.Run_REPLACE_STOP_FIRST {
 		// A run stops healthy programs, so it takes the groups that have failed already, or else just one.
 		failed, spare := roaring.Or(k.state.HostsNamed(incident.FailedOn), k.doubted), groups[0]
@@ -274,7 +278,7 @@ func (k *canaries) probeIncident(svc *state.Service, incident *api.Incident) []p
 // none, and in the future while there is one.
 func (k *canaries) lastProbe(svc *state.Service, incident *api.Incident, build string) time.Duration {
 	matches := func(run *api.CanaryRun) bool {
-		return build == "" && run.Commit == "" || run.Commit != "" && run.Build == build
+		return build == "" && run.Commit == "" && (!k.besideCanaries || k.ranOnCanaries(svc, run)) || run.Commit != "" && run.Build == build
 	}
 	isProbe := func(round *canaryRound) bool {
 		return matches(round.Sides[0].Run) && round.Sides[0].Run.Started.FleetMs >= incident.Began.FleetMs

@@ -505,3 +505,35 @@ func TestAFrozenServiceFindsTheEndOfAnIncidentWithItsStableReleaseAlone(t *testi
 		t.Errorf("the incidents are %v, and the commit has had %d more runs", r.Svc().Incidents, len(r.runsOf("sound"))-runs)
 	}
 }
+
+func TestBrokenCanariesHoldTheTrainUpOnlyUntilACountedHostHasPassed(t *testing.T) {
+	for name, stopFirst := range map[string]bool{"start-first": false, "stop-first": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newCanaryRig(t, 2, 2)
+			if stopFirst {
+				r.applyChange(func(s *api.Service) { s.Run.Replace = api.Run_REPLACE_STOP_FIRST })
+				r.runFor(time.Minute)
+			}
+			r.crashes = func(h *host, _ string) bool { return h.Number <= 2 }
+			r.land("sound")
+			r.untilShipped("sound")
+			if r.runFor(2 * time.Minute); len(r.Svc().Incidents) != 1 || r.inIncident() || len(r.Svc().DoubtedHosts) != 2 {
+				t.Errorf("the incidents are %v, and %v are doubted", r.Svc().Incidents, r.Svc().DoubtedHosts)
+			}
+		})
+	}
+}
+
+// The outage ends at every moment between the probes of the canaries and those of the borrowed host.
+func TestNoCommitGetsPastTheCanariesAtTheEndOfALongOutage(t *testing.T) {
+	for lasts := 100 * time.Second; lasts < 110*time.Second; lasts += 1300 * time.Millisecond {
+		t.Run(fmt.Sprint(lasts), func(t *testing.T) {
+			r := newCanaryRig(t, 2, 2)
+			r.crashes = nothingStarts
+			r.land("bad")
+			r.runFor(lasts)
+			r.crashes = is("bad")
+			r.settle("bad")
+		})
+	}
+}

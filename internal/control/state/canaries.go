@@ -343,7 +343,7 @@ func (s *State) judgeHosts(svc *Service, round *api.CanaryRound, end *api.EndCan
 			// A pass elsewhere counts only if a host could have been borrowed where the incident showed, and none was left.
 			noneLeft := svc.MayBorrow() && !svc.CanaryGroups[len(svc.CanaryGroups)-1].Borrowed && !svc.incidentShowedIn(regions) &&
 				run.Started.FleetMs >= svc.Latest().GetEnding().GetEnded().GetFleetMs()
-			if svc.incidentShowedIn(run.Regions) || noneLeft {
+			if svc.incidentShowedIn(run.Regions) || noneLeft || svc.CanaryGroups[round.Groups[0]-1].Borrowed {
 				s.endIncident(svc, api.Incident_KIND_PROGRAMS, run.Started.FleetMs)
 			}
 		case api.CanaryRun_RESULT_CANCELLED:
