@@ -72,8 +72,13 @@ func (svc *Service) MayPrefetch(c *api.Commit) bool {
 	if e == nil || e.Failing() || e.Ahead || c.Seq <= svc.ShippedSeq || c.Seq < svc.Floor() || svc.Build(buildOf(c)) == nil || svc.Barred(buildOf(c)) != nil {
 		return false
 	}
+	// The source of a build that leaves commits out should be in the repository. A service that lets Fleetwave push nothing cannot have
+	// that, so there such a build ships only if the search for a culprit needs it.
+	if len(c.Without) > 0 && e.attempts.settled.GetBuiltFrom() == "" && (svc.revertsCulprits() || !e.searched) {
+		return false
+	}
 	// A commit on top of a culprit that is about to be reverted would only expose more hosts to the fault.
-	return (len(c.Without) == 0 || e.attempts.settled.GetBuiltFrom() != "") && (e.Fault == nil || !svc.RevertPending(e.Fault.Commit))
+	return e.Fault == nil || !svc.RevertPending(e.Fault.Commit)
 }
 
 // NextBuild returns the build that hosts are fetching for the next train, or nil.

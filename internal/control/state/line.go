@@ -74,6 +74,8 @@ type Entry struct {
 
 	// needed means that the train or the search cannot go on without its build, which is therefore kept, or else made again.
 	needed bool
+	// searched means that a later commit has failed in a rollout, and so only rollouts of the ones before it can find the culprit.
+	searched bool
 	// lastChance is, for a culprit, the seq of the commit that was the newest at its conviction, or at a later thaw. That commit has
 	// whatever fix had been merged by then, so it is tried as it is before the culprit is reverted.
 	lastChance uint64
@@ -424,8 +426,10 @@ func (l Line) order(shippedSeq uint64, reverts bool) []*Entry {
 
 // markNeeded says which builds the train and the search are waiting for.
 func (svc *Service) markNeeded() {
-	newest := true
+	newest, searched := true, false
 	for _, e := range slices.Backward(svc.line) {
+		e.searched = searched
+		searched = searched || e.Status == Barred && !e.Convicted && e.bar.Cause == api.Cause_CAUSE_VERDICT
 		couldShip := e.Seq > svc.ShippedSeq && !e.Ahead && !e.Failing()
 		e.needed = e.needed || e.Urgency == Blocking || newest && couldShip || svc.WorthRetrying(e)
 		newest = newest && !couldShip
@@ -435,7 +439,7 @@ func (svc *Service) markNeeded() {
 		case e.Status == Barred && e.Fault == nil && !e.Convicted:
 			// It has failed in a rollout, so the train halves the commits before it.
 			var gap []*Entry
-			for p := e.Parent; p != nil && p.Status == Untried && p.Seq > svc.ShippedSeq; p = p.Parent {
+			for p := e.Parent; p != nil && p.Status == Untried && p.Seq > svc.ShippedSeq && p.Seq >= svc.Floor(); p = p.Parent {
 				gap = append(gap, p)
 			}
 			if len(gap) > 0 {
