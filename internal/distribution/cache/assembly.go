@@ -36,7 +36,18 @@ func (a *assembly) scan() {
 		return
 	}
 	_ = a.writer.layOut()
+	a.findChunks()
+	if a.missingBytes() > 0 && a.tree.part().mend() {
+		a.findChunks()
+	}
+	a.writer.syncFound()
+}
+
+func (a *assembly) findChunks() {
 	_ = a.manifest.EachChunk(a.tree.workers, func(i int, buf []byte) error {
+		if a.Has(i) {
+			return nil
+		}
 		if a.tree.read(buf, a.manifest.ChunkOffset(i)) != nil {
 			a.noteUnreadable(i)
 		} else if a.manifest.Matches(i, buf) {
@@ -44,7 +55,6 @@ func (a *assembly) scan() {
 		}
 		return nil
 	})
-	a.writer.syncFound()
 }
 
 // write stores a verified chunk.

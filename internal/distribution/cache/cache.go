@@ -19,7 +19,7 @@
 // the only other use of the word "link" here.
 //
 // A build lives in DIR/<build>/, where "record" has its signature and manifest, "tree" its files, "link" its link, and
-// "pieces" other encoded chunks that are being forwarded. In this process it is a Copy, which is made of these parts:
+// "pieces" other encoded chunks that are being forwarded. A base may have parity files too (see parity.go). In this process it is a Copy, which is made of these parts:
 //
 //	assembly  the files, on disk or in memory; its tree knows how they are laid out, read and written
 //	link      the pieces on top of a base
@@ -40,6 +40,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -131,7 +132,7 @@ type Cache struct {
 	recent    []string // the builds last begun, newest first
 }
 
-// Open opens the cache in dir, creating it if need be. It reads only the manifests.
+// Open opens the cache in dir, creating it if need be. It reads only the manifests, and the links that have parity.
 func Open(dir string, o Options) (*Cache, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
@@ -165,6 +166,7 @@ func Open(dir string, o Options) (*Cache, error) {
 		return nil, fmt.Errorf("opening the folder of builds: %w", err)
 	}
 	for _, e := range entries {
+		d.disk.filePart(filepath.Join(dir, e.Name(), recordName)).mend()
 		// A folder with a bad record is left alone: a program may be running from it, and Begin can use its chunks.
 		if m, signature, err := readRecord(filepath.Join(dir, e.Name(), recordName)); err == nil && m.ID() == e.Name() {
 			d.copies[m.ID()] = newCopy(d, m, signature)
@@ -371,7 +373,7 @@ func isBuildFolder(path string) bool {
 		return false
 	}
 	foreign := func(e os.DirEntry) bool {
-		return !slices.Contains([]string{recordName, treeName, linkName, piecesName, spareName}, e.Name())
+		return !slices.Contains([]string{recordName, treeName, linkName, piecesName, spareName}, strings.TrimSuffix(e.Name(), paritySuffix))
 	}
 	if !slices.ContainsFunc(entries, foreign) {
 		return true

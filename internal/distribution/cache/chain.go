@@ -98,6 +98,9 @@ func (c *Copy) findLink() {
 	if err != nil {
 		return
 	}
+	if !c.files.tree.exists() { // Otherwise the link may have been ended, which is no damage.
+		d.disk.filePart(path).mend()
+	}
 	head := make([]byte, headBytes(c.manifest))
 	_ = d.disk.read(path, head, 0) // What cannot be read is fetched again.
 	base := d.peek(string(head[:baseIDBytes]))
@@ -273,7 +276,11 @@ func (c *Copy) ScrubDisk(ctx context.Context) error {
 		c.cache.disk.evict(filepath.Join(below.files.tree.dir, recordName))
 		c.cache.disk.evict(filepath.Join(below.files.tree.dir, linkName))
 	}
-	return c.scrubWith(ctx, (*assembly).dropChangedOnDisk)
+	err := c.scrubWith(ctx, (*assembly).dropChangedOnDisk)
+	for below := c.base(); below != nil; below = below.base() {
+		below.protect()
+	}
+	return err
 }
 
 // A checkFunc reads all of an assembly, and drops the chunks that are wrong.

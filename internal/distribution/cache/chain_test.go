@@ -255,6 +255,10 @@ func TestDamageTravelsUpAChainAndIsRepaired(t *testing.T) {
 		for _, reboot := range []bool{false, true} {
 			d := open(t, t.TempDir(), withMemory(t))
 			top := fetchChain(t, d, builds)
+			parities, _ := filepath.Glob(d.dir + "/*/*" + paritySuffix)
+			for _, path := range parities {
+				check(t, os.Remove(path)) // They would mend small damage before it has travelled.
+			}
 			damage(get(t, d, builds[1]))
 			if reboot {
 				d = open(t, d.dir, withMemory(t))
@@ -330,6 +334,29 @@ func TestAHostsChainIsBoundedAndSurvivesAReboot(t *testing.T) {
 			t.Errorf("the links were read %d times, want at most %d", reads.Load(), most)
 		}
 		wantRunnable(t, get(t, d, builds[n-1]), options.MemoryDir) // a rollback
+	}
+}
+
+func TestOneBadBitInAHostsChainCostsItNoBuild(t *testing.T) {
+	builds := relinks(t, 4, 16)
+	for name, damage := range map[string]struct {
+		build  int
+		file   string
+		offset int64
+	}{
+		"the bottom's files": {0, "tree/server", 7*chunk + 5}, "its record": {0, recordName, 100},
+		"a link's head": {1, linkName, 3}, "a piece": {2, linkName, int64(headBytes(builds[2].Manifest)) + 20},
+		"a parity file": {0, treeName + paritySuffix, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := open(t, t.TempDir(), withMemory(t))
+			fetchChain(t, d, builds)
+			flip(t, filepath.Join(d.dir, builds[damage.build].Manifest.ID(), damage.file), damage.offset)
+			d = open(t, d.dir, withMemory(t)) // A reboot empties the memory.
+			for _, good := range builds[2:] {
+				check(t, get(t, d, good).Verify(t.Context()))
+			}
+		})
 	}
 }
 

@@ -26,8 +26,9 @@ type Copy struct {
 	bases    baseList
 	encoder  encoder
 
-	beginning sync.Mutex   // held by begin, so that two callers do not do the same work
-	placing   sync.RWMutex // shared while a chunk is put in the durable form; exclusive while that is changed for another
+	protecting sync.Mutex   // held while parity files are written
+	beginning  sync.Mutex   // held by begin, so that two callers do not do the same work
+	placing    sync.RWMutex // shared while a chunk is put in the durable form; exclusive while that is changed for another
 
 	scanned, filesScanned sync.Once
 
@@ -103,6 +104,9 @@ func (c *Copy) begin(baseID string) error {
 	}
 	if err := c.layOut(base); err != nil {
 		return err
+	}
+	if base := c.base(); base != nil {
+		c.cache.inBackground(base.protect)
 	}
 	c.claimMemory()
 	for _, other := range c.cache.similarTo(c, baseID) {
