@@ -1167,8 +1167,10 @@ type Program struct {
 	AwaitsPermit bool `protobuf:"varint,21,opt,name=awaits_permit,json=awaitsPermit,proto3" json:"awaits_permit,omitempty"`
 	// Its check cannot be made, because its predecessor still shares its socket or the host lacks what the check needs. So although it
 	// may be healthy enough to serve, it shows nothing about its release.
-	Unchecked     bool   `protobuf:"varint,22,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
-	WhyUnchecked  string `protobuf:"bytes,23,opt,name=why_unchecked,json=whyUnchecked,proto3" json:"why_unchecked,omitempty"`
+	Unchecked    bool   `protobuf:"varint,22,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	WhyUnchecked string `protobuf:"bytes,23,opt,name=why_unchecked,json=whyUnchecked,proto3" json:"why_unchecked,omitempty"`
+	// When a new supervisor last took it over from one that had been killed. Zero if that has not happened.
+	AdoptedNs     int64 `protobuf:"varint,24,opt,name=adopted_ns,json=adoptedNs,proto3" json:"adopted_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,6 +1308,13 @@ func (x *Program) GetWhyUnchecked() string {
 		return x.WhyUnchecked
 	}
 	return ""
+}
+
+func (x *Program) GetAdoptedNs() int64 {
+	if x != nil {
+		return x.AdoptedNs
+	}
+	return 0
 }
 
 // What an agent keeps on disk about one service.
@@ -1626,7 +1635,7 @@ const file_host_proto_rawDesc = "" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xd3\x05\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xf2\x05\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -1644,7 +1653,9 @@ const file_host_proto_rawDesc = "" +
 	"\x03ran\x18\x14 \x01(\bR\x03ran\x12#\n" +
 	"\rawaits_permit\x18\x15 \x01(\bR\fawaitsPermit\x12\x1c\n" +
 	"\tunchecked\x18\x16 \x01(\bR\tunchecked\x12#\n" +
-	"\rwhy_unchecked\x18\x17 \x01(\tR\fwhyUnchecked\"{\n" +
+	"\rwhy_unchecked\x18\x17 \x01(\tR\fwhyUnchecked\x12\x1d\n" +
+	"\n" +
+	"adopted_ns\x18\x18 \x01(\x03R\tadoptedNs\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +

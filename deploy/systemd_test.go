@@ -246,3 +246,25 @@ func TestThePackageUnderARealSystemd(t *testing.T) {
 		t.Errorf("after a purge these are running:\n%s", running)
 	}
 }
+
+func TestProgramsAreDrainedUnderARealSystemdWhereverTheDataFolderIs(t *testing.T) {
+	devtest.Long(t)
+	t.Parallel()
+	m, fleet, dir := bootMachine(t), devtest.Start(t), t.TempDir()
+	devtest.Run(t, "env", "VERSION=1", "debian/build", dir)
+	devtest.Run(t, "sh", "-c", `cp "$0"/*.deb /proc/$1/root/fleetwave.deb`, dir, m.systemd())
+	m.do("dpkg --install /fleetwave.deb")
+	agent, web := supervisortest.Address(), supervisortest.Address()
+	token := strings.TrimSpace(fleet.Do(t, "token", "create", "--role", "host"))
+	m.do("FLEETWAVE_TOKEN=%s fleetwave-join agent --name agent --region eu-west --advertise %s --listen %[2]s --data /srv/large-disk", token, agent)
+	build := filepath.Join(t.TempDir(), "server")
+	devtest.Run(t, "cp", supervisortest.Command("")[0], build)
+	write(t, dir+"/web.yaml", "name: web\nhosts: {name: agent}\nrun: {command: [./server, program, v1], listen: '"+web+"', health: {http: /health}}\n")
+	fleet.Do(t, "apply", dir+"/web.yaml")
+	fleet.Do(t, "ship", build, "--service", "web")
+
+	m.do("systemctl stop fleetwave-programs")
+	if supervisortest.Get(web, "/") == "v1" {
+		t.Error("the program has not been drained")
+	}
+}

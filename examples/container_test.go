@@ -42,7 +42,7 @@ func TestContainers(t *testing.T) {
 		"an image of one file inherits its socket":                      testInheritedSocket,
 		"CI publishes an image for each commit":                         testPublishedImages,
 		"a hostile image gets nowhere":                                  testHostileImage,
-		"a container has limits, and dies with its supervisor":          testContainerLimits,
+		"a container has limits, and outlives its supervisor":           testContainerLimits,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -334,7 +334,11 @@ func testContainerLimits(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 	if err := syscall.Kill(supervisor, syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}
-	supervisortest.Eventually(t, "the container dies, and another starts", func() bool {
+	supervisortest.Eventually(t, "the container is adopted", func() bool { return strings.Contains(service.log(), "under a new supervisor") })
+	if err := syscall.Kill(runc, syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	supervisortest.Eventually(t, "the container dies with runc, and another starts", func() bool {
 		return !slices.ContainsFunc([]int{runc, init, program}, supervisortest.Alive) && strings.Count(service.log(), "has ended") == 2
 	})
 

@@ -1,5 +1,5 @@
 # Both stores and the leader are dead, so the next leader answers but can grant nothing. One host reboots, and another
-# loses its supervisor and with it its program. Both must serve again within 30 s.
+# loses its supervisor and its program. Both must serve again within 30 s.
 name: answers-without-permits
 seed: 1
 fleet:
@@ -23,5 +23,6 @@ faults:
   - {when: {at_s: 6}, do: kill, target: {role: controller, leader: true}}
   - {when: {at_s: 12}, do: kill, target: {role: host, region: us-east, count: 1}, for_s: 1}
   - {when: {at_s: 12}, do: kill, target: {role: supervisor, region: ap-south, count: 1}}
+  - {when: {at_s: 12}, do: kill, target: {role: program, region: ap-south, count: 1}}
 readers: {count: 6, per_s: 4}
 writers: {count: 6, per_s: 4}

@@ -89,6 +89,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer unlock()
+	if err := linkData(dir); err != nil {
+		log.Warn("a shutdown may not drain this host's programs", "error", err)
+	}
 	services := filepath.Join(dir, servicesDir)
 
 	lacks := contain.Lacks()
@@ -198,6 +201,18 @@ func claimOwnPorts(dir string, config Config) (*portguard.Table, error) {
 		return nil, err
 	}
 	return table, nil
+}
+
+// dataLinkEnv names a symbolic link that the agent points at its data folder, so that the package's scripts can drain the right one.
+const dataLinkEnv = "FLEETWAVE_DATA_LINK"
+
+func linkData(dir string) error {
+	link := os.Getenv(dataLinkEnv)
+	if target, _ := os.Readlink(link); link == "" || target == dir {
+		return nil
+	}
+	_ = os.Remove(link)
+	return os.Symlink(dir, link)
 }
 
 // lockData makes sure that this is the only agent in the data folder, and returns its absolute path.

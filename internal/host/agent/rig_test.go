@@ -153,11 +153,12 @@ func (r *rig) stopAgent(signal syscall.Signal) {
 	<-r.exited
 }
 
-// powerCut kills the agent and the supervisor, and with it the programs.
+// powerCut kills the agent, the supervisor and the program.
 func (r *rig) powerCut() {
 	program, supervisor := r.programPID(), r.supervisorPID()
 	r.stopAgent(syscall.SIGKILL)
 	check(syscall.Kill(supervisor, syscall.SIGKILL))
+	check(syscall.Kill(program, syscall.SIGKILL))
 	supervisortest.Eventually(r, "all is dead", func() bool { return !supervisortest.Alive(program) && !supervisortest.Alive(supervisor) })
 }
 

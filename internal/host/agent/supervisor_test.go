@@ -29,7 +29,7 @@ func TestAFrozenSupervisorMakesTheHostUnhealthyAndIsReplaced(t *testing.T) {
 	supervisor, program := r.freezeSupervisor()
 	r.awaitNoSupervisorAnswer(v1)
 	r.await(api.Fact_KIND_HEALTHY, v1.Id)
-	if got := supervisortest.Get(r.address, "/"); got != "v1" || supervisortest.Alive(supervisor) || supervisortest.Alive(program) {
+	if got := supervisortest.Get(r.address, "/"); got != "v1" || supervisortest.Alive(supervisor) || r.programPID() != program {
 		t.Fatalf("clients get %q; the old supervisor lives: %v; its program lives: %v",
 			got, supervisortest.Alive(supervisor), supervisortest.Alive(program))
 	}

@@ -25,6 +25,7 @@ const acceptPause = 20 * time.Millisecond
 type Front struct {
 	Addr   *net.TCPAddr
 	router *Router
+	name   string // of the socket
 	// steering is nil until PrepareSteering has succeeded.
 	steering atomic.Pointer[steering]
 
@@ -82,18 +83,32 @@ func listen(address string, router *Router, reusePort bool) (*Front, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Front{Addr: listener.Addr().(*net.TCPAddr), router: router}
-	closed := raw.Control(func(fd uintptr) { f.socket, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	return f, errors.Join(closed, err)
+	var socket int
+	closed := raw.Control(func(fd uintptr) { socket, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err := errors.Join(closed, err); err != nil {
+		return nil, err
+	}
+	return Inherit(socket, router), nil
 }
 
-// SocketName returns what the socket is called in /proc/PID/fd, or "" once the front is closed.
-func (f *Front) SocketName() string {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	name, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", f.socket))
-	return name
+// Inherit makes a front of a listening socket, which it then owns.
+func Inherit(socket int, router *Router) *Front {
+	f := &Front{Addr: new(net.TCPAddr), router: router, socket: socket}
+	f.name, _ = os.Readlink(fmt.Sprint("/proc/self/fd/", socket))
+	switch address, _ := unix.Getsockname(socket); address := address.(type) {
+	case *unix.SockaddrInet4:
+		f.Addr.IP, f.Addr.Port = address.Addr[:], address.Port
+	case *unix.SockaddrInet6:
+		f.Addr.IP, f.Addr.Port = address.Addr[:], address.Port
+	}
+	return f
 }
+
+// Named reports whether the front was opened for a named port.
+func (f *Front) Named() bool { return f.router.named }
+
+// SocketName returns what the socket is called in /proc/PID/fd.
+func (f *Front) SocketName() string { return f.name }
 
 // KeepListening makes the socket listen again if a program that has inherited it has shut it down, and reports whether that was so.
 func (f *Front) KeepListening() (wasShut bool) {
@@ -104,14 +119,6 @@ func (f *Front) KeepListening() (wasShut bool) {
 	}
 	_ = unix.Listen(f.socket, math.MaxInt32) // The kernel lowers this to net.core.somaxconn.
 	return true
-}
-
-// Withdraw is Close, and takes the address from the programs that have inherited the socket too.
-func (f *Front) Withdraw() {
-	f.mu.Lock()
-	_ = unix.Shutdown(f.socket, unix.SHUT_RD)
-	f.mu.Unlock()
-	f.Close()
 }
 
 // File returns a copy of the socket, which the caller closes.
@@ -140,8 +147,18 @@ func (f *Front) SetKind(kind api.Run_Front) {
 	f.updateListener()
 }
 
-// Close gives up the address. Requests that are under way are finished.
-func (f *Front) Close() {
+// Close gives up the address. Requests that are under way are finished. Programs that have inherited the socket keep it.
+func (f *Front) Close() { f.close(false) }
+
+// Withdraw is Close, and takes the address from those programs too.
+func (f *Front) Withdraw() { f.close(true) }
+
+func (f *Front) close(everywhere bool) {
+	f.mu.Lock()
+	if everywhere || f.kind != api.Run_FRONT_INHERIT {
+		_ = unix.Shutdown(f.socket, unix.SHUT_RD) // The agent may have a copy.
+	}
+	f.mu.Unlock()
 	f.router.closed.Store(true)
 	f.SetKind(api.Run_FRONT_NONE)
 	f.mu.Lock()

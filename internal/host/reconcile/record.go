@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -52,15 +54,28 @@ func (m *Machine) noteLoss(wanted *api.Program) {
 	if p == nil || p.Phase == api.Program_PHASE_DRAINING && !faulty(p) {
 		m.lost = append(m.lost, &api.Program{
 			Id: wanted.Id, Release: m.want, StartedNs: wanted.StartedNs, ReadyNs: wanted.ReadyNs,
-			Fault: api.Program_FAULT_CRASHED, FaultNs: m.supervisor.AtNs, Why: "was running when its supervisor was killed",
+			Fault: api.Program_FAULT_HOST, Ran: true, FaultNs: m.supervisor.AtNs, Why: lostItsSupervisor,
 		})
+	}
+}
+
+const lostItsSupervisor = "was running when its supervisor was killed"
+
+// doubtAdoptedCandidate has a candidate that has outlived its supervisor count as failed, with the host's excuse. It is then replaced as
+// it serves, and if it is what kills supervisors, it will do so again.
+func (m *Machine) doubtAdoptedCandidate() {
+	if p := m.serving(); p.GetAdoptedNs() != 0 && !faulty(p) && m.hasCandidate() && runs(p, m.assigned.Release) {
+		m.supervisor = proto.CloneOf(m.supervisor)
+		p = m.serving()
+		p.Fault, p.Ran, p.FaultNs, p.Why = api.Program_FAULT_HOST, true, p.AdoptedNs, lostItsSupervisor
 	}
 }
 
 // countFailures enters each failed program in its release's record, once.
 func (m *Machine) countFailures() {
+	m.doubtAdoptedCandidate()
 	for _, p := range m.lost {
-		m.noteFailure(p.Release, p, p.Why, false)
+		m.noteFailure(p.Release, p, p.Why, true)
 	}
 	m.lost = nil
 	m.memory.Judged = slices.DeleteFunc(m.memory.Judged, func(id uint64) bool { return m.programWithID(id) == nil })

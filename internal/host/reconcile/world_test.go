@@ -143,6 +143,9 @@ func (w *world) do(words []string) {
 		w.end(w.program(args[0]), api.Program_FAULT_CRASHED, "crashed")
 	case "kill-supervisor":
 		w.supervisor.Programs = nil
+	case "replace-supervisor": // and the next one adopts the serving program
+		w.supervisor.Programs = slices.DeleteFunc(w.supervisor.Programs, func(p *api.Program) bool { return p.Phase != api.Program_PHASE_SERVING })
+		w.supervisor.Programs[0].AdoptedNs = int64(w.now)
 	case "stop-supervisor":
 		for _, p := range w.supervisor.Programs {
 			p.Phase, p.Healthy = api.Program_PHASE_DRAINING, false

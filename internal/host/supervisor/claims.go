@@ -33,6 +33,16 @@ func (c *claims) claimFixed(p *program) (err error) {
 	return c.publish()
 }
 
+// reopen is for a table that has been deleted. The next start opens the new one.
+func (c *claims) reopen() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.table != nil {
+		c.table.Close()
+		c.table = nil
+	}
+}
+
 func (c *claims) add(port int) { c.change(func() { c.drawn = append(c.drawn, port) }) }
 
 func (c *claims) remove(port int) {

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,8 @@ var errNoSupervisor = errors.New("no supervisor is running")
 // is a program to start. While there is none it answers as an empty supervisor would.
 type Client struct {
 	dir     string
+	runDir  string
+	kept    keptSockets
 	onState func(*api.SupervisorState)
 	orders  chan *api.SupervisorOrder
 	sent    uint64 // the number of the last order taken from the queue
@@ -45,7 +48,7 @@ type Client struct {
 // Connect returns the client of the supervisor in dir. Until the context ends, onState is called with each new state, one call
 // at a time and the first as soon as it is known. The supervisor and its programs outlive the context.
 func Connect(ctx context.Context, dir string, onState func(*api.SupervisorState)) *Client {
-	c := &Client{dir: dir, onState: onState, orders: make(chan *api.SupervisorOrder, maxQueuedOrders)}
+	c := &Client{dir: dir, runDir: runDirOf(dir), onState: onState, orders: make(chan *api.SupervisorOrder, maxQueuedOrders)}
 	go c.run(ctx)
 	return c
 }
@@ -55,16 +58,39 @@ func Connect(ctx context.Context, dir string, onState func(*api.SupervisorState)
 func (c *Client) Send(order *api.SupervisorOrder) { wait.SendLatest(c.orders, order) }
 
 func (c *Client) run(ctx context.Context) {
+	defer c.kept.replace(nil)
 	for ctx.Err() == nil {
 		switch conn, err := dial(c.dir); {
 		case err == nil:
 			c.exchange(ctx, conn, nil)
-		case errors.Is(err, errNoSupervisor):
+		case errors.Is(err, errNoSupervisor) && !c.replace(ctx):
 			c.answerWhileAbsent(ctx)
 			continue
 		}
 		wait.Sleep(ctx, redialPause)
 	}
+}
+
+// replace starts a successor at once if a supervisor that was killed has left a serving program, or sockets with clients. It returns when
+// the connection to that ends, and reports whether there was one.
+func (c *Client) replace(ctx context.Context) bool {
+	left := readRecord(c.runDir)
+	survivor := left.survivor(c.dir)
+	if ctx.Err() != nil {
+		return true
+	} else if survivor == nil && (len(left.Fronts) == 0 || len(c.kept.fds) == 0) {
+		return false
+	}
+	if survivor == nil {
+		stopLeftProgram(ctx, c.runDir) // Its folder has been replaced.
+	}
+	sweeping, cancel := context.WithTimeout(ctx, sweepWait)
+	defer cancel()
+	if contain.SweepExcept(sweeping, c.dir, left.Owner, survivor) != nil && survivor == nil || ctx.Err() != nil {
+		return ctx.Err() != nil
+	}
+	conn, err := c.spawn()
+	return err == nil && c.exchange(ctx, conn, nil) || ctx.Err() != nil
 }
 
 // answerWhileAbsent reports an empty state for as long as no supervisor runs. It starts one when it is ordered to start
@@ -89,13 +115,13 @@ func (c *Client) answerWhileAbsent(ctx context.Context) {
 			if start == nil {
 				continue
 			}
-			conn, err := spawn(c.dir)
+			conn, err := c.spawn()
 			if err == nil {
 				if c.exchange(ctx, conn, order) {
 					return
 				}
 				left = c.sweep(ctx)
-				err = fmt.Errorf("it exited at once; see %s", filepath.Join(c.dir, crashName))
+				err = fmt.Errorf("it exited at once; see %s", filepath.Join(cmp.Or(c.runDir, c.dir), crashName))
 			}
 			failed = []*api.Program{{
 				Id: start.Program, Release: start.Release, Phase: api.Program_PHASE_ENDED, Fault: api.Program_FAULT_HOST,
@@ -108,12 +134,30 @@ func (c *Client) answerWhileAbsent(ctx context.Context) {
 // sweep kills the processes that a dead supervisor has left. If some do not end, as happens on a disk that hangs, it returns
 // one draining program that stands for them, so that the agent does not take them to be gone.
 func (c *Client) sweep(ctx context.Context) []*api.Program {
+	c.kept.replace(nil)
+	stopLeftProgram(ctx, c.runDir)
 	ctx, cancel := context.WithTimeout(ctx, sweepWait)
 	defer cancel()
-	if err := contain.Sweep(ctx, c.dir); errors.Is(err, context.DeadlineExceeded) {
+	if err := sweepLeft(ctx, c.dir, c.runDir); errors.Is(err, context.DeadlineExceeded) {
 		return []*api.Program{{Release: &api.Release{}, Phase: api.Program_PHASE_DRAINING, Why: err.Error()}}
 	}
 	return nil
+}
+
+// stopLeftProgram drains the program that a dead supervisor was serving, if that is alive.
+func stopLeftProgram(ctx context.Context, runDir string) {
+	if serving := readRecord(runDir).Serving; serving != nil && serving.Container.Alive() {
+		serving.drain(ctx)
+	}
+}
+
+// sweepLeft kills all that a dead supervisor has left, and then deletes its record.
+func sweepLeft(ctx context.Context, dir, runDir string) error {
+	err := contain.SweepExcept(ctx, dir, readRecord(runDir).Owner, nil)
+	if err == nil && runDir != "" {
+		_ = os.Remove(filepath.Join(runDir, recordName))
+	}
+	return err
 }
 
 // exchange passes orders and states until the connection or the context ends. It reports whether any state arrived.
@@ -132,7 +176,7 @@ func (c *Client) exchange(ctx context.Context, conn *net.UnixConn, first *api.Su
 	}()
 	go func() {
 		defer close(states)
-		for in := bufio.NewReader(conn); ; answered = true {
+		for in := bufio.NewReader(socketKeeper{conn, &c.kept}); ; answered = true {
 			state := new(api.SupervisorState)
 			if readMessage(in, state) != nil {
 				return
@@ -163,7 +207,15 @@ func socketPath(dir *os.File) *net.UnixAddr {
 	return &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), socketName)}
 }
 
-func dial(path string) (*net.UnixConn, error) {
+// dial connects to the supervisor of a service's folder. One of version 0.1.0 listens only there, and a later one maybe only in its run folder.
+func dial(dir string) (*net.UnixConn, error) {
+	if conn, err := dialIn(runDirOf(dir)); !errors.Is(err, errNoSupervisor) {
+		return conn, err
+	}
+	return dialIn(dir)
+}
+
+func dialIn(path string) (*net.UnixConn, error) {
 	dir, err := os.Open(path)
 	if os.IsNotExist(err) {
 		return nil, errNoSupervisor
@@ -180,7 +232,8 @@ func dial(path string) (*net.UnixConn, error) {
 	return conn, err
 }
 
-func spawn(path string) (*net.UnixConn, error) {
+// lockFolder makes a folder, and takes the lock that a supervisor holds on it.
+func lockFolder(path string) (*os.File, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
@@ -188,35 +241,73 @@ func spawn(path string) (*net.UnixConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer dir.Close()
 	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		dir.Close()
 		return nil, fmt.Errorf("another supervisor has locked %s: %w", path, err)
 	}
-	_ = os.Remove(filepath.Join(path, socketName))
+	return dir, nil
+}
+
+func listenIn(dir *os.File) (*net.UnixListener, error) {
+	_ = os.Remove(socketPath(dir).Name)
 	listener, err := net.ListenUnix("unix", socketPath(dir))
+	if err == nil {
+		listener.SetUnlinkOnClose(false)
+	}
+	return listener, err
+}
+
+// spawn starts a supervisor, and gives it the sockets that have been kept.
+func (c *Client) spawn() (*net.UnixConn, error) {
+	dir, err := lockFolder(c.dir)
 	if err != nil {
 		return nil, err
 	}
-	listener.SetUnlinkOnClose(false)
+	defer dir.Close()
+	runDir, home := c.runDir, dir
+	if locked, err := lockFolder(runDir); err == nil {
+		defer locked.Close()
+		home = locked
+	} else if errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, err
+	} else {
+		runDir = ""
+	}
+	listener, err := listenIn(home)
+	if err != nil {
+		return nil, err
+	}
 	defer listener.Close()
 	socket, err := listener.File()
 	if err != nil {
 		return nil, err
 	}
 	defer socket.Close()
+	var fronts []*os.File
+	for _, fd := range c.kept.fds {
+		fronts = append(fronts, os.NewFile(uintptr(fd), "front"))
+	}
+	c.kept.fds = nil // The supervisor sends back those that it still needs.
+	defer closeAll(fronts)
 
 	supervisor := &exec.Cmd{
 		Path: selfPath,
-		Args: []string{"fleetwave", "supervisor", "serve", path},
+		Args: []string{"fleetwave", "supervisor", "serve", c.dir},
 		Dir:  "/",
 		// The agent's environment may hold a token.
 		Env: []string{
 			"PATH=" + os.Getenv("PATH"), "HOME=" + os.Getenv("HOME"), "GOMAXPROCS=" + os.Getenv("GOMAXPROCS"),
+			runDirEnv + "=" + runDir, fmt.Sprint(frontsEnv, "=", len(fronts)),
 		},
-		ExtraFiles:  []*os.File{socketFD - 3: socket, lockFD - 3: dir},
+		ExtraFiles:  append([]*os.File{socketFD - 3: socket, lockFD - 3: dir, runLockFD - 3: home}, fronts...),
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
-	if crashes, err := os.OpenFile(filepath.Join(path, crashName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
+	// What the last supervisor wrote as it crashed is kept under another name.
+	crashPath := filepath.Join(home.Name(), crashName)
+	if info, err := os.Stat(crashPath); err == nil && info.Size() > 0 {
+		_ = os.Rename(crashPath, crashPath+olderSuffix)
+	}
+	if crashes, err := os.OpenFile(crashPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
 		defer crashes.Close()
 		supervisor.Stderr = crashes
 	}
@@ -224,7 +315,7 @@ func spawn(path string) (*net.UnixConn, error) {
 		return nil, err
 	}
 	go supervisor.Wait()
-	return net.DialUnix("unix", nil, socketPath(dir))
+	return net.DialUnix("unix", nil, socketPath(home))
 }
 
 // Stop drains and stops the programs of the supervisor in dir, if there is one, and returns once it and all their processes
@@ -233,7 +324,12 @@ func Stop(ctx context.Context, dir string) error {
 	for {
 		conn, err := dial(dir)
 		if errors.Is(err, errNoSupervisor) {
-			return contain.Sweep(ctx, dir)
+			runDir := runDirOf(dir)
+			stopLeftProgram(ctx, runDir)
+			if err = sweepLeft(ctx, dir, runDir); err == nil {
+				_ = os.RemoveAll(runDir)
+			}
+			return err
 		} else if err == nil {
 			err = orderExit(ctx, conn)
 		}

@@ -122,7 +122,7 @@ func TestTheEndOfOneProgramSparesTheProcessesOfAnother(t *testing.T) {
 
 func TestTheAgentStopsWhatAKilledSupervisorLeft(t *testing.T) {
 	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
-		p := r.serve(script(leavesAStray, supervisortest.Command("v1")))
+		p := r.startUnswitched(script(leavesAStray, supervisortest.Command("v1")))
 		stray := r.stray()
 		_ = syscall.Kill(r.supervisorPID(), syscall.SIGKILL)
 		supervisortest.Eventually(r, "no program is listed", func() bool { return len(r.state.Load().Programs) == 0 })
@@ -133,6 +133,7 @@ func TestTheAgentStopsWhatAKilledSupervisorLeft(t *testing.T) {
 
 func TestDrainingAHostStopsWhatAKilledSupervisorLeft(t *testing.T) {
 	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
+		r.run.DrainMs = 200
 		r.serve(script(leavesAStray, supervisortest.Command("v1")))
 		stray := r.stray()
 		r.disconnect()
@@ -177,8 +178,17 @@ func TestAProgramThatGoesIntoTheBackgroundIsRefusedAndStopped(t *testing.T) {
 // This is what `runc run --detach` leaves: a process with no parent, no environment and a cgroup of its own choosing.
 func TestAProcessThatLeavesItsCgroupIsStillStopped(t *testing.T) {
 	for name, stop := range map[string]func(*rig, *api.Program){
-		"stopped":           func(r *rig, p *api.Program) { r.stop(p.Id) },
-		"supervisor-killed": func(r *rig, _ *api.Program) { _ = syscall.Kill(r.supervisorPID(), syscall.SIGKILL) },
+		"stopped": func(r *rig, p *api.Program) { r.stop(p.Id) },
+		"supervisor-killed": func(r *rig, p *api.Program) {
+			r.killSupervisor()
+			r.stop(r.awaitAdoption(p).Id)
+		},
+		"both-killed": func(r *rig, p *api.Program) {
+			_ = syscall.Kill(r.supervisorPID(), syscall.SIGSTOP)
+			_ = syscall.Kill(int(p.Pid), syscall.SIGKILL)
+			r.awaitDeath(int(p.Pid))
+			r.killSupervisor()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
@@ -201,7 +211,7 @@ func TestAProcessThatLeavesItsCgroupIsStillStopped(t *testing.T) {
 // A login, as through su, sets all of a process's limits afresh.
 func TestACgroupHoldsAProcessThatHasLostItsMark(t *testing.T) {
 	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
-		r.serve(script(strings.Replace(leavesAStray, "setsid", "prlimit --locks=unlimited setsid", 1), supervisortest.Command("v1")))
+		r.startUnswitched(script(strings.Replace(leavesAStray, "setsid", "prlimit --locks=unlimited setsid", 1), supervisortest.Command("v1")))
 		stray := r.stray()
 		parent, _ := os.Readlink(filepath.Join(r.dir, "containers"))
 		_ = syscall.Kill(r.supervisorPID(), syscall.SIGKILL)

@@ -181,7 +181,7 @@ func (s spec) execRunc() error {
 // initMain is a container's first process. It runs the program through the starter, and tells the supervisor how that
 // ended. When it exits, the kernel kills the rest of the container.
 func initMain() int {
-	// The container dies with runc, which is tethered to the supervisor. The program cannot trace this process to undo that.
+	// The container dies with runc, which the supervisor kills. The program cannot trace this process to undo that.
 	runtime.LockOSThread()
 	_ = unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0)
 	_ = unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)

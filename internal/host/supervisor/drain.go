@@ -44,7 +44,7 @@ func (s *supervisor) drain(p *program, wasReady bool) {
 		p.awaitClients(limit / 2)
 		p.backend.CloseIdleConnections()
 	}
-	if p.inherits() {
+	if p.notifier != nil {
 		p.notifier.ForgetReady()
 	}
 	p.process.signal(p.stopSignal())

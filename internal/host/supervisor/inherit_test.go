@@ -62,7 +62,8 @@ func TestAProgramIsNeitherHealthyNorBlamedIfAnotherHasStoppedItFromAccepting(t *
 			r := newRig(t, api.Run_FRONT_INHERIT)
 			r.run.Health.HttpPath, r.run.Health.Failures = "", 1
 			old := r.serve(supervisortest.Command("v1", supervisortest.ShutsItsSocket))
-			id := r.serve(supervisortest.Command("v2", habit)).Id
+			id := r.startUnswitched(supervisortest.Command("v2", habit)).Id
+			r.switchBy(longPermit(), id)
 			r.await(old.Id, forgotten)
 			answer := make(chan string, 1)
 			go func() { answer <- supervisortest.Get(r.address, "/") }()

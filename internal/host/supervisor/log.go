@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 // must not stop a program that would otherwise serve.
 type logFile struct {
 	path string
+	// reopen is set when the folder has been replaced.
+	reopen atomic.Bool
 
 	mu sync.Mutex
 	// idle is closed when the last write has ended. The fields below belong to that write until then.
@@ -59,6 +62,10 @@ func (l *logFile) Write(text []byte) (int, error) {
 }
 
 func (l *logFile) write(text []byte) {
+	if l.reopen.Swap(false) && l.file != nil {
+		l.file.Close()
+		l.file = nil
+	}
 	if l.file != nil && l.size >= MaxLogBytes {
 		l.file.Close()
 		l.file = nil

@@ -11,12 +11,16 @@ import (
 
 // reserveNamedPorts chooses the program's named ports, and routes the clients of their fronts to them.
 func (p *program) reserveNamedPorts(c *claims) error {
+	return p.setNamedPorts(func(name string) (*port, error) { return c.reservePort(p.run.Ports[name].GetPort()) })
+}
+
+func (p *program) setNamedPorts(choose func(name string) (*port, error)) error {
 	p.namedPorts = map[string]*port{}
 	if p.front != nil {
 		p.backend.Route(p.order.GetListen(), p.backend)
 	}
 	for name, settings := range p.run.GetPorts() {
-		port, err := c.reservePort(settings.GetPort())
+		port, err := choose(name)
 		if err != nil {
 			return err
 		}

@@ -48,8 +48,7 @@ func (c *claims) reservePort(fixed uint32) (*port, error) {
 	}
 	for range maxPortDraws {
 		number := firstPort + rand.IntN(lastPort-firstPort+1)
-		// An abstract socket has the same scope as the port, the network namespace, and goes when its process does.
-		if lock, err := net.ListenPacket("unixgram", "@fleetwave/port/"+strconv.Itoa(number)); err == nil {
+		if lock, err := lockPort(number); err == nil {
 			if p := c.tryPort(number, func() { lock.Close() }); p != nil {
 				return p, nil
 			}
@@ -61,6 +60,23 @@ func (c *claims) reservePort(fixed uint32) (*port, error) {
 		}
 	}
 	return nil, errors.New("was not started: the host has no free port")
+}
+
+// keepPort reserves a port that an adopted program has already.
+func (c *claims) keepPort(number int) *port {
+	lock, err := lockPort(number)
+	c.add(number)
+	return &port{number: number, release: func() {
+		c.remove(number)
+		if err == nil {
+			lock.Close()
+		}
+	}}
+}
+
+// lockPort uses an abstract socket. That has the same scope as the port, the network namespace, and goes when its process does.
+func lockPort(number int) (net.PacketConn, error) {
+	return net.ListenPacket("unixgram", "@fleetwave/port/"+strconv.Itoa(number))
 }
 
 // tryPort claims a port before it looks whether it is free, so that no program can take it in between. It returns nil if it is not.

@@ -38,12 +38,13 @@ const (
 
 // A process is a command, started through the starter in a container of its own.
 type process struct {
-	pid       int
-	output    tail.Buffer
-	container contain.Container
-	limiter   contain.Limiter
-	refusals  int // contain.Refusals, before the command began
-	untether  func()
+	pid        int
+	output     tail.Buffer
+	container  contain.Container
+	limiter    contain.Limiter
+	refusals   int // contain.Refusals, before the command began
+	tether     *tether
+	outputName string // what its output's pipe is called in /proc/PID/fd
 
 	started      context.Context // done once the starter has become the command
 	exited       context.Context // done once the first process has exited
@@ -66,6 +67,14 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 	// Programs such as nginx open /dev/stdout again. The pipe has no name, so only those who have it open gain by this.
 	_ = theirOutput.Chmod(0o666)
 
+	// The command can read from the pipe too, so that it gets no SIGPIPE while there is no supervisor.
+	path := fmt.Sprint("/proc/self/fd/", theirOutput.Fd())
+	outputName, _ := os.Readlink(path)
+	if both, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
+		defer both.Close()
+		theirOutput = both
+	}
+
 	starter := starterCommand(theirOutput, socket, theirControl)
 	release, err := addContainerFiles(starter, s.Container)
 	if err != nil {
@@ -81,14 +90,14 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 		return nil, fmt.Errorf("was not started: %w", err)
 	}
 
-	p := &process{pid: starter.Process.Pid, container: container, output: tail.Buffer{MaxBytes: tailBytes}}
+	p := &process{pid: starter.Process.Pid, container: container, outputName: outputName, output: tail.Buffer{MaxBytes: tailBytes}}
 	p.refusals = contain.Refusals(container)
 	// The starter waits for its spec, so it starts nothing that is not contained, limited and tethered.
 	if p.limiter, err = contain.Limit(container, p.pid, s.Limits); err == nil {
 		err = applyFilter(s.portFilter, p.pid)
 	}
 	if err == nil {
-		p.untether, err = tether(p.pid)
+		p.tether, err = newTether(p.pid, true)
 	}
 	if err != nil {
 		_ = container.Stop(context.Background())
@@ -228,7 +237,7 @@ func (p *process) awaitGone(ctx context.Context) bool {
 // kill kills all the processes in the container, and returns once they are gone, however long that takes.
 func (p *process) kill() {
 	_ = p.container.Stop(context.Background())
-	p.untether()
+	p.tether.cut()
 	<-p.exited.Done()
 	wait.Sleep(p.outputClosed, lastOutputWait)
 }
@@ -244,26 +253,54 @@ func (p *process) killWithin(ctx context.Context) {
 	wait.For(ctx, killed)
 }
 
-// tether makes a process group die with the supervisor, even if the supervisor is killed and no agent is running. It
-// opens a pipe, both ends of which only the supervisor holds, and asks the kernel to send the group SIGKILL when either
-// end closes. PR_SET_PDEATHSIG would not reach the program's children.
-func tether(group int) (cut func(), err error) {
-	var ends [2]int
-	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+// A tether makes a process group die with the supervisor, even if the supervisor is killed and no agent is running. It
+// is a pipe, both ends of which only the supervisor holds, and the kernel sends the group SIGKILL when either
+// end closes. PR_SET_PDEATHSIG would not reach the program's children. A nil tether does nothing.
+type tether struct {
+	mu   sync.Mutex
+	ends []int
+}
+
+func newTether(group int, held bool) (*tether, error) {
+	t := &tether{ends: make([]int, 2)}
+	if err := unix.Pipe2(t.ends, unix.O_CLOEXEC); err != nil {
 		return nil, err
 	}
-	cut = sync.OnceFunc(func() {
-		unix.Close(ends[0])
-		unix.Close(ends[1])
-	})
-	settings := [][2]int{{unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETOWN, -group}, {unix.F_SETFL, unix.O_ASYNC}}
-	for _, fd := range ends {
-		for _, setting := range settings {
-			if _, err := unix.FcntlInt(uintptr(fd), setting[0], setting[1]); err != nil {
-				cut()
-				return nil, fmt.Errorf("tying it to the supervisor: %w", err)
-			}
-		}
+	if err := errors.Join(t.set(unix.F_SETSIG, int(unix.SIGKILL)), t.set(unix.F_SETOWN, -group)); err != nil {
+		t.cut()
+		return nil, fmt.Errorf("tying it to the supervisor: %w", err)
 	}
-	return cut, nil
+	t.hold(held)
+	return t, nil
+}
+
+func (t *tether) set(setting, value int) (err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, fd := range t.ends {
+		_, failure := unix.FcntlInt(uintptr(fd), setting, value)
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+// hold chooses whether the group is to die with the supervisor.
+func (t *tether) hold(held bool) {
+	if t != nil && held {
+		_ = t.set(unix.F_SETFL, unix.O_ASYNC)
+	} else if t != nil {
+		_ = t.set(unix.F_SETFL, 0)
+	}
+}
+
+func (t *tether) cut() {
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, fd := range t.ends {
+		unix.Close(fd)
+	}
+	t.ends = nil
 }

@@ -45,7 +45,7 @@ type program struct {
 	backend    *proxy.Backend // nil if it serves no clients
 	port       *port          // nil unless the supervisor passes clients to it, or run.port is set
 	namedPorts map[string]*port
-	notifier   *health.Notifier // nil unless it inherits the socket
+	notifier   *health.Notifier // nil unless it inherits the socket, and this supervisor started it
 
 	warnedOfSteering bool // the log says why the kernel cannot steer to it; used only by its own goroutine
 
@@ -90,14 +90,20 @@ func (s *supervisor) run(p *program) {
 		s.update(func() { s.recordFault(p, fault, err.Error()) })
 		return
 	}
+	s.follow(p, func(ctx context.Context) error {
+		if err := s.awaitStart(ctx, p); err != nil {
+			return err
+		}
+		return s.awaitReady(ctx, p)
+	})
+}
 
+// follow waits until a program that has a process is ready, and checks it until it fails or is told to stop.
+func (s *supervisor) follow(p *program, awaitReady func(context.Context) error) {
 	ctx, cancel := context.WithCancel(p.wanted)
 	defer cancel()
 	defer context.AfterFunc(p.process.exited, cancel)()
-	notReady := s.awaitStart(ctx, p)
-	if notReady == nil {
-		notReady = s.awaitReady(ctx, p)
-	}
+	notReady := awaitReady(ctx)
 	if notReady == nil {
 		s.monitor(ctx, p)
 	}

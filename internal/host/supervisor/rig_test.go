@@ -82,6 +82,9 @@ func newRig(t testing.TB, front api.Run_Front) *rig {
 			_ = syscall.Kill(pid, syscall.SIGKILL)
 			supervisortest.Eventually(t, "the supervisor dies", func() bool { return !supervisortest.Alive(pid) })
 		}
+		left := readRecord(runDirOf(r.dir))
+		left.Serving = nil // so that no program gets its drain
+		_ = left.write(runDirOf(r.dir))
 		if err := Stop(context.Background(), r.dir); err != nil {
 			t.Error(err)
 		}
@@ -105,6 +108,34 @@ func (r *rig) supervisorPID() int {
 		}
 	}
 	return 0
+}
+
+// killSupervisor returns once the supervisor is dead.
+func (r *rig) killSupervisor() {
+	pid := r.supervisorPID()
+	if pid == 0 {
+		r.Fatal("there is no supervisor")
+	}
+	_ = syscall.Kill(pid, syscall.SIGKILL)
+	r.awaitDeath(pid)
+}
+
+// awaitAdoption returns once a program serves, and passes its checks, under a later supervisor than the given state shows.
+func (r *rig) awaitAdoption(p *api.Program) (adopted *api.Program) {
+	r.Helper()
+	supervisortest.Eventually(r, "the program is adopted", func() bool {
+		adopted = r.program(p.Id)
+		return adopted.GetAdoptedNs() > p.AdoptedNs && adopted.HealthySinceNs != 0 || adopted == nil
+	})
+	if adopted.GetPid() != p.Pid || adopted.Phase != api.Program_PHASE_SERVING {
+		r.Fatalf("the program was {%v}, and is {%v}", p, adopted)
+	}
+	return adopted
+}
+
+// startUnswitched returns a program that is ready and has no traffic, and so dies with its supervisor.
+func (r *rig) startUnswitched(command []string) *api.Program {
+	return r.await(r.start(command), api.Program_PHASE_READY)
 }
 
 func number(t testing.TB, text string) int {

@@ -2,13 +2,14 @@ package supervisor
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"runtime/debug"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -17,18 +18,24 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 )
 
 // The file descriptors that a supervisor inherits from the agent. The socket is already listening, so the agent can
 // connect at once.
 const (
-	socketFD = 3
-	lockFD   = 4
+	socketFD     = 3
+	lockFD       = 4 // the service's folder
+	runLockFD    = 5 // its run folder
+	firstFrontFD = 6
 )
 
+// The variables that give a supervisor its run folder, and the number of fronts' sockets that it has inherited.
+const runDirEnv, frontsEnv = "RUN_DIR", "FRONTS"
+
 const (
-	orphanCheckEvery = 5 * time.Second
+	folderCheckEvery = 5 * time.Second
 	acceptPause      = 20 * time.Millisecond
 )
 
@@ -61,7 +68,14 @@ func Main(args []string) int {
 
 // serve is the supervisor process.
 func serve(dir string) error {
-	syscall.CloseOnExec(lockFD)
+	var fronts []*os.File
+	count, _ := strconv.Atoi(os.Getenv(frontsEnv))
+	for fd := lockFD; fd < firstFrontFD+count; fd++ {
+		syscall.CloseOnExec(fd)
+		if fd >= firstFrontFD {
+			fronts = append(fronts, os.NewFile(uintptr(fd), "front"))
+		}
+	}
 	inherited := os.NewFile(socketFD, socketName)
 	listener, err := net.FileListener(inherited)
 	inherited.Close()
@@ -74,12 +88,22 @@ func serve(dir string) error {
 	debug.SetGCPercent(gcPercent)
 	s := newSupervisor(dir)
 	s.containers = openRuntime(dir)
-	removeLeftSecretFiles(dir)
+	s.runDir, s.owner = os.Getenv(runDirEnv), contain.OwnerOf(dir)
+	s.folder = s.owner
+	secretsDir, err := s.adopt(fronts)
+	if err != nil {
+		return err
+	}
+	removeLeftSecretFiles(dir, secretsDir)
+	if s.runDir != "" {
+		defer os.RemoveAll(s.runDir)
+		go s.offerInFolder()
+	}
 	go s.stayAwake()
 	go s.acceptAgents(listener.(*net.UnixListener))
 
-	orphanCheck := time.NewTicker(orphanCheckEvery)
-	defer orphanCheck.Stop()
+	folderCheck := time.NewTicker(folderCheckEvery)
+	defer folderCheck.Stop()
 	for {
 		select {
 		case <-s.finished.Done():
@@ -92,20 +116,35 @@ func serve(dir string) error {
 			return nil
 		case <-terminated:
 			s.update(s.shutDown)
-		case <-orphanCheck.C:
-			// With its folder gone no agent can ever reach this supervisor, and it would hold the service's port for good.
-			if _, err := os.Lstat(filepath.Join(dir, socketName)); os.IsNotExist(err) {
-				s.update(s.shutDown)
-			}
+		case <-folderCheck.C:
+			s.checkFolder()
 		}
+	}
+}
+
+// offerInFolder listens in the service's folder too, if the disk allows it.
+func (s *supervisor) offerInFolder() {
+	dir, err := os.Open(s.dir)
+	if err != nil {
+		return
+	}
+	defer dir.Close()
+	// This fails if the folder is the one that the agent has locked for this supervisor.
+	if unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
+		_, _ = unix.FcntlInt(dir.Fd(), unix.F_DUPFD_CLOEXEC, 0) // The copy keeps the lock until this process exits.
+	}
+	if listener, err := listenIn(dir); err == nil {
+		go s.acceptAgents(listener)
 	}
 }
 
 // A session is one agent's connection. A new session replaces the previous one.
 type session struct {
-	conn    net.Conn
-	done    uint64        // the number of the last order carried out; guarded by supervisor.mu
-	changed chan struct{} // wakes writeStates
+	conn    *net.UnixConn
+	fronts  map[string]*proxy.Front // those whose sockets the agent has been sent; guarded by supervisor.mu
+	ended   bool                    // guarded by supervisor.mu
+	done    uint64                  // the number of the last order carried out; guarded by supervisor.mu
+	changed chan struct{}           // wakes writeStates
 }
 
 func (s *supervisor) acceptAgents(listener *net.UnixListener) {
@@ -139,6 +178,9 @@ func (s *supervisor) readOrders(agent *session) {
 	for {
 		order := new(api.SupervisorOrder)
 		if readMessage(in, order) != nil {
+			s.mu.Lock()
+			agent.ended = true
+			s.mu.Unlock()
 			return
 		}
 		s.mu.Lock()
@@ -159,8 +201,11 @@ func (s *supervisor) writeStates(agent *session) {
 		s.mu.Lock()
 		state := s.state()
 		state.Done = agent.done
+		sockets := s.newSockets(agent)
 		s.mu.Unlock()
-		if _, err := protodelim.MarshalTo(agent.conn, state); err != nil {
+		var message bytes.Buffer
+		_, _ = protodelim.MarshalTo(&message, state)
+		if message.Len() == 0 || writeWithFiles(agent.conn, message.Bytes(), sockets) != nil {
 			return
 		}
 	}

@@ -172,6 +172,9 @@ func countHeld(pids []int, sockets map[string]bool) (count int, hidden bool) {
 
 // duplicate returns a file descriptor of this process for the socket, which the caller closes.
 func (s openSocket) duplicate() (int, error) {
+	if s.pid == os.Getpid() {
+		return unix.FcntlInt(uintptr(s.fd), unix.F_DUPFD_CLOEXEC, 0)
+	}
 	process, err := unix.PidfdOpen(s.pid, 0)
 	if err != nil {
 		return 0, err

@@ -30,7 +30,7 @@ const (
 	maxPrograms = 16
 )
 
-// The files in a supervisor's folder.
+// The files in a service's folder. The socket and the supervisor's stderr are in its run folder too, or instead.
 const (
 	socketName = "supervisor.sock"
 	logName    = "program.log"
@@ -39,7 +39,9 @@ const (
 )
 
 type supervisor struct {
-	dir        string // the service's folder
+	dir        string        // the service's folder
+	runDir     string        // may be ""
+	owner      contain.Owner // of its containers
 	log        *logFile
 	containers contain.Runtime
 	layers     oci.Layers
@@ -57,6 +59,7 @@ type supervisor struct {
 	serving  *program                // the program whose backend the router has, or nil
 	fronts   map[string]*proxy.Front // by address
 	meters   meters
+	folder   contain.Owner // what checkFolder last found
 	awakeAt  time.Duration // when this process was last seen to be running
 	thawedAt time.Duration // when the last freeze ended
 	exiting  bool
@@ -113,6 +116,7 @@ func (s *supervisor) start(order *api.StartProgram) {
 	err := errors.New("was not started: the supervisor is shutting down")
 	if !s.exiting {
 		err = s.openFronts(p)
+		s.save()
 	}
 	if err != nil {
 		s.recordFault(p, api.Program_FAULT_HOST, err.Error())
@@ -201,6 +205,7 @@ func (s *supervisor) closeUnusedFronts() {
 		if s.serving != nil && !s.inUse(front) {
 			front.Close()
 			delete(s.fronts, address)
+			s.save()
 		}
 	}
 }
@@ -222,10 +227,11 @@ func (s *supervisor) switchTo(p *program, permitEnds time.Duration) {
 	s.serving = p
 	p.status.Phase = api.Program_PHASE_SERVING
 	p.healthySince = s.now()
+	s.closeOverlappingFronts(p)
+	s.save()
 	if old != nil {
 		s.stop(old)
 	}
-	s.closeOverlappingFronts(p)
 	s.closeUnusedFronts()
 }
 
@@ -256,6 +262,7 @@ func (s *supervisor) takeOutOfService(p *program, phase api.Program_Phase) {
 		s.stopSteering()
 		s.serving = nil
 		s.router.Clear()
+		s.save()
 	}
 	p.status.Phase, p.status.Healthy = phase, false
 }
@@ -272,6 +279,9 @@ func (s *supervisor) forget(p *program) {
 func (s *supervisor) recordFault(p *program, fault api.Program_Fault, why string) {
 	if p.status.Fault == api.Program_FAULT_UNSPECIFIED && !p.draining() {
 		p.status.Fault, p.status.Why, p.status.FaultNs = fault, why, int64(s.now())
+		if p == s.serving {
+			s.save()
+		}
 	}
 }
 
@@ -294,6 +304,7 @@ func (s *supervisor) shutDown() {
 	for _, p := range slices.Clone(s.programs) {
 		s.stop(p)
 	}
+	s.save()
 	if len(s.programs) == 0 {
 		s.finish()
 	}

@@ -161,9 +161,9 @@ func TestTheStopSignalIsTheServices(t *testing.T) {
 	}
 }
 
-func TestProgramsDieWithTheirSupervisorAndTheNextIsStartedOnDemand(t *testing.T) {
+func TestAProgramWithoutTheTrafficDiesWithItsSupervisor(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_INHERIT)
-	p := r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM, supervisortest.HasChild))
+	p := r.startUnswitched(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM, supervisortest.HasChild))
 	child := number(t, supervisortest.Get(r.address, "/child"))
 	_ = syscall.Kill(r.supervisorPID(), syscall.SIGKILL)
 	r.awaitDeath(int(p.Pid))

@@ -26,7 +26,7 @@ const (
 )
 
 // watch passes the supervisor's states on to the agent until there are no more. A supervisor that falls silent is pinged, then
-// reported as unresponsive, and at last killed. Its programs die with it, and the next start brings a new supervisor.
+// reported as unresponsive, and at last killed. Its successor adopts the serving program.
 func (c *Client) watch(states <-chan *api.SupervisorState, ping chan struct{}) {
 	var last *api.SupervisorState
 	for silence := 0; ; {
@@ -77,9 +77,10 @@ func unresponsive(last *api.SupervisorState) *api.SupervisorState {
 // There is no easier way: the supervisor may never have answered this agent, and the kernel attributes its socket and
 // its lock to the agent that created them.
 func kill(dir string) {
-	folder, err := os.Stat(dir)
-	if err != nil {
-		return
+	holds := func(process string, fd int, path string) bool {
+		folder, _ := os.Stat(path)
+		held, err := os.Stat(fmt.Sprintf("%s/fd/%d", process, fd))
+		return err == nil && os.SameFile(held, folder)
 	}
 	processes, _ := filepath.Glob("/proc/[0-9]*")
 	for _, path := range processes {
@@ -90,7 +91,7 @@ func kill(dir string) {
 		// id.
 		pid, _ := strconv.Atoi(filepath.Base(path))
 		process, _ := os.FindProcess(pid)
-		if held, err := os.Stat(fmt.Sprintf("%s/fd/%d", path, lockFD)); err == nil && os.SameFile(held, folder) {
+		if holds(path, lockFD, dir) || holds(path, runLockFD, runDirOf(dir)) {
 			_ = process.Kill()
 		}
 		_ = process.Release()

@@ -183,9 +183,9 @@ func TestAProgramCannotPassForAnotherServicesProcess(t *testing.T) {
 	h := newSharedHost(t)
 	h.shipPython("victim", "replace: stop-first", `
 import resource
-tell("again" if os.path.exists("mark") else "mark", "%d %d" % (resource.getrlimit(10)[0], os.getppid()))`)
-	var mark, supervisorID int
-	must(fmt.Sscan(h.await("mark"), &mark, &supervisorID))(t)
+tell("again" if os.path.exists("mark") else "mark", "%d %d %d" % (resource.getrlimit(10)[0], os.getppid(), os.getpid()))`)
+	var mark, supervisorID, programID int
+	must(fmt.Sscan(h.await("mark"), &mark, &supervisorID, &programID))(t)
 	h.shipPython("thief", "", fmt.Sprintf(`
 import resource
 resource.setrlimit(10, (%d, -1)) # RLIMIT_LOCKS
@@ -193,6 +193,9 @@ tell("marked")
 hear("again")
 tell("not swept")`, mark))
 	h.await("marked")
+	// The program would be adopted if it were alive.
+	must(0, syscall.Kill(supervisorID, syscall.SIGSTOP))(t)
+	must(0, syscall.Kill(programID, syscall.SIGKILL))(t)
 	must(0, syscall.Kill(supervisorID, syscall.SIGKILL))(t)
 	h.await("not swept")
 	if log := must(os.ReadFile(filepath.Join(h.Dir, "data", h.node.Name, "services/thief/program.log")))(t); strings.Contains(string(log), "killed") {

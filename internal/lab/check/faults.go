@@ -54,9 +54,12 @@ func (f *fault) ofPrograms() bool { return f.Spec.Target.Role == scenario.Progra
 // endsPrograms reports whether the programs on the fault's hosts die as it is put in place.
 func (f *fault) endsPrograms() bool { return f.ofPrograms() || f.Spec.StopsHost() && f.is(restarts) }
 
-// freezes reports whether, at some moment, the fault surely held the supervisor of a process frozen.
+// freezes reports whether, at some moment, the fault surely held the supervisor of a process frozen. Once that has been killed, the
+// process may be adopted by another.
 func (f *fault) freezes(p *process, t moment) bool {
-	return f.ofSupervisors() && f.Spec.Do == scenario.Pause && f.on(p.Host) && p.started < f.began && f.surelyAt(t)
+	killed, wasKilled := f.Killed[p.Host]
+	return f.ofSupervisors() && f.Spec.Do == scenario.Pause && f.on(p.Host) && p.started < f.began && f.surelyAt(t) &&
+		!(wasKilled && moment(killed) < t)
 }
 
 // separates reports whether the fault is a partition between two regions.

@@ -2,6 +2,7 @@ package check
 
 import (
 	"testing"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
@@ -85,14 +86,24 @@ func TestAFrozenSupervisorIsNotHealth(t *testing.T) {
 	}
 	shown := func() *story { return freezes(counts(s(), 6, 2), 10) }
 	baking := func() *story { return freezes(s().ship(10, "new").runs(11, "new", h1, h2), 12) }
+	killed := func(st *story, t float64) *story {
+		for _, e := range st.events {
+			if e.Fault != nil && e.Fault.Undone {
+				e.Fault.Killed = map[string]time.Duration{h1: at(t)}
+			}
+		}
+		return st
+	}
 	judgeAll(t, map[string]telling{
-		"shown as healthy":         {shown(), "P6.*frozen"},
-		"noticed":                  {counts(shown(), 15, 1), ""},
-		"noticed late":             {counts(shown(), 25, 1), "P6.*frozen"},
-		"replaced":                 {shown().runs(15, "old", h1), ""},
-		"unheard by the lab":       {shown().noMajority(12, 58), ""},
-		"counted in a success":     {baking().succeeds(30, "new"), "P6.*without naming east.*\nP6"},
-		"replaced, and baked anew": {baking().runs(20, "new", h1).succeeds(30, "new"), ""},
+		"adopted":                             {killed(counts(counts(shown(), 13, 1), 21, 2), 20), ""},
+		"shown as healthy until it is killed": {killed(shown(), 20), "P6.*frozen"},
+		"shown as healthy":                    {shown(), "P6.*frozen"},
+		"noticed":                             {counts(shown(), 15, 1), ""},
+		"noticed late":                        {counts(shown(), 25, 1), "P6.*frozen"},
+		"replaced":                            {shown().runs(15, "old", h1), ""},
+		"unheard by the lab":                  {shown().noMajority(12, 58), ""},
+		"counted in a success":                {baking().succeeds(30, "new"), "P6.*without naming east.*\nP6"},
+		"replaced, and baked anew":            {baking().runs(20, "new", h1).succeeds(30, "new"), ""},
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
@@ -209,4 +210,17 @@ func inParallel[T any](items []T, f func(T) error) error {
 	}
 	all.Wait()
 	return errors.Join(errs...)
+}
+
+// noteKilled records when a node's paused supervisor was last seen alive, unless that is zero.
+func (a *Active) noteKilled(node string, seen time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if seen == 0 {
+		return
+	}
+	if a.Killed == nil {
+		a.Killed = map[string]time.Duration{}
+	}
+	a.Killed[node] = seen
 }

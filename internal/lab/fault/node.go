@@ -86,7 +86,13 @@ func injectOnSupervisors(a *Active, n *testbed.Node) error {
 	var count int
 	var resume func() error
 	if a.Spec.Do == scenario.Pause {
-		count, resume = n.PauseSupervisors()
+		var thaw func() error
+		stopWatching := n.WatchSupervisors()
+		count, thaw = n.PauseSupervisors()
+		resume = func() error {
+			a.noteKilled(n.Name, stopWatching())
+			return thaw()
+		}
 	} else {
 		count = n.KillSupervisors()
 	}

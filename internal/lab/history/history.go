@@ -221,6 +221,8 @@ type Fault struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Files are those that corrupt changed, as node/path.
 	Files []string `json:"files,omitempty"`
+	// Killed has, for each node on which a paused supervisor died before the fault was undone, when that was last seen alive.
+	Killed map[string]time.Duration `json:"killed,omitempty"`
 	// Note describes the fault's effect, or how it differed from the real failure that it imitates.
 	Note string `json:"note,omitempty"`
 }

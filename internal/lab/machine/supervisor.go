@@ -1,12 +1,17 @@
 package machine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"syscall"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 // isSupervisor reports whether a process is a supervisor, which runs one service's programs on a host.
@@ -79,4 +84,30 @@ func (m *Machine) held(pid int) bool {
 	}
 	s, _ := readStat(pid)
 	return m.holds[s.processID] > 0
+}
+
+// WatchSupervisors follows the supervisors that are running now, until stop is called. If one has died by then, stop returns the boot time
+// at which they were all last seen alive, and otherwise zero.
+func (m *Machine) WatchSupervisors() (stop func() time.Duration) {
+	var alive []func() bool
+	for _, pid := range m.running(supervisorCommand) {
+		alive = append(alive, Follow(pid))
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan time.Duration, 1)
+	go func() {
+		defer close(result)
+		for seen := clock.Boot(); wait.Sleep(ctx, 50*time.Millisecond); {
+			now := clock.Boot()
+			if slices.ContainsFunc(alive, func(alive func() bool) bool { return !alive() }) {
+				result <- seen
+				return
+			}
+			seen = now
+		}
+	}()
+	return func() time.Duration {
+		cancel()
+		return <-result
+	}
 }

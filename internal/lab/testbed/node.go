@@ -295,6 +295,13 @@ func (n *Node) PauseSupervisors() (count int, resume func() error) {
 	return count, func() error { return n.change(func() error { release(); return nil }) }
 }
 
+// WatchSupervisors is that of the host's machine.
+func (n *Node) WatchSupervisors() (stop func() time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.machine.WatchSupervisors()
+}
+
 // KillSupervisors kills the host's supervisors, and returns how many it found. Starting others is the agent's job.
 func (n *Node) KillSupervisors() (count int) {
 	n.mu.Lock()

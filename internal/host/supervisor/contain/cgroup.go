@@ -47,12 +47,12 @@ func CgroupV1(dir string) (Runtime, error) { return openCgroups(dir, v1) }
 
 const cgroupPrefix = "fleetwave-program-"
 
-func (o owner) cgroupPrefix() string { return fmt.Sprintf("%s%x-", cgroupPrefix, o) }
+func (o Owner) cgroupPrefix() string { return fmt.Sprintf("%s%x-", cgroupPrefix, o) }
 
 type cgroupRuntime struct {
 	hierarchy hierarchy
 	parent    string
-	owner     owner
+	owner     Owner
 }
 
 func openCgroups(dir string, h hierarchy) (Runtime, error) {
@@ -64,9 +64,7 @@ func openCgroups(dir string, h hierarchy) (Runtime, error) {
 	if err := r.probe(); err != nil {
 		return nil, err
 	}
-	record := filepath.Join(dir, recordName)
-	_ = os.Remove(record)
-	_ = os.Symlink(r.parent, record)
+	notePlace(dir, r.parent)
 	return r, nil
 }
 
@@ -225,10 +223,10 @@ func (c *cgroup) remove() bool {
 	return true
 }
 
-func sweepCgroups(ctx context.Context, parent string, o owner) (err error) {
+func sweepCgroups(ctx context.Context, parent string, o Owner, spared *Description) (err error) {
 	entries, _ := os.ReadDir(parent)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), o.cgroupPrefix()) {
+		if strings.HasPrefix(entry.Name(), o.cgroupPrefix()) && !spared.has(filepath.Join(parent, entry.Name())) {
 			err = errors.Join(err, (&cgroup{path: filepath.Join(parent, entry.Name())}).Stop(ctx))
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -63,26 +64,29 @@ func Signal(c Container, signal syscall.Signal) {
 
 // Sweep stops the containers that belong to a folder, and returns nil once all their processes are gone. The process
 // that made them must have ended.
-func Sweep(ctx context.Context, dir string) error {
+func Sweep(ctx context.Context, dir string) error { return SweepExcept(ctx, dir, 0, nil) }
+
+// SweepExcept is Sweep, but spares one container. It also stops those of the folder's former owner. Either may be absent.
+func SweepExcept(ctx context.Context, dir string, former Owner, spared *Description) error {
 	owner, err := ownerOf(dir)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	record := filepath.Join(dir, recordName)
-	place, _ := os.Readlink(record)
-	// On a full disk the record may lack the cgroup. It is then most likely this process's own.
-	for _, parent := range append(cgroupParents(), place) {
-		if filepath.IsAbs(parent) {
-			err = errors.Join(err, sweepCgroups(ctx, parent, owner))
+	place, _ := os.Readlink(filepath.Join(dir, recordName))
+	err = nil
+	for _, o := range slices.Compact([]Owner{owner, former}) {
+		if o == 0 {
+			continue
 		}
-	}
-	if place != "" {
-		err = errors.Join(err, sweepMarked(ctx, owner))
-	}
-	if err == nil {
-		_ = os.Remove(record)
+		// On a full disk the record may lack the cgroup. It is then most likely this process's own.
+		for _, parent := range append(cgroupParents(), place) {
+			if filepath.IsAbs(parent) {
+				err = errors.Join(err, sweepCgroups(ctx, parent, o, spared))
+			}
+		}
+		if place != "" || o == former {
+			err = errors.Join(err, sweepMarked(ctx, o, spared))
+		}
 	}
 	return err
 }
@@ -94,13 +98,23 @@ const (
 	noCgroup   = "no-cgroup"
 )
 
-// An owner is a hash of a runtime's folder. It is part of the names and marks of the runtime's containers.
-type owner uint64
+// notePlace writes the record, unless it is right already. A disk that hangs must not keep a program from being restarted.
+func notePlace(dir, place string) {
+	record := filepath.Join(dir, recordName)
+	if noted, _ := os.Readlink(record); noted != place && (noted == "" || place != noCgroup) {
+		_ = os.Remove(record)
+		_ = os.Symlink(place, record)
+	}
+}
+
+// An Owner is a hash of a runtime's folder. It is part of the names and marks of the runtime's containers. It changes if
+// the folder is replaced.
+type Owner uint64
 
 const ownerBits = 39
 
 // ownerOf hashes more than the path, because agents in different mount namespaces may use the same one.
-func ownerOf(dir string) (owner, error) {
+func ownerOf(dir string) (Owner, error) {
 	path, err := filepath.EvalSymlinks(dir)
 	if err != nil {
 		return 0, err
@@ -110,7 +124,7 @@ func ownerOf(dir string) (owner, error) {
 		return 0, err
 	}
 	sum := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", stat.Dev, stat.Ino, path))
-	return owner(binary.BigEndian.Uint64(sum[:]) >> (64 - ownerBits)), nil
+	return Owner(binary.BigEndian.Uint64(sum[:]) >> (64 - ownerBits)), nil
 }
 
 // Most processes are gone within a millisecond of SIGKILL. One that waits for a dead disk may never go.

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -22,7 +21,7 @@ type mark uint64
 // A mark is an owner followed by a serial number. Its top bit stays clear, because some programs take limits to be signed.
 const serialBits = 63 - ownerBits
 
-func (m mark) owner() owner { return owner(m >> serialBits) }
+func (m mark) owner() Owner { return Owner(m >> serialBits) }
 
 func (m mark) putOn(pid int) {
 	var limit unix.Rlimit
@@ -47,7 +46,7 @@ func markOf(pid int) (m mark) {
 // child except through the runtime.
 func Subreaper(dir string, cgroups Runtime) Runtime {
 	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
-	_ = os.Symlink(noCgroup, filepath.Join(dir, recordName)) // unless the record names a cgroup
+	notePlace(dir, noCgroup) // unless the record names a cgroup
 	r := &subreaper{cgroups: cgroups}
 	r.owner, _ = ownerOf(dir)
 
@@ -64,7 +63,7 @@ func Subreaper(dir string, cgroups Runtime) Runtime {
 }
 
 type subreaper struct {
-	owner   owner
+	owner   Owner
 	cgroups Runtime
 
 	// mu is held while a child is started, so that it is never taken for an orphan.
@@ -80,6 +79,7 @@ type tree struct {
 	mark    mark
 	cgroup  Container // nil on a host without cgroups
 	limiter Limiter   // set before the first process starts any other
+	adopted bool      // another process started it
 
 	// known is the processes that were last listed. One that has lost both its mark and its parent is still among them.
 	// It is guarded by runtime.mu.
@@ -140,22 +140,33 @@ func (t *tree) Processes() []int {
 	defer t.runtime.mu.Unlock()
 	for {
 		roots := stillAlive(t.known)
-		for _, orphan := range t.runtime.reapOrphans() {
-			// The last container takes the orphans that nothing identifies, so that none outlives the service.
-			if slices.Equal(t.runtime.trees, []*tree{t}) || orphan.group == t.first.pid || markOf(orphan.pid) == t.mark {
-				roots = append(roots, orphan.pid)
-			}
-		}
+		roots = append(roots, t.orphans()...)
 		hadRoots := len(roots) > 0
 		if t.cgroup != nil {
 			roots = append(roots, t.cgroup.Processes()...)
 		}
 		t.known = withDescendants(append(roots, t.limiter.processes()...))
 		// If the roots have all ended meanwhile, their children have become orphans, and the search must begin again.
-		if len(t.known) > 0 || !hadRoots {
+		if len(t.known) > 0 || !hadRoots || t.adopted {
 			return pidsOf(t.known)
 		}
 	}
+}
+
+// orphans returns the container's processes that have lost their parents, unless its cgroup will find them. It needs runtime.mu.
+func (t *tree) orphans() (pids []int) {
+	if t.adopted && t.cgroup == nil {
+		return t.marked()
+	} else if t.adopted {
+		return nil
+	}
+	for _, orphan := range t.runtime.reapOrphans() {
+		// The last container takes the orphans that nothing identifies, so that none outlives the service.
+		if slices.Equal(t.runtime.trees, []*tree{t}) || orphan.group == t.first.pid || markOf(orphan.pid) == t.mark {
+			pids = append(pids, orphan.pid)
+		}
+	}
+	return pids
 }
 
 func (t *tree) Stop(ctx context.Context) error {
@@ -171,6 +182,11 @@ func (t *tree) Stop(ctx context.Context) error {
 	if err := killAll(ctx, t.Processes, func() bool { return true }); err != nil {
 		return err
 	}
+	if t.adopted {
+		if err := killAll(ctx, t.marked, func() bool { return true }); err != nil {
+			return err
+		}
+	}
 	r := t.runtime
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -179,12 +195,12 @@ func (t *tree) Stop(ctx context.Context) error {
 }
 
 // sweepMarked kills every process on the host that bears one of the owner's marks, and its descendants.
-func sweepMarked(ctx context.Context, o owner) error {
+func sweepMarked(ctx context.Context, o Owner, spared *Description) error {
 	var known []process
 	list := func() []int {
 		roots := stillAlive(known)
 		for _, pid := range numbersIn("/proc") {
-			if m := markOf(pid); m != 0 && m.owner() == o && !inAnothersCgroup(pid, o) {
+			if m := markOf(pid); m != 0 && m.owner() == o && (spared == nil || m != mark(spared.Mark)) && !inAnothersCgroup(pid, o) {
 				roots = append(roots, pid)
 			}
 		}
@@ -196,7 +212,7 @@ func sweepMarked(ctx context.Context, o owner) error {
 
 // inAnothersCgroup reports whether a process is of another service's program. Any process can give itself any mark, and one that kept
 // starting marked children would keep a sweep from ever ending.
-func inAnothersCgroup(pid int, o owner) bool {
+func inAnothersCgroup(pid int, o Owner) bool {
 	memberships, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
 	return strings.Contains(string(memberships), cgroupPrefix) && !strings.Contains(string(memberships), o.cgroupPrefix())
 }

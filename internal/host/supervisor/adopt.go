@@ -1,0 +1,237 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/proxy"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/internal/support/tail"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+// The serving program outlives its supervisor, and the next one adopts it. That starts nothing and moves no traffic, so it needs no
+// permit. One rule makes it safe: a program is in the record, and free of its tether, only while it has the traffic. Every other
+// program dies with the supervisor. The agent keeps copies of the fronts' sockets meanwhile, so new clients wait in the backlog.
+
+// save brings the record up to date. The caller holds mu.
+func (s *supervisor) save() {
+	if s.runDir == "" {
+		return
+	}
+	r := &record{Owner: s.owner}
+	for address, front := range s.fronts {
+		r.Fronts = append(r.Fronts, frontRecord{Address: address, Named: front.Named(), Socket: front.SocketName()})
+	}
+	if s.serving != nil {
+		r.Serving = s.serving.record()
+	}
+	err := r.write(s.runDir)
+	if err != nil {
+		s.dropRecord()
+	}
+	for _, p := range s.programs {
+		if p.status.Pid != 0 {
+			p.process.tether.hold(p != s.serving || err != nil)
+		}
+	}
+}
+
+// dropRecord leaves a successor nothing to adopt.
+func (s *supervisor) dropRecord() {
+	if s.runDir != "" {
+		_ = os.Remove(filepath.Join(s.runDir, recordName))
+	}
+}
+
+func (p *program) record() *programRecord {
+	r := &programRecord{
+		Container: contain.Describe(p.process.container), Output: p.process.outputName, NamedPorts: map[string]int{},
+		Template: p.template, FilledIn: p.template.filledIn, StopSignal: p.stopSignal(), DrainMs: p.run.GetDrainMs(),
+	}
+	r.Order, _ = proto.Marshal(p.order)
+	r.Status, _ = proto.Marshal(p.status)
+	if p.port != nil {
+		r.Port = p.port.number
+	}
+	for name, port := range p.namedPorts {
+		r.NamedPorts[name] = port.number
+	}
+	if c := p.template.Container; c != nil {
+		r.Image = imageRecord{WorkingDir: c.config.WorkingDir, StopSignal: c.config.StopSignal, User: c.user}
+	}
+	return r
+}
+
+// adopt takes over the fronts and the program of a predecessor, if there was one. It is given the sockets that the agent has kept, and
+// returns the folder of secret files that is still in use.
+func (s *supervisor) adopt(sockets []*os.File) (secretsDir string, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := readRecord(s.runDir)
+	survivor := r.survivor(s.dir)
+	for _, front := range r.Fronts {
+		s.adoptFront(front, survivor)
+	}
+	for _, socket := range sockets {
+		socket.Close()
+	}
+	if survivor == nil {
+		s.save()
+		return "", nil
+	}
+	p, err := s.adoptProgram(r.Serving)
+	if err != nil {
+		return "", fmt.Errorf("adopting the serving program: %w", err) // The agent then stops it.
+	}
+	p.status.Phase, p.status.AdoptedNs, p.skipped = api.Program_PHASE_SERVING, int64(s.now()), true
+	p.setUnchecked(errors.New("its supervisor has only just been replaced"))
+	s.programs, s.serving = append(s.programs, p), p
+	s.router.Switch(p.backend, func() bool { return true })
+	p.setFrontKinds()
+	s.save()
+	go func() {
+		defer s.end(p)
+		s.logf(p, "goes on as process %d under a new supervisor", p.process.pid)
+		s.follow(p, func(context.Context) error { return nil })
+	}()
+	return p.template.SecretsDir, nil
+}
+
+// adoptFront takes a front's socket from the agent, or from a program that has inherited it. If neither has it, it opens the address again.
+func (s *supervisor) adoptFront(r frontRecord, survivor *contain.Description) {
+	router := s.router.For(r.Address, r.Named)
+	var holders []int
+	if survivor != nil {
+		holders = survivor.Container().Processes()
+	}
+	held, _ := findHeld(append([]int{os.Getpid()}, holders...), map[string]bool{r.Socket: true})
+	if socket, found := held[r.Socket]; found {
+		if fd, err := socket.duplicate(); err == nil {
+			s.fronts[r.Address] = proxy.Inherit(fd, router)
+			return
+		}
+	}
+	_, _ = s.openFront(r.Address, r.Named)
+}
+
+func (s *supervisor) adoptProgram(r *programRecord) (_ *program, err error) {
+	order := new(api.StartProgram)
+	if err := proto.Unmarshal(r.Order, order); err != nil {
+		return nil, err
+	}
+	p := newProgram(order, s.now())
+	if err := errors.Join(proto.Unmarshal(r.Status, p.status), s.openFronts(p)); err != nil {
+		return nil, err
+	}
+	p.template, p.meter = r.Template, s.meters.of(order.GetRelease())
+	p.template.filledIn = r.FilledIn
+	if c := p.template.Container; c != nil {
+		c.config.WorkingDir, c.config.StopSignal, c.user = r.Image.WorkingDir, r.Image.StopSignal, r.Image.User
+	}
+	for _, secret := range order.GetSecrets() {
+		p.template.secrets.Add(string(secret.Value))
+	}
+	p.process = &process{pid: r.Container.PID, outputName: r.Output, output: tail.Buffer{MaxBytes: tailBytes}, err: errUnknownEnding}
+	if p.process.container, p.process.limiter, p.process.exited, err = contain.Adopt(s.containers, r.Container); err != nil {
+		return nil, err
+	}
+	p.process.resume(p.template, s.log)
+
+	if r.Port != 0 {
+		p.port = s.claims.keepPort(r.Port)
+		p.backend = p.backendOn(p.port, p.run)
+		p.backend.Meter = p.meter
+	} else if p.inherits() {
+		p.backend = proxy.NewBackend(p.front.Addr.String(), p.run)
+	}
+	_ = p.setNamedPorts(func(name string) (*port, error) { return s.claims.keepPort(r.NamedPorts[name]), nil })
+	_ = s.claims.claimFixed(p) // The claims of the predecessor still stand.
+	p.template.portFilter, _ = s.claims.filterFor(p)
+	return p, nil
+}
+
+var errUnknownEnding = errors.New("ended with a status that only its first supervisor could have learnt")
+
+// resume does for an adopted process what startProcess does for a new one.
+func (p *process) resume(s spec, log io.Writer) {
+	var markStarted, markOutputClosed context.CancelFunc
+	p.started, markStarted = context.WithCancel(context.Background())
+	markStarted()
+	p.refusals = contain.Refusals(p.container)
+	p.tether, _ = newTether(p.pid, false)
+
+	p.outputClosed, markOutputClosed = context.WithCancel(context.Background())
+	held, _ := findHeld(p.container.Processes(), map[string]bool{p.outputName: true})
+	pipe := held[p.outputName]
+	output, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", pipe.pid, pipe.fd), os.O_RDONLY|unix.O_NONBLOCK, 0)
+	go func() {
+		defer markOutputClosed()
+		if err == nil {
+			s.secrets.Copy(io.MultiWriter(&p.output, log), output)
+			output.Close()
+		}
+	}()
+}
+
+// drain signals a program that has no supervisor, and gives it time to exit.
+func (r *programRecord) drain(ctx context.Context) {
+	container := r.Container.Container()
+	contain.Signal(container, r.StopSignal)
+	drain, cancel := withRunningTimeout(ctx, fleet.Millis(r.DrainMs))
+	defer cancel()
+	for len(container.Processes()) > 0 && wait.Sleep(drain, emptyPoll) {
+	}
+}
+
+// checkFolder notices that the service's folder has been emptied or removed, as the builds that the programs run from then have too.
+func (s *supervisor) checkFolder() {
+	if s.runDir != "" {
+		if _, err := os.Lstat(filepath.Join(s.runDir, socketName)); os.IsNotExist(err) {
+			s.update(s.shutDown) // No agent can be sure to find this supervisor.
+			return
+		}
+	}
+	now := contain.OwnerOf(s.dir)
+	if _, err := os.Stat(s.dir); now == 0 && !os.IsNotExist(err) {
+		return // The disk is failing, which shows nothing.
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now == s.folder && now != 0 {
+		return
+	}
+	defer s.notifyAgent()
+	if s.agent == nil || s.agent.ended {
+		s.shutDown() // It would hold the service's port for good.
+		return
+	}
+	if s.folder != 0 {
+		s.replacePrograms()
+	}
+	if s.folder = now; now != 0 {
+		s.log.reopen.Store(true)
+		go s.claims.reopen()
+		go s.offerInFolder()
+	}
+}
+
+// replacePrograms has the agent start every program afresh. One that may be writing to a folder which is gone does not wait for that.
+func (s *supervisor) replacePrograms() {
+	for _, p := range slices.Clone(s.programs) {
+		s.recordFault(p, api.Program_FAULT_HOST, "was running when the agent's data folder was emptied")
+		if p.isStateful() && p.status.Phase != api.Program_PHASE_ENDED {
+			s.stop(p)
+		}
+	}
+}

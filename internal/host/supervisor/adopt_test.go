@@ -1,0 +1,152 @@
+package supervisor
+
+import (
+	"bufio"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+)
+
+func TestTheServingProgramAndItsSocketOutliveTheirSupervisor(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		r.run.Health.Command = []string{"sh", "-c", `[ "$FLEETWAVE_HOST" = h1 ]`}
+		p := r.serve(supervisortest.Command("v1"))
+		for range 2 {
+			pid := r.supervisorPID()
+			_ = syscall.Kill(pid, syscall.SIGSTOP)
+			supervisortest.Eventually(r, "the supervisor is frozen", func() bool { return !running(pid) })
+			waiting := mustDial(r)
+			fmt.Fprint(waiting, "GET / HTTP/1.0\r\n\r\n")
+			r.killSupervisor()
+			r.expect("/", "v1")
+			if _, err := http.ReadResponse(bufio.NewReader(waiting), nil); err != nil {
+				r.Fatalf("the client that was waiting got %v", err)
+			}
+			waiting.Close()
+			p = r.awaitAdoption(p)
+		}
+		r.serve(supervisortest.Command("v2"))
+		r.await(p.Id, forgotten)
+		r.expectGone(int(p.Pid))
+		r.expect("/", "v2")
+	})
+}
+
+func TestTheServingProgramOutlivesItsAgentAndItsSupervisor(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		p := r.serve(supervisortest.Command("v1"))
+		r.disconnect()
+		r.killSupervisor()
+		r.connect()
+		r.awaitAdoption(p)
+		r.expect("/", "v1")
+	})
+}
+
+func TestAnAdoptedProgramIsStillLoggedWatchedAndContained(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_NONE, func(r *rig) {
+		talks := []string{"sh", "-c", "until [ -e go ]; do sleep 0.01; done; echo said alone; touch ../said; exec sleep 300"}
+		p := r.serve(script(leavesAStray, talks))
+		stray := r.stray()
+		r.disconnect()
+		r.killSupervisor()
+		r.touch("go")
+		supervisortest.Eventually(r, "it has written with nobody reading", func() bool {
+			_, err := os.Stat(filepath.Join(r.build, "../said"))
+			return err == nil
+		})
+		r.connect()
+		r.awaitAdoption(p)
+		supervisortest.Eventually(r, "its words are logged", func() bool { return strings.Contains(r.log(), "said alone") })
+		if !supervisortest.Alive(stray) {
+			r.Fatal("one of its processes was killed")
+		}
+		_ = syscall.Kill(int(p.Pid), syscall.SIGKILL)
+		r.awaitFault(p.Id, api.Program_FAULT_CRASHED, "ended")
+		r.expectGone(stray)
+	})
+}
+
+func TestOnlyTheProgramThatHasTheTrafficIsAdopted(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.DrainMs = time.Hour.Milliseconds()
+	draining := r.serve(supervisortest.Command("old", supervisortest.IgnoresSIGTERM))
+	serving := r.serve(supervisortest.Command("serving"))
+	ready := r.startUnswitched(supervisortest.Command("ready"))
+	r.disconnect()
+	r.killSupervisor()
+	r.awaitDeath(int(draining.Pid))
+	r.awaitDeath(int(ready.Pid))
+	r.connect()
+	r.awaitAdoption(serving)
+	r.expect("/", "serving")
+}
+
+func TestDrainingAHostSignalsAProgramThatHasLostItsSupervisor(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	r.run.Health.Command = []string{"test", "-e", "../trapped"}
+	r.serve([]string{"sh", "-c", "trap 'touch ../saved; exit' TERM; touch ../trapped; while :; do sleep 0.05; done"})
+	r.disconnect()
+	r.killSupervisor()
+	if err := Stop(t.Context(), r.dir); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(filepath.Join(r.build, "../saved")); err != nil {
+		t.Error(err)
+	}
+}
+
+// emptyFolder replaces the service's folder with an empty one.
+func (r *rig) emptyFolder() {
+	if err := os.Rename(filepath.Clean(r.dir), filepath.Join(r.TempDir(), "gone")); err != nil {
+		r.Fatal(err)
+	}
+	if err := os.Mkdir(r.dir, 0o700); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func TestTheNextAgentFindsTheSupervisorAfterTheDataFolderIsEmptied(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	old := r.serve(supervisortest.Command("v1"))
+	pid := r.supervisorPID()
+	r.emptyFolder()
+	r.disconnect()
+	r.connect()
+	if r.program(old.Id) == nil && supervisortest.Alive(int(old.Pid)) {
+		t.Fatalf("supervisor %d runs a program that the agent cannot see", pid)
+	}
+}
+
+func TestProgramsAreReplacedAfterTheDataFolderIsEmptied(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	old := r.serve(supervisortest.Command("v1"))
+	r.emptyFolder()
+	supervisortest.Eventually(t, "the host takes the blame", func() bool { return r.program(old.Id).GetFault() == api.Program_FAULT_HOST })
+	r.expect("/", "v1")
+	r.serve(supervisortest.Command("v2"))
+	r.await(old.Id, forgotten)
+	r.expect("/", "v2")
+	supervisortest.Eventually(t, "the new folder has the log", func() bool { return strings.Contains(r.log(), "v2 is listening") })
+}
+
+func TestAnAgentThatKnowsNoRunFolderFindsTheSupervisor(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.serve(supervisortest.Command("v1"))
+	r.disconnect()
+	supervisortest.Eventually(t, "the service's folder has a socket", func() bool {
+		conn, err := dialIn(r.dir)
+		if err == errNoSupervisor {
+			t.Fatal(err)
+		}
+		return err == nil && conn.Close() == nil
+	})
+}

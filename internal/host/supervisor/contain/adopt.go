@@ -1,0 +1,94 @@
+package contain
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Description lets another process find a container after its maker has been killed.
+type Description struct {
+	PID     int    // the first process
+	Started string // when that started, since its number may be used again
+	Mark    uint64
+	Cgroup  string
+	Limiter []string
+}
+
+// Describe describes a container of a Subreaper.
+func Describe(c Container) *Description {
+	t := c.(*tree)
+	d := &Description{PID: t.first.pid, Started: t.first.started, Mark: uint64(t.mark)}
+	if own, ok := t.cgroup.(*cgroup); ok {
+		d.Cgroup = own.path
+	}
+	for _, limit := range t.limiter {
+		d.Limiter = append(d.Limiter, limit.path)
+	}
+	return d
+}
+
+// Alive reports whether the container's first process is still running.
+func (d *Description) Alive() bool { return len(stillAlive([]process{{d.PID, d.Started}})) > 0 }
+
+// Container returns the container, for a process that only has to stop it.
+func (d *Description) Container() Container { return d.in(new(subreaper)) }
+
+func (d *Description) in(r *subreaper) *tree {
+	t := &tree{runtime: r, first: process{d.PID, d.Started}, mark: mark(d.Mark), adopted: true}
+	t.known = []process{t.first}
+	if d.Cgroup != "" {
+		t.cgroup = &cgroup{d.Cgroup}
+	}
+	for _, path := range d.Limiter {
+		t.limiter = append(t.limiter, &cgroup{path})
+	}
+	return t
+}
+
+// Adopt adds a container to a Subreaper. The context is done once its first process, which is no child of this one, has exited.
+func Adopt(runtime Runtime, d *Description) (Container, Limiter, context.Context, error) {
+	first, err := unix.PidfdOpen(d.PID, 0)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	if !d.Alive() {
+		unix.Close(first)
+		return nil, nil, nil, errors.New("it has exited")
+	}
+	exited, markExited := context.WithCancel(context.Background())
+	go func() {
+		defer markExited()
+		defer unix.Close(first)
+		for ready := 0; ready <= 0; {
+			ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(first), Events: unix.POLLIN}}, -1)
+		}
+	}()
+	r := runtime.(*subreaper)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := d.in(r)
+	r.trees = append(r.trees, t)
+	return t, t.limiter, exited, nil
+}
+
+// has reports whether a cgroup is one of the container's. The description may be nil.
+func (d *Description) has(cgroup string) bool {
+	return d != nil && (filepath.Clean(cgroup) == d.Cgroup || slices.Contains(d.Limiter, filepath.Clean(cgroup)))
+}
+
+// marked returns the processes of the whole host that bear an adopted container's mark. Its orphans do not come to this process.
+func (t *tree) marked() []int {
+	return slices.DeleteFunc(numbersIn("/proc"), func(pid int) bool {
+		return markOf(pid) != t.mark || !statusOf(pid).alive || inAnothersCgroup(pid, t.mark.owner())
+	})
+}
+
+// OwnerOf returns the owner of the containers that belong to a folder, or zero if there is no such folder.
+func OwnerOf(dir string) Owner {
+	o, _ := ownerOf(dir)
+	return o
+}

@@ -1,0 +1,93 @@
+package supervisor
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+)
+
+// What says that a service runs here is kept in memory, in its run folder: the supervisor's lock and socket, and its record. So it does not
+// depend on the data disk, which may be emptied or read-only, and it goes at a reboot as the programs do. The service's own folder has a
+// lock and a socket too, because agents of version 0.1.0 look only there.
+
+const recordName = "record.json"
+
+// runDirOf returns the run folder of a service's folder, or "" if this user has no place for run folders.
+func runDirOf(dir string) string {
+	parent := filepath.Join(secretFilesRoot(), fmt.Sprint("fleetwave-supervisors-", os.Geteuid()))
+	_ = os.Mkdir(parent, 0o700)
+	if info, err := os.Lstat(parent); err != nil || !info.IsDir() || int(ownerOf(info)) != os.Geteuid() {
+		return ""
+	}
+	// Agents in different containers may use the same path.
+	network, _ := os.Readlink("/proc/self/ns/net")
+	return filepath.Join(parent, fmt.Sprintf("%.12x", sha256.Sum256([]byte(network+dir))))
+}
+
+// A record is what a supervisor leaves for its successor, in case it is killed.
+type record struct {
+	Owner   contain.Owner
+	Fronts  []frontRecord
+	Serving *programRecord `json:",omitempty"`
+}
+
+type frontRecord struct {
+	Address string
+	Named   bool
+	Socket  string // its name in /proc/PID/fd
+}
+
+type programRecord struct {
+	Order, Status []byte // in protobuf's encoding
+	Container     *contain.Description
+	Output        string // the name of its output's pipe in /proc/PID/fd
+	Port          int
+	NamedPorts    map[string]int
+
+	Template   spec
+	FilledIn   map[string]string
+	Image      imageRecord
+	StopSignal syscall.Signal
+	DrainMs    int64
+}
+
+// An imageRecord has what a health command needs of a containerSpec, besides its oci.Container.
+type imageRecord struct {
+	WorkingDir, StopSignal string
+	User                   *syscall.Credential
+}
+
+// readRecord returns an empty record if there is none.
+func readRecord(runDir string) *record {
+	r := new(record)
+	if text, err := os.ReadFile(filepath.Join(runDir, recordName)); runDir == "" || err != nil || json.Unmarshal(text, r) != nil {
+		return new(record)
+	}
+	return r
+}
+
+// write needs no sync, since the folder is in memory.
+func (r *record) write(runDir string) error {
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(runDir, recordName)
+	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// survivor returns the container of the program that was serving, if that is alive and its folder has not been replaced.
+func (r *record) survivor(dir string) *contain.Description {
+	if r.Serving == nil || r.Owner != contain.OwnerOf(dir) || !r.Serving.Container.Alive() {
+		return nil
+	}
+	return r.Serving.Container
+}

@@ -1,0 +1,41 @@
+# H3 = F6. A killed supervisor took its program and its socket with it
+
+## How it showed
+
+After SIGKILL of a supervisor nothing served until the program had started again, and thousands of connections were refused if no controller could be reached.
+Two such deaths in one bake barred a sound build.
+
+## Cause
+
+Every program was tethered to its supervisor, only the supervisor had the socket, and the loss counted against the build with no excuse.
+
+## Fix
+
+- The supervisor sends the agent copies of its listening sockets, so new clients wait in the backlog.
+- It keeps a record of the serving program in `/run`. A program is in the record, and free of its tether, only while it has the traffic. So adopting it starts nothing
+  and moves no traffic, and needs no permit. Its output goes to a pipe that it has open for reading too, so it gets no SIGPIPE.
+- The agent kills whatever else the dead supervisor has left, and starts the next one at once. That watches the program by a pidfd, and reports it as unchecked
+  until it passes a check. If no supervisor can be started, the program is drained and stopped.
+- A lost supervisor gets the host's two excuses. A stable program just goes on. A candidate is replaced as it serves, so that one which kills its supervisor does
+  so again, and is barred.
+
+## Cost
+
+Connections inside a proxy still break, and the counts of requests start again. An adopted program's exit status is unknown. The record has the program's secrets, in
+memory and readable only by the agent's user. Each switch writes one small file in memory. A build that kills its supervisor is blamed at its third time, and not
+its first. A stop-first candidate that does so only once is not restarted, and so is not blamed.
+
+`Program` gains `adopted_ns`. A supervisor of 0.1.0 still takes its programs with it. An agent of 0.1.0 finds a new supervisor in the service's folder, as before,
+and kills what that leaves.
+
+## Tests
+
+`internal/host/supervisor/adopt_test.go`, and `adoption.txt` in `internal/host/reconcile/testdata`.
+
+These asserted that the serving program dies, or used that to kill it, and were changed:
+
+- `TestProgramsDieWithTheirSupervisorAndTheNextIsStartedOnDemand` is now `TestAProgramWithoutTheTrafficDiesWithItsSupervisor`. It and two tests in `contain_test.go` use a
+  program that has not been switched to. `TestAProcessThatLeavesItsCgroupIsStillStopped` covers both an adopted program and a dead one.
+- `TestAFrozenSupervisorMakesTheHostUnhealthyAndIsReplaced` and `testContainerLimits` expect the adoption. `excuses.txt` expects the excuses.
+- The agent tests' `powerCut`, `TestAProgramCannotPassForAnotherServicesProcess`, and the scenarios `answers-without-permits` and `slow-rollback` kill a program as well.
+- The lab's checker took a process to have a frozen supervisor for as long as it lived. The lab now records when the frozen supervisor died, and the checker goes by that.
