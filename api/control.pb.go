@@ -3874,8 +3874,10 @@ type DescribeResponse struct {
 	// Set by the leader only: for each version, how many present hosts have such an agent, and how many such a supervisor.
 	AgentVersions      map[string]uint32 `protobuf:"bytes,31,rep,name=agent_versions,json=agentVersions,proto3" json:"agent_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	SupervisorVersions map[string]uint32 `protobuf:"bytes,32,rep,name=supervisor_versions,json=supervisorVersions,proto3" json:"supervisor_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The size of this controller's last snapshot of the state, or 0 if it has had none since it started.
+	StateBytes    uint64 `protobuf:"varint,40,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
@@ -4018,6 +4020,13 @@ func (x *DescribeResponse) GetSupervisorVersions() map[string]uint32 {
 		return x.SupervisorVersions
 	}
 	return nil
+}
+
+func (x *DescribeResponse) GetStateBytes() uint64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
 }
 
 type OverruleRequest struct {
@@ -6935,7 +6944,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04what\x18\x03 \x01(\tR\x04what\"\x11\n" +
-	"\x0fDescribeRequest\"\x9d\x06\n" +
+	"\x0fDescribeRequest\"\xbe\x06\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
@@ -6955,7 +6964,9 @@ const file_control_proto_rawDesc = "" +
 	"\x11unsecured_because\x18\x15 \x01(\tR\x10unsecuredBecause\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12X\n" +
 	"\x0eagent_versions\x18\x1f \x03(\v21.fleetwave.v1.DescribeResponse.AgentVersionsEntryR\ragentVersions\x12g\n" +
-	"\x13supervisor_versions\x18  \x03(\v26.fleetwave.v1.DescribeResponse.SupervisorVersionsEntryR\x12supervisorVersions\x1a@\n" +
+	"\x13supervisor_versions\x18  \x03(\v26.fleetwave.v1.DescribeResponse.SupervisorVersionsEntryR\x12supervisorVersions\x12\x1f\n" +
+	"\vstate_bytes\x18( \x01(\x04R\n" +
+	"stateBytes\x1a@\n" +
 	"\x12AgentVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aE\n" +

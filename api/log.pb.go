@@ -2425,6 +2425,11 @@ type ServiceRecord struct {
 	// Oldest first.
 	Builds []*Build `protobuf:"bytes,10,rep,name=builds,proto3" json:"builds,omitempty"`
 	Bars   []*Bar   `protobuf:"bytes,11,rep,name=bars,proto3" json:"bars,omitempty"`
+	// The builds whose bars have left that list and still hold: the first 16 bytes of the SHA-256 of each id, in order, end to end.
+	OldBars []byte `protobuf:"bytes,270,opt,name=old_bars,json=oldBars,proto3" json:"old_bars,omitempty"`
+	// The size of the ended rollouts, shipped commits and bars when it was last measured, and the commands for this service since.
+	HistoryBytes          uint64 `protobuf:"varint,271,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	CommandsSinceMeasured uint32 `protobuf:"varint,272,opt,name=commands_since_measured,json=commandsSinceMeasured,proto3" json:"commands_since_measured,omitempty"`
 	// Oldest first, with no gaps in seq.
 	Commits []*Commit `protobuf:"bytes,12,rep,name=commits,proto3" json:"commits,omitempty"`
 	Head    string    `protobuf:"bytes,13,opt,name=head,proto3" json:"head,omitempty"`
@@ -2582,6 +2587,27 @@ func (x *ServiceRecord) GetBars() []*Bar {
 		return x.Bars
 	}
 	return nil
+}
+
+func (x *ServiceRecord) GetOldBars() []byte {
+	if x != nil {
+		return x.OldBars
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetHistoryBytes() uint64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetCommandsSinceMeasured() uint32 {
+	if x != nil {
+		return x.CommandsSinceMeasured
+	}
+	return 0
 }
 
 func (x *ServiceRecord) GetCommits() []*Commit {
@@ -4053,7 +4079,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\tR\ahistory\x129\n" +
 	"\vkey_records\x18\x10 \x01(\v2\x18.fleetwave.v1.KeyRecordsR\n" +
-	"keyRecords\"\xc7\v\n" +
+	"keyRecords\"\xc2\f\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -4069,7 +4095,10 @@ const file_log_proto_rawDesc = "" +
 	"\twithdrawn\x18\t \x03(\tR\twithdrawn\x12+\n" +
 	"\x06builds\x18\n" +
 	" \x03(\v2\x13.fleetwave.v1.BuildR\x06builds\x12%\n" +
-	"\x04bars\x18\v \x03(\v2\x11.fleetwave.v1.BarR\x04bars\x12.\n" +
+	"\x04bars\x18\v \x03(\v2\x11.fleetwave.v1.BarR\x04bars\x12\x1a\n" +
+	"\bold_bars\x18\x8e\x02 \x01(\fR\aoldBars\x12$\n" +
+	"\rhistory_bytes\x18\x8f\x02 \x01(\x04R\fhistoryBytes\x127\n" +
+	"\x17commands_since_measured\x18\x90\x02 \x01(\rR\x15commandsSinceMeasured\x12.\n" +
 	"\acommits\x18\f \x03(\v2\x14.fleetwave.v1.CommitR\acommits\x12\x12\n" +
 	"\x04head\x18\r \x01(\tR\x04head\x12\x1f\n" +
 	"\vshipped_seq\x18\x0e \x01(\x04R\n" +

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
@@ -28,6 +30,26 @@ func forgetPast(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Check(os.Rename(ts.MkAbs("blank/roster.pem"), filepath.Join(fleet.IdentityDir(name), "roster.pem")))
 		ts.Check(os.RemoveAll(filepath.Join(fleet.Dir, "data", name)))
 	}
+}
+
+// list-revoked NODE FOLDER COUNT gives a stopped node a newer member list. It revokes the key in an identity folder, and many others.
+func listRevoked(ts *testscript.TestScript, _ bool, args []string) {
+	load := func(dir string) *identity.Identity {
+		id, err := identity.Load(dir)
+		ts.Check(err)
+		return id
+	}
+	fleet := fleetOf(ts)
+	controller := load(fleet.IdentityDir(fleet.Of(api.Role_ROLE_CONTROLLER)[0].Name))
+	list := proto.CloneOf(controller.MemberList())
+	count, err := strconv.Atoi(args[2])
+	ts.Check(err)
+	list.Version += uint64(count)
+	list.RevokedKeys = append(list.RevokedKeys, load(ts.MkAbs(args[1])).Node().PublicKey)
+	for i := range count {
+		list.RevokedKeys = append(list.RevokedKeys, fmt.Appendf(nil, "%032d", i))
+	}
+	ts.Check(load(fleet.IdentityDir(args[0])).AdoptMemberList(controller.Authority().Sign(list)))
 }
 
 // eventually-revoked FOLDER waits until every relay and store has saved the revocation of the key in an identity folder.

@@ -34,4 +34,5 @@ had been lost. A command that is too large all the same is logged.
 ## Tests
 
 `state.TestTheMemberListStaysSmallAndForgetsNoRevocation`, which also restores a backup from before all the revocations, and takes `-departures 1000000`;
-`state.TestATermCanBeginWithTheLongestListOfKeys`; `identity.TestACertificateIsRevokedByItsKeysSerial`.
+`state.TestATermCanBeginWithTheLongestListOfKeys`; `identity.TestACertificateIsRevokedByItsKeysSerial`; and, on real processes,
+`cmd/fleetwave/testdata/restore-many-revocations.txtar`.

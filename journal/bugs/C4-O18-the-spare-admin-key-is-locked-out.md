@@ -24,4 +24,4 @@ that enrols sends every node a new member list.
 
 ## Tests
 
-`cmd/fleetwave/testdata/spare-key.txtar`.
+`cmd/fleetwave/testdata/spare-key.txtar`. `rehearsal.txtar` goes through the emergency procedures together, on a fleet that is 400 days old.

@@ -47,6 +47,10 @@ func (t *Term) Backup(ctx context.Context) ([]byte, error) {
 	if _, err := io.Copy(&backup, state); err != nil {
 		return nil, fmt.Errorf("reading the snapshot: %w", err)
 	}
+	if size := backup.Len() + sha256.Size; size > t.r.maxBackupBytes {
+		return nil, fmt.Errorf("the backup would have %d bytes, and none of over %d can be restored: "+
+			"delete services, or make their settings smaller", size, t.r.maxBackupBytes)
+	}
 	if err := t.makeAllDurable(ctx); err != nil {
 		return nil, err
 	}

@@ -107,6 +107,19 @@ func TestARestoreThatCouldNotAskTheStoresEndsUpBeyondTheirEra(t *testing.T) {
 	})
 }
 
+func TestABackupThatCouldNotBeRestoredIsNotTaken(t *testing.T) {
+	t.Parallel()
+	tune := standard
+	tune.maxBackupBytes = 1000
+	simulate(t, 3, 1, tune, func(t *testing.T, w *world) {
+		must(w.mustTerm().Backup(w.within(ample)))
+		w.mustMakeDurable(strings.Repeat("w", tune.maxBackupBytes))
+		if backup, err := w.mustTerm().Backup(w.within(ample)); err == nil {
+			t.Errorf("it has %d bytes", len(backup))
+		}
+	})
+}
+
 func TestRestore(t *testing.T) {
 	t.Parallel()
 	disasters := map[string]func(w *world, a, b, c *box) (fromBackup bool){

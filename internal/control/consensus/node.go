@@ -75,9 +75,10 @@ type linkKey struct{ to, protocol string }
 type tuning struct {
 	decideBoot                  func(evidence) bootDecision
 	snapshotEvery, trailingLogs uint64
+	maxBackupBytes              int
 }
 
-var standard = tuning{decideBoot: decideBoot, snapshotEvery: 4096, trailingLogs: 2048}
+var standard = tuning{decideBoot: decideBoot, snapshotEvery: 4096, trailingLogs: 2048, maxBackupBytes: MaxStateBytes}
 
 // Open starts a Node, and returns without waiting for its peers.
 func Open(cfg Config) (*Node, error) {

@@ -24,6 +24,8 @@ type machine struct {
 	legacy *legacy.State
 	state  *state.State
 	clock  state.Clock
+	// snapshotBytes is the size of the last snapshot that was taken or restored.
+	snapshotBytes int
 	// leading is the context of the last term in which this controller led.
 	leading context.Context
 }
@@ -100,6 +102,7 @@ func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
 		take = m.legacy.Snapshot
 	}
 	data, err := take()
+	m.snapshotBytes = len(data)
 	return snapshot(data), err
 }
 
@@ -121,7 +124,7 @@ func (m *machine) Restore(from io.ReadCloser) error {
 	}
 	m.Lock()
 	defer m.Unlock()
-	m.state, m.legacy = state, old
+	m.state, m.legacy, m.snapshotBytes = state, old, len(data)
 	m.followClock(state)
 	return nil
 }

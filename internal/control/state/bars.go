@@ -1,14 +1,50 @@
 package state
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"slices"
+	"sort"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // Barred returns the bar that forbids running a build, or nil.
-func (svc *Service) Barred(build string) *api.Bar { return svc.bars[build] }
+func (svc *Service) Barred(build string) *api.Bar {
+	if bar := svc.bars[build]; bar != nil || len(svc.OldBars) == 0 {
+		return bar
+	}
+	if _, found := svc.findOldBar(build); !found {
+		return nil
+	}
+	// The cause is forgotten too. An operator's bar is the one that nothing tries again by itself.
+	return &api.Bar{Build: build, Cause: api.Cause_CAUSE_OPERATOR, Reason: "barred long ago, for a reason that is no longer kept", Made: &api.Stamp{}}
+}
+
+const oldBarBytes = 16
+
+func oldBarOf(build string) []byte {
+	sum := sha256.Sum256([]byte(build))
+	return sum[:oldBarBytes]
+}
+
+// findOldBar returns the offset in OldBars at which a build is, or would be.
+func (svc *Service) findOldBar(build string) (offset int, found bool) {
+	wanted := oldBarOf(build)
+	i, found := sort.Find(len(svc.OldBars)/oldBarBytes, func(i int) int { return bytes.Compare(wanted, svc.OldBars[i*oldBarBytes:][:oldBarBytes]) })
+	return i * oldBarBytes, found
+}
+
+// condenseOldBars forgets the details of all but the newest bars. A bar is final, so the build itself is never forgotten.
+func (svc *Service) condenseOldBars(keep int) {
+	for ; len(svc.Bars) > keep; svc.Bars = svc.Bars[1:] {
+		build := svc.Bars[0].Build
+		delete(svc.bars, build)
+		offset, _ := svc.findOldBar(build)
+		svc.OldBars = slices.Insert(svc.OldBars, offset, oldBarOf(build)...)
+	}
+}
 
 // barOn returns the bar that keeps a commit's build from shipping, or nil. A build that a later stage runs cannot be barred, as when a
 // revert has brought it back. A verdict on that commit's rollout then stands in for a bar, against that commit alone.
@@ -78,9 +114,12 @@ func (s *State) liftBarOnOrder(svc *Service, by string, req *api.LiftBarRequest)
 		search.consider(bar.Build, bar.Build)
 	}
 	for _, b := range svc.Builds {
-		if svc.heldBack(b.Id) {
+		if svc.bars[b.Id] == nil && (svc.heldBack(b.Id) || svc.Barred(b.Id) != nil) {
 			search.consider(b.Id, b.Id)
 		}
+	}
+	if _, old := svc.findOldBar(req.Build); old && svc.Build(req.Build) == nil {
+		search.consider(req.Build, req.Build)
 	}
 	build, err := search.result()
 	if err == nil {
@@ -99,6 +138,9 @@ func (svc *Service) heldBack(build string) bool {
 func (s *State) liftBar(svc *Service, by, build, reason string) {
 	if svc.Barred(build) == nil && !svc.heldBack(build) {
 		return
+	}
+	if offset, old := svc.findOldBar(build); old {
+		svc.OldBars = slices.Delete(svc.OldBars, offset, offset+oldBarBytes)
 	}
 	delete(svc.bars, build)
 	svc.Bars = slices.DeleteFunc(svc.Bars, func(bar *api.Bar) bool { return bar.Build == build })

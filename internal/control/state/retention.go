@@ -17,7 +17,8 @@ const (
 	keptWithdrawals  = 16
 	// keptNotices is how many webhooks can wait for receivers that are down.
 	keptNotices = 1000
-	keptBars    = 10_000
+	// keptBars is how many bars keep their details. Older ones still hold.
+	keptBars = 10_000
 	// keptRecalls is the number of recent rollbacks for which the hosts that missed the deadline can be named.
 	keptRecalls = 64
 
@@ -43,12 +44,9 @@ const (
 
 // forgetOldRecords applies the retention policy to all but builds. It never takes a commit or a change that has not shipped.
 func (svc *Service) forgetOldRecords() {
-	svc.forgetOldRollouts()
+	svc.forgetOldRollouts(keptRollouts)
 	svc.Commits = newest(svc.Commits, len(svc.Queue())+keptShippedCommits)
-	if len(svc.Bars) > keptBars {
-		delete(svc.bars, svc.Bars[0].Build)
-		svc.Bars = svc.Bars[1:]
-	}
+	svc.condenseOldBars(keptBars)
 	oldestGood := at(svc.Good(), len(svc.Good())-1)
 	for _, change := range slices.Clone(svc.Changes) {
 		// What a change has replaced must go, or it could be waiting again one day. That is safe once the change is old, or once the
@@ -67,8 +65,8 @@ func (svc *Service) forgetOldRecords() {
 }
 
 // forgetOldRollouts never takes the rollouts of a good release, since a rollback or an approval may be about them.
-func (svc *Service) forgetOldRollouts() {
-	if old := len(svc.Rollouts) - keptRollouts; old > 0 {
+func (svc *Service) forgetOldRollouts(keep int) {
+	if old := len(svc.Rollouts) - keep; old > 0 {
 		kept := slices.DeleteFunc(svc.Rollouts[:old], func(r *api.Rollout) bool {
 			return r.Ending.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED ||
 				!slices.ContainsFunc(svc.Good(), func(good *api.Release) bool { return good.Sequence == r.Release.Sequence })

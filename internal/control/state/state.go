@@ -150,6 +150,9 @@ func (s *State) Apply(index uint64, cmd *api.Command) Result {
 	receipt := newReceipt(cmd)
 	result := s.carryOutOnRecord(cmd)
 	s.keepReceipt(receipt, result)
+	if svc := s.services[cmd.Service]; svc != nil && result.Err == nil {
+		s.keepHistoryInBudget(svc)
+	}
 	return result
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -98,7 +99,7 @@ func (s *Survey) problems() []Problem {
 	if s.Leader == nil {
 		return []Problem{s.noLeader()}
 	}
-	return slices.Concat(s.controllerProblems(), s.storeProblems(), s.relayProblems())
+	return slices.Concat(s.controllerProblems(), s.sizeProblems(), s.storeProblems(), s.relayProblems())
 }
 
 // votes returns how many controllers vote now, how many could, and how many make a majority.
@@ -162,6 +163,20 @@ func (s *Survey) controllerProblems() (problems []Problem) {
 		}
 	}
 	return problems
+}
+
+// sizeProblems warns from half the size at which the state could no longer be restored.
+func (s *Survey) sizeProblems() []Problem {
+	size := s.Leader.StateBytes
+	if size < guardcall.MaxBodyBytes/2 {
+		return nil
+	}
+	return []Problem{{
+		Kind: Node, Grave: size > guardcall.MaxBodyBytes, Subject: "state",
+		Title:  fmt.Sprintf("The controllers' state has %d MiB, and the limit is %d", size>>20, guardcall.MaxBodyBytes>>20),
+		Detail: sentences("Above that no backup can be taken, and a controller with a new disk cannot catch up"),
+		Next:   "delete services, or make their settings smaller",
+	}}
 }
 
 func (s *Survey) storeProblems() []Problem {
