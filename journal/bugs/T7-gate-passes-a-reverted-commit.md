@@ -14,13 +14,15 @@ A gate looked only at its soak, its approval and its window.
 A release is obsolete if it would bring its stage a commit that has been reverted or dropped, or if it is below the floor of J2. That is derived
 when it is asked for, and the replicated state refuses to let such a release in. It is the first to make way at a full gate. An approval that names
 its build or rollout overrules the reason that holds at that moment. Settings that have been replaced do not make a release obsolete,
-since a later file does not say that the earlier was bad. A revert of a commit that is no longer remembered goes unseen (see LIMITS.md).
+since a later file does not say that the earlier was bad. A commit inside a merge counts too. So that a revert is still recognised after a long soak, the commits that the last
+stage lacks are remembered, up to 50,000.
 
 ## Cost
 
 Sound commits in an obsolete release wait for the soak of a later one. With long soaks and frequent reverts a stage may need an approval
-to get anything. `WaitingRelease` has a new field. In `chaos`, the operator now approves the first release that needs it, and not only the first in line.
+to get anything. A service with a long soak has more commits in its record. `WaitingRelease` has a new field. In `chaos`, the operator now approves the first release that needs it, and not only the first in line.
 
 ## Tests
 
-`rollout.TestAGateHoldsAReleaseWithACommitThatWasTakenBack` and `rollout.TestOnlyAnApprovalThatNamesAnObsoleteReleaseLetsItPass`.
+`rollout.TestAGateHoldsAReleaseWithACommitThatWasTakenBack`, `rollout.TestAGateKnowsOfARevertInsideAMergeAndThousandsOfCommitsLater` and
+`rollout.TestOnlyAnApprovalThatNamesAnObsoleteReleaseLetsItPass`.

@@ -156,3 +156,16 @@ func TestOnlyAnApprovalThatNamesAnObsoleteReleaseLetsItPass(t *testing.T) {
 	r.Must(approve("harm"))
 	r.awaitStages("harm", "harm", "harm")
 }
+
+func TestAGateKnowsOfARevertInsideAMergeAndThousandsOfCommitsLater(t *testing.T) {
+	r := newGateRig(t, &api.RolloutStage{SoakMs: 60_000})
+	r.observe(&api.ObserveCommitsRequest{Commits: []*api.Commit{{Id: "merge", Merged: []string{"harm"}}}})
+	r.Built("merge")
+	r.awaitStages("merge", "merge", "base")
+	r.pileUp(3000)
+	r.untilShipped(r.Svc().Head)
+	r.mergeRevert("fix", "harm")
+	if r.runFor(90 * time.Second); r.Svc().StableIn(2).Commit != "base" {
+		t.Errorf("the last stage runs %s", r.Svc().StableIn(2).Commit)
+	}
+}

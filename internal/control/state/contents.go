@@ -22,7 +22,8 @@ func (svc *Service) ContentsOf(release *api.Release) Contents {
 		return contents
 	}
 	queue := svc.Queue()
-	for _, commits := range [][]*api.Commit{svc.Commits[:len(svc.Commits)-len(queue)], queue[max(0, len(queue)-keptQueuedBuilds):]} {
+	shipped := svc.Commits[:len(svc.Commits)-len(queue)]
+	for _, commits := range [][]*api.Commit{shipped[max(0, len(shipped)-keptShippedCommits):], queue[max(0, len(queue)-keptQueuedBuilds):]} {
 		for _, c := range commits {
 			if contents.isBuildOf(c) {
 				contents.tip = c

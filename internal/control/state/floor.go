@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -57,6 +58,39 @@ func (svc *Service) deriveUnrecordedFloor() {
 	}
 }
 
+// A reversal says that a commit has been reverted.
+type reversal struct {
+	id string
+	// cameWith is the commit itself, or the merge that brought it to the branch.
+	cameWith *api.Commit
+	bySeq    uint64
+}
+
+// deriveReversals lists the reverted commits, newest first, if the service has gates. A revert that is ignored gets no release of its own
+// to wait for, and does not count.
+func (svc *Service) deriveReversals() {
+	if svc.reversals = nil; svc.lastStage() <= 0 {
+		return
+	}
+	revertedAt := map[string]uint64{}
+	for _, c := range slices.Backward(svc.Commits) {
+		if c.Dropped || c.Ignored {
+			continue
+		}
+		if revert := svc.CommitByID(c.RevertedBy); revert != nil && !revert.Ignored {
+			svc.reversals = append(svc.reversals, reversal{c.Id, c, revert.Seq})
+		}
+		for _, id := range c.Merged {
+			if seq, reverted := revertedAt[id]; reverted {
+				svc.reversals = append(svc.reversals, reversal{id, c, seq})
+			}
+		}
+		for _, id := range c.Reverts {
+			revertedAt[id] = c.Seq
+		}
+	}
+}
+
 // Obsolete says why a waiting release should not pass its gate, or is empty. That is so if it would bring the stage a commit that has
 // since been taken back, or is below the floor. A later release carries its sound commits.
 func (svc *Service) Obsolete(stage int, w *api.WaitingRelease) string {
@@ -75,9 +109,9 @@ func (svc *Service) obsoleteBecause(stage int, release *api.Release) string {
 	if offered.tip.GetDropped() {
 		return fmt.Sprintf("a force push took commit %s off the branch", fleet.Short(release.Commit))
 	}
-	for c := offered.tip; c != nil; c = svc.Commit(c.Seq - 1) {
-		if c.RevertedBy != "" && !c.Ignored && !svc.CommitByID(c.RevertedBy).GetIgnored() && offered.Has(c) && !running.Has(c) {
-			return fmt.Sprintf("commit %s has been reverted", fleet.Short(c.Id))
+	for _, r := range svc.reversals {
+		if r.bySeq > offered.tip.GetSeq() && offered.Has(r.cameWith) && !running.Has(r.cameWith) {
+			return fmt.Sprintf("commit %s has been reverted", fleet.Short(r.id))
 		}
 	}
 	// A stage that has the release's commit already is being taken back on purpose.

@@ -173,6 +173,7 @@ func (svc *Service) deriveLine() {
 	}
 	svc.agenda = svc.line.order(svc.ShippedSeq, svc.revertsCulprits())
 	svc.deriveUnrecordedFloor()
+	svc.deriveReversals()
 	svc.markNeeded()
 }
 

@@ -45,7 +45,7 @@ const (
 // forgetOldRecords applies the retention policy to all but builds. It never takes a commit or a change that has not shipped.
 func (svc *Service) forgetOldRecords() {
 	svc.forgetOldRollouts(keptRollouts)
-	svc.Commits = newest(svc.Commits, len(svc.Queue())+keptShippedCommits)
+	svc.Commits = newest(svc.Commits, max(len(svc.Queue())+keptShippedCommits, svc.commitsOnTheirWay()))
 	svc.condenseOldBars(keptBars)
 	oldestGood := at(svc.Good(), len(svc.Good())-1)
 	for _, change := range slices.Clone(svc.Changes) {
@@ -62,6 +62,16 @@ func (svc *Service) forgetOldRecords() {
 			return sameSubject(c, change) && (old || cameBack(c))
 		}), svc.Changes[i:])
 	}
+}
+
+// commitsOnTheirWay counts the commits from the last stage's on, if a release is waiting at a gate. The gates must know if one of
+// them is reverted.
+func (svc *Service) commitsOnTheirWay() int {
+	if !slices.ContainsFunc(svc.Stages, func(stage *api.StageRecord) bool { return len(stage.Waiting) > 0 }) {
+		return 0
+	}
+	oldest := svc.CommitByID(svc.StableIn(svc.lastStage()).GetCommit()).GetSeq()
+	return int(min(at(svc.Commits, len(svc.Commits)-1).GetSeq()+1-oldest, maxQueuedCommits))
 }
 
 // forgetOldRollouts never takes the rollouts of a good release, since a rollback or an approval may be about them.

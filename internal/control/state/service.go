@@ -37,6 +37,7 @@ type Service struct {
 	agenda     []*Entry
 	// unrecordedFloor stands in for FloorSeq in a record of version 0.1.0.
 	unrecordedFloor uint64
+	reversals       []reversal
 }
 
 func newService(record *api.ServiceRecord) *Service {
