@@ -13,11 +13,12 @@ that a command had been rejected, so it proposed the same one at its next step.
 
 The canaries of a deleted service decide nothing. The driver now gives the leader the answer to each command (`Leader.Applied`). A kind of
 command that was rejected waits until the service's record changes, or for a pause that doubles from 250 ms to a minute
-(`rollout/rejections.go`). Meanwhile `status` gives the rejection's reason, and the canaries, the stores' inventories and orders go on.
+(`rollout/rejections.go`). Meanwhile `status` gives the rejection's reason, as does `doctor` from the second time on, and the canaries, the stores' inventories and orders go on.
 
 ## Cost
 
 None, by reasoning. A command that lost a race with another entry is repeated at once, as before, since that entry changed the record.
+`ServiceStatus` has a new field, `refused_step`.
 
 ## Tests
 

@@ -17,7 +17,7 @@ deadline, and a minute and then five after a stall. Commits may leave during tha
 ## Cost
 
 By reasoning: a change that one host can never run now stalls the rollouts that carry it, as such a commit does, until the host is repaired or
-excluded, or the change is replaced or aborted. `status` names the host.
+excluded, or the change is replaced or aborted. `status` and `doctor` name the host.
 
 ## Tests
 

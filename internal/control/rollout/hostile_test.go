@@ -177,7 +177,7 @@ func TestARejectedCommandBacksOffAndDoesNotPutOffTheEnding(t *testing.T) {
 		return errors.New("no grounds")
 	}
 	v1 := r.ship("v1")
-	if r.runFor(90 * time.Second); !strings.Contains(r.waitingFor(), "refused (no grounds)") {
+	if r.runFor(90 * time.Second); !strings.Contains(r.waitingFor(), "refused (no grounds)") || r.leader.Status(r.Svc()).RefusedStep == "" {
 		t.Errorf("the service waits for %q", r.waitingFor())
 	}
 	if r.wantEnd(v1, api.Cause_CAUSE_DEADLINE, 10*time.Minute); rejected < 2 || rejected > 20 {

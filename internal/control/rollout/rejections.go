@@ -2,6 +2,8 @@ package rollout
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -48,4 +50,14 @@ func (r rejections) holdsBack(now time.Duration, svc *state.Service, cmd *api.Co
 		return waitf("another try of a step that was refused (%v)", last.reason).until(last.until)
 	}
 	return wait{}
+}
+
+// repeated returns the reason of a command that has been rejected more than once, and is still being tried. It is empty if there is none.
+func (r rejections) repeated(now time.Duration) string {
+	for _, kind := range slices.Sorted(maps.Keys(r)) {
+		if last := r[kind]; last.pause > firstRejectionPause && now < last.until+last.pause {
+			return last.reason.Error()
+		}
+	}
+	return ""
 }

@@ -27,7 +27,7 @@ type StatusMark struct {
 	waiting                                                wait
 	overdue                                                *roaring.Bitmap
 	traffic                                                trafficMark
-	sourceProblem, hostShortage, gates                     string
+	sourceProblem, hostShortage, gates, refusedStep        string
 	liveCanaryGroups                                       int
 }
 
@@ -39,7 +39,7 @@ func (s statusReader) Mark(svc *state.Service) StatusMark {
 		members: s.state.Members(svc).GetCardinality(), waiting: live.waiting, overdue: live.rollbacks.overdue,
 		traffic:       live.traffic(svc).mark(),
 		sourceProblem: s.builds.SourceProblem(s.now(), svc), hostShortage: live.train.hostShortage(svc),
-		liveCanaryGroups: live.canaries.liveGroups(), gates: live.gateMark(svc),
+		liveCanaryGroups: live.canaries.liveGroups(), gates: live.gateMark(svc), refusedStep: live.rejections.repeated(s.now()),
 	}
 }
 
@@ -61,7 +61,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 
 		PendingSettings: svc.PendingSettings(), Overdue: live.rollbacks.overdueHosts(), LacksHosts: live.train.hostShortage(svc),
 		Canaries: live.canaries.status(svc), Stages: s.Stages(svc), ForgeTrouble: svc.Forge.GetTrouble(),
-		Health: s.health(svc), NeedsFix: live.waiting.needsFix,
+		Health: s.health(svc), NeedsFix: live.waiting.needsFix, RefusedStep: live.rejections.repeated(s.now()),
 		Incident: proto.CloneOf(cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), svc.Incident(api.Incident_KIND_BUILDS))),
 	}
 	if status.Rollout != nil {

@@ -48,6 +48,10 @@ func TestEachCauseIsOneProblem(t *testing.T) {
 		"a rollback is history": {survey(), []*api.ServiceStatus{
 			{Rollout: &api.Rollout{Ending: &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_VERDICT}}},
 		}, nil},
+		"what is repeated in vain is not history": {survey(), []*api.ServiceStatus{{
+			Service: "a", RefusedStep: "no grounds", PendingSettings: &api.PendingSettings{RollOut: true},
+			Rollout: &api.Rollout{Ending: &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_STALLED}},
+		}}, []string{"The controllers keep refusing a step of a", "New settings of a have not reached its hosts"}},
 		"services share silent hosts": {survey(), []*api.ServiceStatus{silent("a", 9, "h1"), silent("b", 9, "h1", "h2")},
 			[]string{"2 hosts are silent: h1, h2"}},
 		"a silent service comes before a node": {survey("s1"), []*api.ServiceStatus{silent("a", 2, "h1", "h2")},

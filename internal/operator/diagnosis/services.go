@@ -99,7 +99,7 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 // serviceProblems returns the problems that belong to one service alone.
 func serviceProblems(s *api.ServiceStatus) []Problem {
 	problems := slices.Concat(programsFailing(s), lateForRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s),
-		waitingForOrders(s), rejectedSettings(s))
+		waitingForOrders(s), rejectedSettings(s), repeatedInVain(s))
 	for i := range problems {
 		problems[i].Subject, problems[i].Services = s.Service, []string{s.Service}
 	}
@@ -283,4 +283,24 @@ func rejectedSettings(s *api.ServiceStatus) []Problem {
 			"Hosts keep the earlier ones, and these stay out until they are applied again"),
 		Next: "correct them, with `fleetwave apply` or `fleetwave secret set`",
 	}}
+}
+
+// repeatedInVain returns what the leader keeps trying without getting anywhere.
+func repeatedInVain(s *api.ServiceStatus) (problems []Problem) {
+	if s.RefusedStep != "" {
+		problems = append(problems, Problem{
+			Kind: Stuck, Title: "The controllers keep refusing a step of " + s.Service, Detail: sentences("The reason: " + s.RefusedStep),
+			Next: "restart the leading controller, and report this as a bug with its log",
+		})
+	}
+	ending := s.Rollout.GetEnding()
+	unanswered := ending.GetCause() == api.Cause_CAUSE_STALLED || ending.GetCause() == api.Cause_CAUSE_DEADLINE
+	if unanswered && s.PendingSettings.GetRollOut() && s.LacksHosts == "" {
+		problems = append(problems, Problem{
+			Kind: Stuck, Title: "New settings of " + s.Service + " have not reached its hosts",
+			Detail: sentences("The last rollout ended without a verdict, and they will be tried again", "The reason: "+ending.Reason),
+			Next:   "repair or exclude the hosts that it names, or correct the settings",
+		})
+	}
+	return problems
 }
