@@ -1163,7 +1163,7 @@ type Program struct {
 	Pid            int32 `protobuf:"varint,11,opt,name=pid,proto3" json:"pid,omitempty"`
 	// With FAULT_HOST: the build's own code had begun to run, so it may have caused what looks like the host's trouble.
 	Ran bool `protobuf:"varint,20,opt,name=ran,proto3" json:"ran,omitempty"`
-	// Preparing it has used up its permit, and it will be started as soon as it is given another.
+	// Its permit has run out while it was being prepared or, with the inherit front, before it was ready. It goes on once it is given another.
 	AwaitsPermit bool `protobuf:"varint,21,opt,name=awaits_permit,json=awaitsPermit,proto3" json:"awaits_permit,omitempty"`
 	// Its check cannot be made, because its predecessor still shares its socket or the host lacks what the check needs. So although it
 	// may be healthy enough to serve, it shows nothing about its release.

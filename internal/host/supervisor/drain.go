@@ -48,6 +48,9 @@ func (s *supervisor) drain(p *program, wasReady bool) {
 		p.notifier.ForgetReady()
 	}
 	p.process.signal(p.stopSignal())
+	if p.inherits() && !wasReady {
+		p.process.signal(syscall.SIGCONT) // It may be paused.
+	}
 
 	ctx, cancel := withRunningTimeout(p.grace, limit-min(time.Since(began), limit/2))
 	defer cancel()
@@ -90,17 +93,20 @@ func stopSignal(name string) syscall.Signal {
 func (p *program) freezeWhenIdle() {
 	ctx, cancel := withRunningTimeout(p.grace, maxIdleWait)
 	defer cancel()
-	for wait.Sleep(ctx, idlePoll) {
-		p.process.signal(syscall.SIGSTOP)
-		pids := p.process.container.Processes()
-		for slices.ContainsFunc(pids, running) && wait.Sleep(ctx, idlePoll) {
-		}
-		clients, _ := socketsOn(p.front.Addr.Port, connected)
-		if held, _ := countHeld(pids, clients); held == 0 {
-			return
-		}
+	for wait.Sleep(ctx, idlePoll) && !p.freeze(ctx) {
 		p.process.signal(syscall.SIGCONT)
 	}
+}
+
+// freeze stops the program's processes, and reports whether they have no client.
+func (p *program) freeze(ctx context.Context) (idle bool) {
+	p.process.signal(syscall.SIGSTOP)
+	pids := p.process.container.Processes()
+	for slices.ContainsFunc(pids, running) && wait.Sleep(ctx, idlePoll) {
+	}
+	clients, _ := socketsOn(p.front.Addr.Port, connected)
+	held, _ := countHeld(pids, clients)
+	return held == 0
 }
 
 // running reports whether some thread of a process has yet to stop, and so could still finish an accept.

@@ -34,16 +34,20 @@ var hostLacks = []error{unix.EADDRNOTAVAIL, unix.EMFILE, unix.ENFILE, unix.ENOBU
 // awaitReady returns nil once the program may have the traffic.
 func (s *supervisor) awaitReady(ctx context.Context, p *program) error {
 	limit := fleet.Millis(p.order.GetStartTimeoutMs())
-	ctx, cancel := withRunningTimeout(ctx, limit)
+	left := limit
+	if p.inherits() {
+		began := time.Now()
+		paused, ready := s.awaitNotice(ctx, p, limit)
+		if !ready {
+			return fmt.Errorf("did not say READY=1 within %v", limit)
+		}
+		left = max(limit+paused-time.Since(began), fleet.Millis(p.run.GetHealth().GetTimeoutMs()))
+	}
+	ctx, cancel := withRunningTimeout(ctx, left)
 	defer cancel()
 	interval := fleet.Millis(p.run.GetHealth().GetIntervalMs())
 
-	switch {
-	case p.inherits():
-		if !p.notifier.AwaitReady(ctx, p.template.uid()) {
-			return fmt.Errorf("did not say READY=1 within %v", limit)
-		}
-	case len(s.checksFor(p)) == 0:
+	if !p.inherits() && len(s.checksFor(p)) == 0 {
 		// The only sign of health is that the program keeps running, so it has to do that for a while.
 		wait.Sleep(ctx, min(interval, limit/2))
 	}

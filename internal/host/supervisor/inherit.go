@@ -7,10 +7,12 @@ import (
 	"net"
 	"slices"
 	"syscall"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/health"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -150,4 +152,58 @@ func (p *program) awaitExitOrServing(ctx context.Context) {
 		}
 	}
 	p.process.awaitGone(ctx)
+}
+
+// awaitNotice reports whether the program said READY=1 within the limit, and for how long it was paused, which does not count.
+//
+// Such a program takes traffic when it chooses, and not at a switch. So until it has done that, it runs only while it has a permit. It
+// is paused whenever one runs out, and stays so if its host is cut off or its rollout has ended.
+func (s *supervisor) awaitNotice(ctx context.Context, p *program, limit time.Duration) (paused time.Duration, ready bool) {
+	starting, markReady := context.WithCancel(ctx)
+	defer markReady()
+	go func() {
+		if p.notifier.AwaitReady(starting, p.template.uid()) {
+			markReady()
+		}
+	}()
+	needsPermits := p.order.GetRenewable()
+	for left := limit; left > 0 && starting.Err() == nil; {
+		s.mu.Lock()
+		permitted := p.permitEnds - fleet.PermitMargin - s.now()
+		s.mu.Unlock()
+		if needsPermits && permitted <= 0 {
+			began := s.now()
+			needsPermits = s.pause(starting, p)
+			if ctx.Err() == nil {
+				p.process.signal(syscall.SIGCONT) // Otherwise its drain does this, after the stop signal.
+			}
+			paused += s.now() - began
+			continue
+		}
+		// As in withRunningTimeout, a slice that ends very late shows that the host did not run, and counts for little.
+		slice, began := min(left, max(limit/10, time.Millisecond)), s.now()
+		if needsPermits {
+			slice = min(slice, permitted)
+		}
+		wait.Sleep(starting, slice)
+		if s.now()-began > slice+max(slice/2, minLateness) {
+			slice /= 10
+		}
+		left -= max(slice, time.Millisecond)
+	}
+	return paused, starting.Err() != nil && ctx.Err() == nil
+}
+
+// pause stops the program until it has a further permit, or the context ends. If the program has a client, it has begun to serve
+// within its permit and needs no more. Pause then returns false at once.
+func (s *supervisor) pause(ctx context.Context, p *program) bool {
+	// A thread that waits for a child of vfork cannot stop until that child goes on.
+	stopping, cancel := context.WithTimeout(ctx, fleet.PermitMargin)
+	defer cancel()
+	if !p.freeze(stopping) {
+		return false
+	}
+	for ctx.Err() == nil && s.awaitPermit(ctx, p) == 0 {
+	}
+	return true
 }

@@ -1,11 +1,14 @@
 package supervisor
 
 import (
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 func TestAProgramProvesNothingWhileItsPredecessorMayAnswerForIt(t *testing.T) {
@@ -71,5 +74,47 @@ func TestAProgramIsNeitherHealthyNorBlamedIfAnotherHasStoppedItFromAccepting(t *
 				return len(answer) > 0 && <-answer == "v2" || r.program(id).Fault == api.Program_FAULT_HOST
 			})
 		})
+	}
+}
+
+// startUntilPaused starts a program that waits for its file, and returns once its permit has run out.
+func (r *rig) startUntilPaused(command []string) *api.Program {
+	r.renewable = true
+	id := r.startBy(clock.Boot(), command)
+	supervisortest.Eventually(r, "it has started, and needs a further permit", func() bool {
+		p := r.fresh(id)
+		started := strings.Contains(r.log(), "slow is starting")
+		if p.AwaitsPermit && !started {
+			r.renew(id, clock.Boot()+time.Second)
+		}
+		return p.AwaitsPermit && started
+	})
+	return r.program(id)
+}
+
+func (r *rig) renew(id uint64, ends time.Duration) {
+	r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Renew{Renew: &api.RenewPermit{Program: id, ByNs: int64(ends)}}})
+}
+
+func TestAProgramThatInheritsGoesOnStartingOnlyUnderAPermit(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	p := r.startUntilPaused(supervisortest.Command("slow", supervisortest.WaitsForFile))
+	r.touch("go")
+	supervisortest.Eventually(t, "it is paused", func() bool { return !running(int(p.Pid)) })
+	supervisortest.Eventually(t, "it is given a permit, and gets ready", func() bool {
+		r.renew(p.Id, longPermit())
+		return r.program(p.Id).Phase == api.Program_PHASE_READY
+	})
+	r.expect("/", "slow")
+}
+
+func TestAPausedProgramGetsItsStopSignal(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	r.run.Replace = api.Run_REPLACE_STOP_FIRST
+	p := r.startUntilPaused([]string{"sh", "-c", "trap 'echo saved; exit' TERM; echo slow is starting; while :; do sleep 0.05; done"})
+	r.stop(p.Id)
+	r.await(p.Id, forgotten)
+	if !strings.Contains(r.log(), "saved") {
+		t.Errorf("the log has:\n%s", r.log())
 	}
 }

@@ -52,7 +52,8 @@ type program struct {
 	// Guarded by supervisor.mu.
 	listener     *openSocket // nil unless the kernel can steer to it
 	status       *api.Program
-	failures     uint32 // how many checks in a row have failed
+	permitEnds   time.Duration // of its latest permit
+	failures     uint32        // how many checks in a row have failed
 	passedAt     time.Duration
 	checkTook    time.Duration // how long the last check that did not fail took
 	healthySince time.Duration
@@ -65,6 +66,7 @@ func newProgram(order *api.StartProgram, now time.Duration) *program {
 	p := &program{
 		order:       order,
 		run:         order.GetRelease().GetRun(),
+		permitEnds:  time.Duration(order.GetByNs()),
 		permits:     make(chan time.Duration, 1),
 		namedFronts: map[string]*proxy.Front{},
 		status: &api.Program{
@@ -193,7 +195,7 @@ func (s *supervisor) launch(p *program) (err error) {
 	command := p.template.command(p.commandLine())
 	command.Limits = limitsOf(p.run)
 	command.PermitEnds = time.Duration(p.order.GetByNs())
-	command.renewPermit = func() time.Duration { return s.awaitPermit(p) }
+	command.renewPermit = func() time.Duration { return s.awaitPermit(p.wanted, p) }
 	if p.process, err = startProcess(s.containers, command, socket, s.log); err != nil {
 		return err
 	}

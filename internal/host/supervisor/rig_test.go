@@ -55,6 +55,7 @@ type rig struct {
 	testing.TB
 	dir, build, address string
 	run                 *api.Run
+	renewable           bool
 	portListens         map[string]string
 
 	client     *Client
@@ -166,7 +167,7 @@ func (r *rig) startBy(permitEnds time.Duration, command []string) uint64 {
 	run.Command = command
 	return r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
 		Program: r.orders + 1, Release: &api.Release{Build: "b", Run: run}, ByNs: int64(permitEnds),
-		StartTimeoutMs: run.Health.StartTimeoutMs, Dir: r.build, Listen: r.address, PortListens: r.portListens,
+		StartTimeoutMs: run.Health.StartTimeoutMs, Dir: r.build, Listen: r.address, PortListens: r.portListens, Renewable: r.renewable,
 		Env: map[string]string{"FLEETWAVE_HOST": "h1"},
 	}}})
 }

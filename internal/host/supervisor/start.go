@@ -27,22 +27,22 @@ func (s *supervisor) awaitStart(ctx context.Context, p *program) error {
 
 // awaitPermit asks the agent for a further permit, for a starter whose preparations have used up the last. Preparing again would take
 // just as long. It returns the permit's end, or zero if none comes.
-func (s *supervisor) awaitPermit(p *program) time.Duration {
+func (s *supervisor) awaitPermit(ctx context.Context, p *program) time.Duration {
 	if !p.order.GetRenewable() {
 		return 0
 	}
 	s.update(func() { p.status.AwaitsPermit = true })
 	defer s.update(func() { p.status.AwaitsPermit = false })
-	ctx, cancel := withRunningTimeout(p.wanted, maxPermitWait)
+	ctx, cancel := withRunningTimeout(ctx, maxPermitWait)
 	defer cancel()
 	ends, _ := wait.Receive(ctx, p.permits)
 	return ends
 }
 
-// renewPermit passes a further permit to a starter that waits for one. The caller holds mu.
+// renewPermit passes a further permit to a starter or a paused program that waits for one. The caller holds mu.
 func (p *program) renewPermit(ends time.Duration) {
 	if p.status.AwaitsPermit {
-		p.status.AwaitsPermit = false
+		p.status.AwaitsPermit, p.permitEnds = false, ends
 		wait.SendLatest(p.permits, ends)
 	}
 }

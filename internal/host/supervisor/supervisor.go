@@ -353,11 +353,14 @@ func (s *supervisor) logf(p *program, format string, args ...any) {
 		fleet.Short(p.order.GetRelease().GetBuild()), fmt.Sprintf(format, args...))
 }
 
+// minLateness is the least by which a sleep must overrun to show that this process could not run.
+const minLateness = 20 * time.Millisecond
+
 // withRunningTimeout is like context.WithTimeout, but counts only the time in which this process could run. Otherwise a
 // host that was frozen or starved of CPU would find every timeout expired, and blame the program. The timeout is slept
 // in ten slices. A slice that ends very late is repeated, up to a hundred times in all.
 func withRunningTimeout(parent context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
-	const slices, maxExcused, minLateness = 10, 100, 20 * time.Millisecond
+	const slices, maxExcused = 10, 100
 	ctx, cancel := context.WithCancelCause(parent)
 	go func() {
 		slice := limit / slices
