@@ -2211,7 +2211,9 @@ type Snapshot struct {
 	Serial uint64 `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
 	// The serial just after it last jumped ahead because entries may have been lost. A copy of the directory from before
 	// then may hold lost entries, and must be replaced.
-	JumpedTo   uint64           `protobuf:"varint,6,opt,name=jumped_to,json=jumpedTo,proto3" json:"jumped_to,omitempty"`
+	JumpedTo uint64 `protobuf:"varint,6,opt,name=jumped_to,json=jumpedTo,proto3" json:"jumped_to,omitempty"`
+	// The entry at which it did so.
+	JumpedAt   uint64           `protobuf:"varint,270,opt,name=jumped_at,json=jumpedAt,proto3" json:"jumped_at,omitempty"`
 	Nodes      []*Node          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Tokens     []*Token         `protobuf:"bytes,8,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	MemberList *MemberList      `protobuf:"bytes,9,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
@@ -2314,6 +2316,13 @@ func (x *Snapshot) GetJumpedTo() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetJumpedAt() uint64 {
+	if x != nil {
+		return x.JumpedAt
+	}
+	return 0
+}
+
 func (x *Snapshot) GetNodes() []*Node {
 	if x != nil {
 		return x.Nodes
@@ -2411,8 +2420,10 @@ type ServiceRecord struct {
 	Goal  *Goal                  `protobuf:"bytes,2,opt,name=goal,proto3" json:"goal,omitempty"`
 	// The last entry that changed this record.
 	ChangedIndex uint64 `protobuf:"varint,3,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
-	// The last entry that ended a rollout.
-	EndedIndex    uint64 `protobuf:"varint,16,opt,name=ended_index,json=endedIndex,proto3" json:"ended_index,omitempty"`
+	// The last entry that ended a rollout, or that did no more than give hosts their turns to follow that rollback.
+	EndedIndex uint64 `protobuf:"varint,16,opt,name=ended_index,json=endedIndex,proto3" json:"ended_index,omitempty"`
+	// The epoch of the last goal that came from a rollback, or from hosts' turns to follow one.
+	RollbackEpoch uint64 `protobuf:"varint,317,opt,name=rollback_epoch,json=rollbackEpoch,proto3" json:"rollback_epoch,omitempty"`
 	Deleted       bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	FrozenBecause string `protobuf:"bytes,5,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
 	// Oldest first. Only the last can be running.
@@ -2529,6 +2540,13 @@ func (x *ServiceRecord) GetChangedIndex() uint64 {
 func (x *ServiceRecord) GetEndedIndex() uint64 {
 	if x != nil {
 		return x.EndedIndex
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetRollbackEpoch() uint64 {
+	if x != nil {
+		return x.RollbackEpoch
 	}
 	return 0
 }
@@ -4055,7 +4073,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\xcd\x06\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\xeb\x06\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05rules\x18( \x01(\rR\x05rules\x12\x14\n" +
@@ -4063,7 +4081,8 @@ const file_log_proto_rawDesc = "" +
 	"\rdecided_index\x18\x03 \x01(\x04R\fdecidedIndex\x12%\n" +
 	"\x03now\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\x03now\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12\x1b\n" +
-	"\tjumped_to\x18\x06 \x01(\x04R\bjumpedTo\x12(\n" +
+	"\tjumped_to\x18\x06 \x01(\x04R\bjumpedTo\x12\x1c\n" +
+	"\tjumped_at\x18\x8e\x02 \x01(\x04R\bjumpedAt\x12(\n" +
 	"\x05nodes\x18\a \x03(\v2\x12.fleetwave.v1.NodeR\x05nodes\x12+\n" +
 	"\x06tokens\x18\b \x03(\v2\x13.fleetwave.v1.TokenR\x06tokens\x129\n" +
 	"\vmember_list\x18\t \x01(\v2\x18.fleetwave.v1.MemberListR\n" +
@@ -4079,13 +4098,14 @@ const file_log_proto_rawDesc = "" +
 	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\tR\ahistory\x129\n" +
 	"\vkey_records\x18\x10 \x01(\v2\x18.fleetwave.v1.KeyRecordsR\n" +
-	"keyRecords\"\xc2\f\n" +
+	"keyRecords\"\xea\f\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
 	"\rchanged_index\x18\x03 \x01(\x04R\fchangedIndex\x12\x1f\n" +
 	"\vended_index\x18\x10 \x01(\x04R\n" +
-	"endedIndex\x12\x18\n" +
+	"endedIndex\x12&\n" +
+	"\x0erollback_epoch\x18\xbd\x02 \x01(\x04R\rrollbackEpoch\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12%\n" +
 	"\x0efrozen_because\x18\x05 \x01(\tR\rfrozenBecause\x121\n" +
 	"\brollouts\x18\x06 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\x12B\n" +

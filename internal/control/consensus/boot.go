@@ -58,6 +58,7 @@ type evidence struct {
 	stores      map[string]witness.Testimony // by name: the stores that answered
 	marked      *api.Mark                    // the highest mark that any store has reported, even one that is now silent
 	fleetAge    time.Duration                // since the fleet's keys were created
+	whole       bool                         // its own disk agrees with its bootRecord
 	waited      time.Duration                // for how long a grace period has been the only reason to wait
 }
 
@@ -69,6 +70,7 @@ const (
 	byEveryPeer voucher = "every other controller"
 	byMostPeers voucher = "a majority of the controllers"
 	byWitnesses voucher = "the stores"
+	byItsRecord voucher = "itself, since only its process has restarted"
 	byItself    voucher = "itself, having neither peers nor stores"
 	byOperator  voucher = "an operator"
 )
@@ -84,7 +86,7 @@ type bootDecision struct {
 	inGrace bool
 }
 
-// decideBoot finds an upper bound on what this controller may have promised before it booted. There are three ways.
+// decideBoot finds an upper bound on what this controller may have promised before it booted. There are four ways.
 //
 // Every peer answers. Whoever received a promise has a term and a log at least as high as it, so the highest answer is
 // a bound, and no election is needed.
@@ -92,6 +94,9 @@ type bootDecision struct {
 // A majority answers, not counting this node. It overlaps every majority that included this node, so it has every
 // committed entry. Once it has been fenced by one term, no absent leader or candidate can complete a majority with a
 // forgotten promise.
+//
+// Its disk agrees with its bootRecord, so it has forgotten nothing. That would be wrong if the controller had run on another
+// machine meanwhile, so the peers are preferred, and a mark beyond the logs still makes it wait.
 //
 // Every witness answers. The marks bound only the durable entries and say nothing about terms, so the term must jump to
 // a new era. That is not enough while an intent is open (see intent.go).
@@ -168,6 +173,10 @@ func decideBoot(e evidence) bootDecision {
 		v.by, grace = byMostPeers, fenceGrace
 	case writable <= len(voters)/2:
 		return wait("no majority: %d of %d controllers answer and can write", writable, len(voters))
+	case e.whole:
+		if v.by = byItsRecord; !alone || len(e.stores) < len(stores) {
+			grace = fenceGrace
+		}
 	case hasLeader:
 		return wait("the others go on without this controller, which must hear from %s", list(absent))
 	default:

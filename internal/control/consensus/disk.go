@@ -48,6 +48,7 @@ type disk struct {
 	log  *slog.Logger
 	term atomic.Uint64
 
+	record     bootRecord
 	snapshotAt atomic.Pointer[position]
 	mu         sync.Mutex
 	writes     map[*write]bool
@@ -110,6 +111,7 @@ func (d *disk) write(ctx context.Context, do func() error) error {
 	for {
 		err := do()
 		if err == nil {
+			d.updateRecord()
 			return nil
 		}
 		if w.err == nil {
@@ -160,6 +162,7 @@ func (d *disk) setNumber(ctx context.Context, key []byte, number uint64) error {
 	err := d.set(ctx, key, binary.BigEndian.AppendUint64(nil, number))
 	if isTerm && err == nil {
 		d.term.Store(number)
+		d.updateRecord()
 	}
 	return err
 }
@@ -232,6 +235,7 @@ func (d *disk) noteSnapshot() {
 		at = &position{metas[0].Term, metas[0].Index}
 	}
 	d.snapshotAt.Store(at)
+	d.updateRecord()
 }
 
 func (d *disk) termAt(index uint64) (term uint64, known bool) {
@@ -278,6 +282,7 @@ func (d *disk) configuration() *raft.Configuration {
 // clear deletes the log and the snapshot, and keeps the term. A crash halfway leaves what looks like an old disk, which
 // the guard handles.
 func (d *disk) clear(ctx context.Context) error {
+	d.setWhole(false)
 	defer d.noteSnapshot()
 	return d.write(ctx, func() error {
 		if err := d.storage.DeleteRange(d.span()); err != nil {

@@ -5,7 +5,8 @@
 //
 // Raft relies on each node remembering its current term, its vote, and the entries that it acknowledged. A disk that was
 // wiped, restored from a backup or lost synced writes breaks those promises, and an old disk looks healthy from the
-// inside. So no controller trusts its own disk when it boots.
+// inside. So no controller trusts its own disk when it boots, unless a record in the machine's memory shows that only
+// its process has restarted.
 //
 // # Terms
 //

@@ -116,7 +116,7 @@ func (n *Node) probe(ctx context.Context, fence *api.Signed, roles ...api.Role) 
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	e := evidence{self: n.name, memberList: n.id.MemberList(), stores: map[string]witness.Testimony{},
-		controllers: map[string]*api.Standing{n.name: n.standing()}, marked: n.marked.Load(), fleetAge: n.id.FleetAge()}
+		controllers: map[string]*api.Standing{n.name: n.standing()}, marked: n.marked.Load(), whole: n.disk.isWhole(), fleetAge: n.id.FleetAge()}
 	type answer struct {
 		from  *api.Node
 		reply *api.GuardReply

@@ -29,7 +29,9 @@ type Config struct {
 	// lists that are durable.
 	Identity *identity.Identity
 	Dir      string
-	Server   *wire.Server
+	// RuntimeDir, if set, is where the node keeps a record by which its next process can vouch for itself.
+	RuntimeDir string
+	Server     *wire.Server
 	// FSM must be empty. Its Restore replaces all of its state, and may move it backwards.
 	FSM raft.FSM
 	Log *slog.Logger
@@ -91,6 +93,13 @@ func Open(cfg Config) (*Node, error) {
 	d, err := openFolder(cfg.Dir, cfg.Log)
 	if err != nil {
 		return nil, err
+	}
+	if cfg.RuntimeDir != "" {
+		if file, err := openRecordFile(cfg); err != nil {
+			cfg.Log.Warn("this controller will need others to vouch for it even if only its process restarts", "error", err)
+		} else {
+			d.useRecord(file)
+		}
 	}
 	dial := func(ctx context.Context, to *api.Node, protocol string) (guardcall.Conn, error) {
 		return wire.Dial(ctx, cfg.Identity, to, protocol)

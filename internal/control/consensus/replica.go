@@ -123,6 +123,9 @@ func (r *replica) watch() error {
 			lastLed = number
 			r.lead(number)
 		}
+		if !r.behind() && !r.disk.isWhole() {
+			r.disk.setWhole(true)
+		}
 		if !r.behind() || r.leader() != "" {
 			lastProgress = time.Now()
 		} else if time.Since(lastProgress) > catchUpTimeout {

@@ -46,6 +46,8 @@ type box struct {
 	name string
 	id   *identity.Identity
 	disk *simDisk
+	// record is nil unless a test gives the box one. A power cut empties it.
+	record *simRecord
 	*life
 }
 
@@ -188,7 +190,11 @@ func (b *box) boot() *life {
 		go callee.serve(theirs, protocol)
 		return ours, nil
 	}
-	l.node = must(newNode(Config{Identity: b.id, FSM: l.fsm, Log: log}, must(checkDisk(disk, log)), dial, w.tuning))
+	checked := must(checkDisk(disk, log))
+	if b.record != nil {
+		checked.useRecord(b.record)
+	}
+	l.node = must(newNode(Config{Identity: b.id, FSM: l.fsm, Log: log}, checked, dial, w.tuning))
 	l.serve = l.node.serve
 	context.AfterFunc(running, l.node.stop)
 	go func() {
@@ -213,6 +219,9 @@ func (w *world) stop(powerCut bool, boxes []*box) {
 			b.life = nil
 			w.mu.Unlock()
 			stopping.Go(func() { l.end(powerCut) })
+			if powerCut && b.record != nil {
+				b.record = new(simRecord)
+			}
 		}
 	}
 	stopping.Wait()

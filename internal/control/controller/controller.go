@@ -37,6 +37,8 @@ const syncEvery = 250 * time.Millisecond
 type Config struct {
 	Identity *identity.Identity
 	DataDir  string
+	// RuntimeDir, if set, is a folder in memory that outlives the process.
+	RuntimeDir string
 	// Listen defaults to the port in the certificate.
 	Listen  string
 	Log     *slog.Logger
@@ -44,6 +46,9 @@ type Config struct {
 	// Version is that of Fleetwave.
 	Version string
 }
+
+// RuntimeDir returns the usual Config.RuntimeDir.
+func RuntimeDir() string { return consensus.RuntimeDir() }
 
 type controller struct {
 	Config
@@ -84,7 +89,8 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 
 	var err error
 	c.raft, err = consensus.Open(consensus.Config{
-		Identity: cfg.Identity, Dir: filepath.Join(cfg.DataDir, "raft"), Server: server, FSM: c.machine, Log: cfg.Log,
+		Identity: cfg.Identity, Dir: filepath.Join(cfg.DataDir, "raft"), RuntimeDir: cfg.RuntimeDir,
+		Server: server, FSM: c.machine, Log: cfg.Log,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the log in %s: %w", cfg.DataDir, err)

@@ -25,13 +25,12 @@ const (
 
 func limit(asked uint32) int { return int(min(cmp.Or(asked, defaultLimit), maxLimit)) }
 
-// readService adapts a function of one service for read. The answer depends only on that service's log entries, but
-// "there is no such service" depends on all of them.
+// readService adapts a function of one service for read. The answer depends only on that service's log entries.
 func readService[T any](name string, look func(*term, *state.Service) *T) func(*term) (*T, uint64, error) {
 	return func(t *term) (*T, uint64, error) {
 		svc, err := t.state.Service(name)
 		if err != nil {
-			return nil, t.state.DecidedIndex(), err
+			return nil, t.state.AbsentSince(name), err
 		}
 		return look(t, svc), restsOn(t, svc), nil
 	}
@@ -125,7 +124,9 @@ func readRollout(t *term, id string) (*api.Rollout, uint64, error) {
 	case err != nil:
 		return nil, t.state.DecidedIndex(), err
 	case t.leader.Inevitable(r):
-		return proto.CloneOf(r), 0, nil
+		ended := proto.CloneOf(r)
+		ended.Withdrawal = nil // It is not durable.
+		return ended, 0, nil
 	}
 	return proto.CloneOf(r), restsOn(t, svc), nil
 }

@@ -52,6 +52,10 @@ func (t *term) order(ctx context.Context, cmd *api.Command) (state.Result, error
 	if out.Err == nil {
 		out.Err = t.awaitDurable(ctx, func() bool { return t.driver.Durable() >= out.Index })
 	}
+	if errors.Is(out.Err, errNotDurable) && out.Result.Err == nil && state.RollsBack(cmd) {
+		return state.Result{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("the rollback is committed, and hosts are "+
+			"being told, but a lost disk could still undo it (%w): repeat it with the same key to confirm it", out.Err))
+	}
 	if out.Err != nil {
 		return state.Result{}, connect.NewError(connect.CodeUnavailable,
 			fmt.Errorf("the order may or may not be carried out (%w): repeating it with the same key is safe", out.Err))

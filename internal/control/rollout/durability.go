@@ -62,7 +62,26 @@ func (d *durability) mayDecide() bool {
 // MayShow reports whether a service's record, as it stands, can be shown to hosts and people.
 func (d *durability) MayShow(svc *state.Service) bool {
 	durable := svc.ChangedIndex <= d.durableIndex && !d.intent.delaysShowing(svc)
-	return d.begun && (durable || svc.ChangedIndex == svc.EndedIndex && d.Inevitable(svc.Latest()))
+	return d.begun && (durable || svc.ChangedIndex == svc.EndedIndex && d.Inevitable(svc.Latest()) && !withdrawnWithLastEnding(svc))
+}
+
+// withdrawnWithLastEnding reports whether a success was withdrawn together with the newest ending, or after it. No later leader
+// would repeat that.
+func withdrawnWithLastEnding(svc *state.Service) bool {
+	ended := svc.Latest().Ending.Ended.GetFleetMs()
+	return slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
+		return r.Withdrawal != nil && r.Withdrawal.Committed.GetFleetMs() >= ended
+	})
+}
+
+// mayPublish reports whether a service's goal can be sent to the hosts. One that only takes a release away does not wait for
+// a log that is stuck. If it is lost, the hosts merely switch again.
+func (d *durability) mayPublish(svc *state.Service) bool {
+	return d.MayShow(svc) || d.stuckOnRollback(svc) && d.sinceLastEntry() < fleet.PermitLife
+}
+
+func (d *durability) stuckOnRollback(svc *state.Service) bool {
+	return d.stuck() && svc.Goal.GetEpoch() == svc.RollbackEpoch
 }
 
 // Inevitable reports whether a rollout's ending can be shown although it is not durable. That is so once it is past its
@@ -75,10 +94,21 @@ func (d *durability) Inevitable(r *api.Rollout) bool {
 	return d.stuckPastDeadline(r) && d.sinceLastEntry() < fleet.PermitLife
 }
 
-// stuckPastDeadline reports whether the log is stuck, and a rollout has ended and is out of time. Time that was
-// charged to the rollout only by a wall clock does not count here, since the next leader's wall clock may disagree.
+// stuckPastDeadline reports whether the log is stuck, and a rollout has ended and is out of time. The ending of one that has
+// been withdrawn is shown without the withdrawal, so that must be too new to have been confirmed.
 func (d *durability) stuckPastDeadline(r *api.Rollout) bool {
-	return d.stuck() && r.GetEnding() != nil && r.Withdrawal == nil && d.now() >= state.GiveUpAt(r)+fleet.Millis(r.LostMs)
+	if !d.stuck() || r.GetEnding() == nil {
+		return false
+	}
+	if w := r.Withdrawal; w != nil && fleet.Millis(w.Committed.GetFleetMs()) <= max(d.advancedAt, d.began) {
+		return false
+	}
+	// Time that a wall clock has charged to the rollout counts only if the charge is durable, since the next leader's wall clock
+	// may disagree. It is made by a term's first command.
+	if d.durableIndex < d.state.JumpedAt() {
+		return d.now() >= state.GiveUpAt(r)+fleet.Millis(r.LostMs)
+	}
+	return d.now() >= state.GiveUpAt(r)
 }
 
 // tickEvery is the longest that the log may now go without an entry.
@@ -92,9 +122,10 @@ func (d *durability) tickEvery() time.Duration {
 		if (svc.Running() != nil || len(svc.Queue()) > 0) && !d.stores.anyConnected() && !d.stuck() {
 			return storelessTick
 		}
-		// Keep the last entry recent enough for Inevitable. The ending may be that of a rollout which the newest overtook.
+		// Keep the last entry recent enough for Inevitable and mayPublish. The ending may be that of a rollout which the newest overtook.
 		newestTwo := svc.Rollouts[max(0, len(svc.Rollouts)-2):]
-		if svc.EndedIndex > d.durableIndex && slices.ContainsFunc(newestTwo, d.stuckPastDeadline) {
+		if svc.EndedIndex > d.durableIndex && slices.ContainsFunc(newestTwo, d.stuckPastDeadline) ||
+			d.stuckOnRollback(svc) && !d.service(svc.Name()).goalPublished(svc) {
 			every = min(every, fleet.PermitLife/4)
 		}
 	}

@@ -111,7 +111,7 @@ func (l *Leader) Step(now *api.Stamp) (out Effects) {
 // commits it straight away. Otherwise it is queued, and the Proposal comes out of a later Step.
 func (l *Leader) Order(now *api.Stamp, cmd *api.Command) (p *Proposal, atOnce bool, err error) {
 	l.stamp = now
-	if l.durability.stuck() {
+	if l.durability.stuck() && !state.RollsBack(cmd) {
 		return nil, false, ErrStuck
 	}
 	cmd.At, cmd.Decided = now, now

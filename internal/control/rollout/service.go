@@ -107,7 +107,7 @@ func (s *service) enqueue(svc *state.Service, order *Proposal) error {
 
 // step publishes the service's goal if that has become safe, and moves the service on by at most one command.
 func (s *service) step(out *Effects, svc *state.Service) {
-	if !s.goalPublished(svc) && s.durability.MayShow(svc) {
+	if !s.goalPublished(svc) && s.durability.mayPublish(svc) {
 		s.permits.publish(svc.Goal)
 		out.Goals = append(out.Goals, svc.Goal)
 	}
@@ -174,7 +174,7 @@ func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Com
 	switch {
 	case own.GetFail() != nil && s.now() >= state.GiveUpAt(svc.Running()):
 		return []*Proposal{{Command: own, decidedOn: svc.ChangedIndex}}, true
-	case len(s.orders) > 0 && s.orders[0].Command.GetStartRollout() != nil && !s.goalPublished(svc):
+	case len(s.orders) > 0 && s.orders[0].Command.GetStartRollout() != nil && (!s.goalPublished(svc) || s.durability.stuck()):
 		// Do not start a rollout until earlier entries are durable. Its rollback at the deadline would be shown without
 		// waiting for that, and would expose them.
 		if s.durability.stuck() {
@@ -184,6 +184,8 @@ func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Com
 		return nil, false
 	case len(s.orders) > 0:
 		return []*Proposal{s.orders[0]}, true
+	case s.durability.stuck() && svc.TurnsBack(own):
+		return []*Proposal{{Command: own, decidedOn: svc.ChangedIndex}}, s.goalPublished(svc)
 	}
 
 	var proposals []*Proposal

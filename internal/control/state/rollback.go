@@ -310,3 +310,14 @@ func (s *State) recall(svc *Service, r *api.Rollout, hosts []byte, decided *api.
 	svc.Recalls = newest(append(svc.Recalls, recall), keptRecalls)
 	s.beginTurnsBack(svc, recall)
 }
+
+// RollsBack reports whether a command is of a kind that only takes a release away from hosts.
+func RollsBack(cmd *api.Command) bool {
+	return cmd.GetRollback() != nil || cmd.GetFail() != nil || cmd.GetSteer().GetAction() == api.SteerRequest_ACTION_ABORT
+}
+
+// TurnsBack reports whether a command gives hosts their turns to follow a rollback, and no rollout is running.
+func (svc *Service) TurnsBack(cmd *api.Command) bool {
+	_, turn := cmd.GetKind().(*api.Command_LetSwitch)
+	return turn && svc.Running() == nil && TakingTurnsBack(svc.Turns)
+}

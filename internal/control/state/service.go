@@ -116,6 +116,14 @@ func (s *State) Service(name string) (*Service, error) {
 	return svc, nil
 }
 
+// AbsentSince returns the index of the entry that deleted a service, or zero if there never was one of that name.
+func (s *State) AbsentSince(name string) uint64 {
+	if svc := s.services[name]; svc != nil {
+		return svc.ChangedIndex
+	}
+	return 0
+}
+
 func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, error) {
 	spec = proto.CloneOf(spec)
 	fleet.FillDefaults(spec)

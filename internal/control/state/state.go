@@ -132,6 +132,9 @@ func (s *State) Rules() uint32 { return s.data.Rules }
 // Now is the time of the last command.
 func (s *State) Now() *api.Stamp { return s.data.Now }
 
+// JumpedAt is the position of the last command that began a term which may have lost entries.
+func (s *State) JumpedAt() uint64 { return s.data.JumpedAt }
+
 // Serial rises with every change.
 func (s *State) Serial() uint64 { return s.data.Serial }
 
@@ -219,16 +222,24 @@ func (s *State) carryOut(cmd *api.Command) Result {
 func (s *State) changeService(cmd *api.Command) Result {
 	var svc *Service
 	var rollout *api.Rollout
+	var turnBack bool
 	var err error
 	if spec := cmd.GetApplyService(); spec != nil {
 		svc, err = s.applyService(cmd, spec)
 	} else if svc, err = s.Service(cmd.Service); err == nil {
+		turnBack = svc.TurnsBack(cmd)
 		rollout, err = s.dispatch(svc, cmd)
 	}
 	if err != nil {
 		return Result{Err: err}
 	}
+	if turnBack && svc.EndedIndex == svc.ChangedIndex {
+		svc.EndedIndex = s.data.Index
+	}
 	s.refresh(svc)
+	if turnBack || RollsBack(cmd) {
+		svc.RollbackEpoch = svc.Goal.Epoch
+	}
 	return Result{Rollout: rollout.GetId()}
 }
 
@@ -319,7 +330,7 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 
 // beginTerm applies a leader's first command, which repairs the state if the election may have lost entries.
 //
-// The rollback at a rollout's deadline is the only decision that is published before it is durable. If it was among
+// The rollback at a rollout's deadline is the only decision that is shown while it could still be lost. If it was among
 // the lost entries, operators have seen a rollback that this state lacks, and the rollout must not go on. The fleet's
 // time (see Clock) cannot rule that out, because the entries that advanced it may be lost too. So a running rollout is
 // rolled back if the wall clock says that its deadline has passed, or is too far behind the fleet's time to be trusted.
@@ -337,7 +348,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 		return
 	}
 	s.data.Serial = max(s.data.Serial+serialJump, begin.GetMinSerial())
-	s.data.JumpedTo = s.data.Serial
+	s.data.JumpedTo, s.data.JumpedAt = s.data.Serial, s.data.Index
 	s.data.ExtendsPermits = true // A lost entry may have said so.
 	s.recoverMemberList(begin.GetMemberList())
 	s.skipLostKeySerials()
@@ -347,8 +358,10 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 		if r := svc.Running(); r != nil {
 			byWall := fleet.Millis(s.data.Now.WallUnixMs - r.Accepted.WallUnixMs)
 			byFleet := fleet.Millis(s.data.Now.FleetMs - r.Accepted.FleetMs)
+			// If time was charged to the rollout before, the lost leader gave up that much sooner, even if it was charged in error.
+			outOfTime := s.now()+max(0, byWall-byFleet) >= GiveUpAt(r)
 			r.LostMs = max(r.LostMs, (byWall - byFleet).Milliseconds())
-			if s.now() >= GiveUpAt(r) || byWall < byFleet-wallSlack {
+			if outOfTime || byWall < byFleet-wallSlack {
 				s.endRolledBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE,
 					"the deadline may have passed while too few controllers were up to keep time")
 			}

@@ -214,6 +214,18 @@ func TestAKeyGetsItsFirstAnswer(t *testing.T) {
 	}
 }
 
+func TestAnAmnesicTermRepeatsARollbackThatAFastClockBroughtForward(t *testing.T) {
+	l := New(t, 3, &api.Policy{DeadlineMs: 300_000})
+	opened(l, "v1")
+	amnesic := &api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true}}}
+	l.WallOffset = 200 * time.Second // The first leader's clock is fast, so it gives up after 70 s.
+	l.Must(amnesic)
+	l.WallOffset = 80 * time.Second // The next one's is right, and 80 s of entries are lost.
+	if l.Must(amnesic); l.Svc().Running() != nil {
+		t.Error("the rollout goes on, though its rollback may have been shown")
+	}
+}
+
 func TestAnAmnesicTermTrustsNoClockAlone(t *testing.T) {
 	for wallOffset, survives := range map[time.Duration]bool{
 		0: true, time.Minute: true, time.Hour: false, -3 * time.Hour: false,

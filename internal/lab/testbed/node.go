@@ -163,9 +163,9 @@ func (n *Node) setUp() (err error) {
 
 func (n *Node) memoryDir() string { return filepath.Join(n.bed.Sandbox.MemoryDir(), n.Name) }
 
-// ClearMemory drops the files that a host has in memory, as a reboot does. Pass it to Kill in the after function.
+// ClearMemory drops the files that a host or a controller has in memory, as a reboot does. Pass it to Kill in the after function.
 func (n *Node) ClearMemory() error {
-	if n.Role != scenario.Host || n.bed.Scenario.Fleet.HostMemoryMB == 0 {
+	if n.Role != scenario.Controller && (n.Role != scenario.Host || n.bed.Scenario.Fleet.HostMemoryMB == 0) {
 		return nil
 	}
 	return errors.Join(machine.RemoveAll(n.memoryDir()), os.MkdirAll(n.memoryDir(), 0o755))
@@ -190,6 +190,9 @@ func (n *Node) command() (args, env []string) {
 	if n.Role != scenario.Controller {
 		args = append(args, "--name", n.Name, "--region", n.Region, "--advertise", n.Address.String())
 		env = append(env, "FLEETWAVE_TOKEN="+b.tokens[n.Role])
+	}
+	if n.Role == scenario.Controller {
+		env = append(env, "RUNTIME_DIRECTORY="+n.memoryDir())
 	}
 	if n.Role == scenario.Host {
 		args = append(args, "--rack", n.RackName(), "--bind", n.Loopback.String())

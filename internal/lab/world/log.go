@@ -192,10 +192,10 @@ func (l *Log) elect(c *Controller) {
 	c.Term.End()
 
 	lost := 0
-	if unsafe := len(l.entries) - int(l.Durable); l.w.LosesEntries && l.intent == nil && unsafe > 0 && random.IntN(2) == 0 {
+	if unsafe := len(l.entries) - int(l.Durable); unsafe > 0 && l.storesMayVouch(c) && random.IntN(2) == 0 {
 		lost = 1 + random.IntN(unsafe)
 		var revived []*api.Command
-		if s := l.stranded; s != nil && int(l.Durable) <= s.after && s.after < len(l.entries) && l.backers(s.of) >= l.Majority() {
+		if s := l.stranded; s != nil && int(l.Durable) <= s.after && s.after < len(l.entries) && l.storesMayVouch(s.of) {
 			c, lost, revived = s.of, len(l.entries)-s.after, s.entries
 			c.Term.End()
 		}
@@ -209,6 +209,12 @@ func (l *Log) elect(c *Controller) {
 	c.catchUp(l.entries)
 	l.Current, l.electAt = newTerm(c, number, l.lostEntries), 0
 	l.w.Observer.Elected(l.Current, lost)
+}
+
+// storesMayVouch reports whether the boot guard would let a controller start on the word of the stores. All must answer.
+func (l *Log) storesMayVouch(c *Controller) bool {
+	silent := slices.ContainsFunc(l.w.stores, func(s *Store) bool { return !c.Talks(s.Process) })
+	return l.w.LosesEntries && l.intent == nil && !silent && l.backers(c) >= l.Majority()
 }
 
 // truncate stands for a controller that comes back with an old disk, makes up a bare majority, and is vouched for by

@@ -102,8 +102,12 @@ func (t *Term) step() {
 	for _, svc := range t.state.Services() {
 		if t.driver.Leader.MayShow(svc) {
 			t.World.Observer.Shown(t, svc)
-		} else if n := len(svc.Rollouts); n > 1 && t.driver.Leader.Inevitable(svc.Rollouts[n-2]) {
-			t.World.Observer.EndingShown(svc.Rollouts[n-2])
+			continue
+		}
+		for _, r := range svc.Rollouts[max(0, len(svc.Rollouts)-2):] {
+			if t.driver.Leader.Inevitable(r) {
+				t.World.Observer.EndingShown(r)
+			}
 		}
 	}
 }

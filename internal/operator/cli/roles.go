@@ -45,7 +45,10 @@ func (a *app) roleCommands() []*cobra.Command {
 		api.Role_ROLE_CONTROLLER, "Run a controller, which decides with the other controllers what the fleet runs",
 		func(ctx context.Context, n node) error {
 			return controller.Run(ctx,
-				controller.Config{Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Log: n.log, Metrics: n.metrics, Version: version()})
+				controller.Config{
+					Identity: n.id, DataDir: n.dataDir, RuntimeDir: controller.RuntimeDir(),
+					Listen: n.listen, Log: n.log, Metrics: n.metrics, Version: version(),
+				})
 		})
 
 	relayCommand := a.nodeCommand("relay",

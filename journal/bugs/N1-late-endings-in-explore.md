@@ -1,0 +1,32 @@
+# N1. In four seeds of `explore`, a rollout had no ending
+
+Partly fixed: one narrow window stays, in which the ending is late. See the last section.
+
+## How it showed
+
+Seeds 770001013, 770003711, 770006792 and 51601739, at version 0.1.0.
+
+## Cause
+
+The second was [C8](C1-C8-an-ending-changed-or-came-late.md). In the others an election lost entries, and the new leader charged the
+lost time to the rollout by its wall clock. With no store it did not trust that charge, since its successor's clock might disagree, and so
+showed the rollback late by that much. The lab also let elections lose entries while no store could be reached, which the boot guard never allows.
+
+## Fix
+
+A charge that is durable is now trusted. A later leader that loses entries again counts it on top of its own, so it rolls back whenever
+its predecessor may have. In the lab an election loses entries only if its winner reaches every store.
+
+## Cost
+
+By reasoning: a rollout that lives through two restarts on the stores' word is charged the first one's time twice, at the second. A snapshot has one more field.
+
+## Tests
+
+`rollout.TestTimeThatWasLostWithEntriesDoesNotDelayAnEnding`, `state.TestAnAmnesicTermRepeatsARollbackThatAFastClockBroughtForward`.
+
+## What is left
+
+The stores vouch, and all are lost again in the two seconds before the new leader's first command is durable. That leader cannot tell
+whether its clock is right or fast. If it is fast, a successor with a right clock and without its entries would let the rollout succeed.
+So it waits for the deadline by the fleet's clock: a changed ending is worse than a late one.
