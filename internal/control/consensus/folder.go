@@ -60,6 +60,9 @@ func readFolder(dir string, log *slog.Logger) (d *disk, err error) {
 	if f.FileSnapshotStore, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, raftLogger(log)); err != nil {
 		return nil, err
 	}
+	if err := checkPages(filepath.Join(dir, "log.db")); err != nil {
+		return nil, err
+	}
 	// Bolt trusts its pages, and a damaged one makes it panic or read outside its mapping.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -73,7 +76,7 @@ func readFolder(dir string, log *slog.Logger) (d *disk, err error) {
 		BoltOptions: &bbolt.Options{Timeout: lockTimeout}})
 	switch {
 	case errors.Is(err, bolterrors.ErrTimeout):
-		return nil, errors.New("another controller is using it: stop that one, or give this one its own --data")
+		return nil, errInUse
 	case errors.Is(err, bolterrors.ErrInvalid), errors.Is(err, bolterrors.ErrChecksum),
 		errors.Is(err, bolterrors.ErrVersionMismatch), errors.Is(err, bolterrors.ErrIncompatibleValue),
 		err != nil && strings.Contains(err.Error(), "file size too small"):
