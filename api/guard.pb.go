@@ -231,7 +231,9 @@ type Standing struct {
 	// It has been vouched for.
 	Running bool `protobuf:"varint,9,opt,name=running,proto3" json:"running,omitempty"`
 	// Its log ends with an open intent, so the stores cannot tell what the absent controllers have shown.
-	OpenIntent    bool `protobuf:"varint,10,opt,name=open_intent,json=openIntent,proto3" json:"open_intent,omitempty"`
+	OpenIntent bool `protobuf:"varint,10,opt,name=open_intent,json=openIntent,proto3" json:"open_intent,omitempty"`
+	// The relays and stores that are connected to it.
+	Links         []string `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +336,13 @@ func (x *Standing) GetOpenIntent() bool {
 		return x.OpenIntent
 	}
 	return false
+}
+
+func (x *Standing) GetLinks() []string {
+	if x != nil {
+		return x.Links
+	}
+	return nil
 }
 
 // With an index: the leader of this term committed it. Without: a fence, which ends all earlier terms.
@@ -485,7 +494,7 @@ const file_guard_proto_rawDesc = "" +
 	"\ttestimony\x18\x05 \x01(\v2\x17.fleetwave.v1.TestimonyR\ttestimony\x12.\n" +
 	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\x125\n" +
 	"\vmember_list\x18\a \x01(\v2\x14.fleetwave.v1.SignedR\n" +
-	"memberList\"\x87\x02\n" +
+	"memberList\"\x9d\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -499,7 +508,8 @@ const file_guard_proto_rawDesc = "" +
 	"\arunning\x18\t \x01(\bR\arunning\x12\x1f\n" +
 	"\vopen_intent\x18\n" +
 	" \x01(\bR\n" +
-	"openIntent\"N\n" +
+	"openIntent\x12\x14\n" +
+	"\x05links\x18\x14 \x03(\tR\x05links\"N\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +

@@ -172,6 +172,9 @@ func (n *Node) standing() *api.Standing {
 	last := n.disk.last()
 	s := &api.Standing{Term: n.disk.term.Load(), LastTerm: last.term, LastIndex: last.index,
 		Stuck: n.disk.writeError() != nil, OpenIntent: n.disk.openIntent()}
+	if n.connected != nil {
+		s.Links = n.connected()
+	}
 	if r := n.replica.Load(); r != nil {
 		s.Voters, s.Learners = r.members()
 		s.Running, s.Sound, s.Led = true, !r.behind(), r.leader() != ""

@@ -12,12 +12,8 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-const (
-	// MaxControllers is the most that may vote: five, and one more while a controller is being replaced.
-	MaxControllers = 6
-	// abstainFor is how long a leader that is being removed refrains from standing for election.
-	abstainFor = 5 * time.Second
-)
+// MaxControllers is the most that may vote: five, and one more while a controller is being replaced.
+const MaxControllers = 6
 
 // AddVoter makes a controller a voter, once it is running and has caught up. It must already be in the member list,
 // which is where the guard looks for peers. It joins as a learner first, because a voter with an empty log would count
@@ -91,8 +87,7 @@ func (t *Term) RemoveVoter(ctx context.Context, name string) error {
 	if name == t.r.name {
 		// A leader does not remove itself. If it were partitioned while only its own log had the removal, it would
 		// neither stand for election nor vote for a shorter log.
-		t.r.abstainsUntil.Store(new(time.Now().Add(abstainFor)))
-		return cmp.Or(t.r.raiseTerm(ctx, t.Number+1), t.await(ctx, func() bool { return false }))
+		return cmp.Or(t.stepDown(ctx), t.await(ctx, func() bool { return false }))
 	}
 	go t.r.raft.RemoveServer(raft.ServerID(name), 0, 0)
 	if err := t.await(ctx, func() bool { return !t.r.isMember(name) }); err != nil {

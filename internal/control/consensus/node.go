@@ -35,6 +35,8 @@ type Config struct {
 	// FSM must be empty. Its Restore replaces all of its state, and may move it backwards.
 	FSM raft.FSM
 	Log *slog.Logger
+	// Links, if set, names the relays and stores that are connected to this controller. See Term.FollowersLinks.
+	Links func() []string
 }
 
 // A Node is one controller's member of the Raft cluster.
@@ -42,6 +44,8 @@ type Node struct {
 	*resources
 	dial guardcall.Dialer
 	fsm  *fsmAdapter
+	// connected is Config.Links.
+	connected func() []string
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -120,7 +124,7 @@ func newNode(cfg Config, d *disk, dial guardcall.Dialer, tune tuning) (*Node, er
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{dial: dial, fsm: m, overrides: make(chan override), lifecycle: wait.NewMutex()}
+	n := &Node{dial: dial, fsm: m, connected: cfg.Links, overrides: make(chan override), lifecycle: wait.NewMutex()}
 	n.resources = &resources{name: cfg.Identity.Node().Name, id: cfg.Identity, log: cfg.Log, disk: d, tuning: tune,
 		terms: make(chan *Term), links: map[linkKey]*guardcall.Client{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())

@@ -52,10 +52,12 @@ func RuntimeDir() string { return consensus.RuntimeDir() }
 
 type controller struct {
 	Config
-	started  time.Time
-	machine  *machine
-	idTokens oidc.Verifier
-	raft     *consensus.Node
+	started   time.Time
+	machine   *machine
+	idTokens  oidc.Verifier
+	raft      *consensus.Node
+	linked    linked
+	handovers handovers
 	// overruling is held from writing the record of an overrule or a restore until the act has succeeded or the record
 	// has been removed, so that no record of a failed act is sent to the leader.
 	overruling sync.Mutex
@@ -90,7 +92,7 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	var err error
 	c.raft, err = consensus.Open(consensus.Config{
 		Identity: cfg.Identity, Dir: filepath.Join(cfg.DataDir, "raft"), RuntimeDir: cfg.RuntimeDir,
-		Server: server, FSM: c.machine, Log: cfg.Log,
+		Server: server, FSM: c.machine, Log: cfg.Log, Links: c.linked.names,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the log in %s: %w", cfg.DataDir, err)

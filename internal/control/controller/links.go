@@ -71,6 +71,9 @@ func (c *controller) serveLink(ctx context.Context, conn *wire.Conn) error {
 	}
 	l.offer = c.readOffer(conn.Peer(), greeting.GetMemberList())
 
+	c.linked.add(conn.Peer().Name, 1)
+	defer c.linked.add(conn.Peer().Name, -1)
+
 	var receiving sync.WaitGroup
 	if o := l.offer; o != nil {
 		receiving.Go(func() { c.weigh(ctx, o) })

@@ -87,6 +87,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 func (t *term) run() {
 	t.work.Go(t.keepEnrolling)
 	t.work.Go(t.keepNotifying)
+	t.work.Go(t.keepComparingReach)
 	t.work.Go(t.keepForgesInformed)
 	tick := time.NewTicker(rollout.StepEvery)
 	defer tick.Stop()

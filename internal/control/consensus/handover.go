@@ -1,0 +1,58 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+// abstainFor is how long a leader that has made way refrains from standing for election.
+const abstainFor = 5 * time.Second
+
+// FollowersLinks returns the Config.Links of each other voter that answers, and that could take over as leader.
+func (t *Term) FollowersLinks(ctx context.Context) map[string][]string {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	links := map[string][]string{}
+	voters, _ := t.r.members()
+	for _, name := range voters {
+		if name == t.r.name {
+			continue
+		}
+		asking.Go(func() {
+			reply, _ := t.r.link(name, wire.Guard).Call(ctx, &api.GuardCall{Probe: true})
+			if s := reply.GetStanding(); s.GetSound() && !s.Stuck {
+				mu.Lock()
+				defer mu.Unlock()
+				links[name] = s.Links
+			}
+		})
+	}
+	asking.Wait()
+	return links
+}
+
+// MakeWay ends the term once a follower has the whole log, and leaves the next election to the others.
+func (t *Term) MakeWay(ctx context.Context, follower string) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*confirmTimeout)
+	defer cancel()
+	barrier, err := t.propose(ctx, nil, true)
+	if err == nil {
+		err = t.await(ctx, func() bool { return t.holds(follower) >= barrier.index })
+	}
+	if err != nil {
+		return fmt.Errorf("waiting for %s to have the whole log: %w", follower, err)
+	}
+	return t.stepDown(ctx)
+}
+
+func (t *Term) stepDown(ctx context.Context) error {
+	t.r.abstainsUntil.Store(new(time.Now().Add(abstainFor)))
+	return t.r.raiseTerm(ctx, t.Number+1)
+}
