@@ -25,6 +25,8 @@ only if a restarted majority must always go on, and P10 lets one wait.
   and can be shown although it is not durable.
 - The leader closes the intent once the success is durable. A new leader closes an earlier one's once an entry of its own is durable,
   and never relies on it: the earlier leader's log may have closed it.
+- A leader that knows its log to be stuck ends a rollout at its deadline in words and with stamps that follow from its acceptance alone.
+  If that entry is lost, the next leader repeats it exactly. Its `fleet_ms` is that of the acceptance, since the fleet's clock is lost with it.
 
 The intent is a flag on the log's entries, and not a command, because the guard must read it before Raft has started. It needs no clock.
 A leader confirms its majority before it writes one, so one that has been cut off leaves none behind.

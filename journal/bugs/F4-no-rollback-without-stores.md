@@ -36,3 +36,6 @@ The order is not confirmed. Call the controllers A, B and C. A, the stores, and 
 The restarted side sees the same in both. If the rollback had been confirmed, it would have to end the rollout, bar its build and freeze
 its service in both. We considered that, and rejected it: every such restart would then cost each running rollout its sound build, and
 `scenarios/controller-disks.yaml` requires that a rollout succeeds through a power cut of a bare majority.
+
+If such a rollback is still not durable at the deadline, it is shown then. Should it be lost afterwards, the rollout stays rolled back, but its
+cause becomes the deadline, and its build is not barred.

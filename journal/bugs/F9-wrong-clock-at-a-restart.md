@@ -34,4 +34,4 @@ After a reboot the new leader finds a running rollout, and a wall clock that is 
 1. The clock is right. Meanwhile the absent controller, and this one before its disk went back in time, have shown the rollback.
 2. The clock is wrong, and seconds have passed.
 
-It sees the same in both. To go on would change an ending in the first, so it rolls back in both, bars nothing, and says that the deadline *may* have passed.
+It sees the same in both. To go on would change an ending in the first, so it rolls back in both, bars nothing, and says that this is as far as a bare majority could tell.

@@ -65,12 +65,12 @@ func (d *durability) MayShow(svc *state.Service) bool {
 	return d.begun && (durable || svc.ChangedIndex == svc.EndedIndex && d.Inevitable(svc.Latest()) && !withdrawnWithLastEnding(svc))
 }
 
-// withdrawnWithLastEnding reports whether a success was withdrawn together with the newest ending, or after it. No later leader
+// withdrawnWithLastEnding reports whether a success was withdrawn together with the newest ending. No later leader
 // would repeat that.
 func withdrawnWithLastEnding(svc *state.Service) bool {
 	ended := svc.Latest().Ending.Ended.GetFleetMs()
 	return slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
-		return r.Withdrawal != nil && r.Withdrawal.Committed.GetFleetMs() >= ended
+		return r.Withdrawal != nil && r.Withdrawal.Committed.GetFleetMs() == ended
 	})
 }
 

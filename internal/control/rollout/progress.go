@@ -120,6 +120,7 @@ func (p *progress) checkForFailure(waitingFor string) {
 	if p.now() >= state.GiveUpAt(p.Rollout) && (p.failure == nil || p.failure == p.refused || !p.durability.mayDecide()) {
 		p.fail(api.Cause_CAUSE_DEADLINE, fmt.Sprintf("out of time after %v, while waiting for %s",
 			fleet.TimeAllowed(p.Policy), cmp.Or(waitingFor, "a majority of controllers")))
+		p.failure.GetFail().Repeatable = !p.durability.mayDecide()
 	}
 	// A verdict gives way if hosts show, while its permits run out, that the stable release is failing too.
 	if cause := p.failure.GetFail().GetCause(); len(p.Waves) > 0 && (p.failure == nil || cause == api.Cause_CAUSE_VERDICT) {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 )
@@ -81,5 +83,29 @@ func TestTimeThatWasLostWithEntriesDoesNotDelayAnEnding(t *testing.T) {
 	r.runUntil("the ending shown", func() bool { return v1.Ending != nil && r.leader.MayShow(r.Svc()) })
 	if took := r.Time + r.WallOffset; took > 300*time.Second {
 		t.Errorf("the ending was shown after %v", took)
+	}
+}
+
+func TestARollbackThatWasShownAndLostIsRepeatedExactly(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{BakeMs: 20_000, DeadlineMs: 60_000})
+	v1 := r.ship("v1")
+	r.runFor(4 * time.Second)
+	durable, err := r.Snapshot()
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.cannotMakeDurable = true
+	r.runUntil("the ending shown", func() bool { return r.leader.Inevitable(v1) })
+
+	next, err := state.Restore(durable)
+	if err != nil {
+		t.Fatal(err)
+	}
+	next.Apply(next.Index()+1, &api.Command{
+		At:   &api.Stamp{FleetMs: next.Now().FleetMs, WallUnixMs: r.Stamp().WallUnixMs + 5000},
+		Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true}},
+	})
+	if _, again, _ := next.FindRollout(v1.Id); !proto.Equal(again.GetEnding(), v1.Ending) {
+		t.Errorf("the ending was %v, and is %v", v1.Ending, again.GetEnding())
 	}
 }

@@ -369,6 +369,9 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		}
 	case cause == api.Cause_CAUSE_STALLED && (opened || r.HostCount == 0), cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
+		if failure.Repeatable && cause == api.Cause_CAUSE_DEADLINE {
+			r.Ending = repeatableEnding(r)
+		}
 	case cause == api.Cause_CAUSE_OVERTAKEN && svc.BuildLost(r):
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
 	default:
@@ -392,8 +395,22 @@ func (s *State) endRolledBack(svc *Service, decided *api.Stamp, cause api.Cause,
 	svc.Next = nil
 }
 
-// end writes the running rollout's ending. No other function writes one, and a running rollout has none, so an ending
-// never changes.
+// repeatableEnding is the rollback at the deadline that a bare majority gives. It may be shown and then lost, so it follows from
+// the rollout's acceptance alone, and the next leader repeats it exactly. That leader's fleet clock may have gone back as far as
+// the acceptance, so only the wall clock's part of the stamps tells when the time ran out.
+func repeatableEnding(r *api.Rollout) *api.Ending {
+	allowed := fleet.TimeAllowed(r.Policy)
+	after := func(d time.Duration) *api.Stamp {
+		return &api.Stamp{FleetMs: r.Accepted.FleetMs, WallUnixMs: r.Accepted.WallUnixMs + d.Milliseconds()}
+	}
+	return &api.Ending{
+		Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_DEADLINE, Decided: after(allowed), Ended: after(allowed + fleet.PermitDrain),
+		Reason: fmt.Sprintf("out of time after %v, as far as a bare majority of controllers could tell", allowed),
+	}
+}
+
+// end writes the running rollout's ending. A running rollout has none, and only the command that ends it writes one, so an
+// ending never changes.
 func (s *State) end(svc *Service, ending *api.Ending) {
 	r := svc.Running()
 	ending.Ended, ending.Decided = s.data.Now, cmp.Or(ending.Decided, s.data.Now)

@@ -362,8 +362,8 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 			outOfTime := s.now()+max(0, byWall-byFleet) >= GiveUpAt(r)
 			r.LostMs = max(r.LostMs, (byWall - byFleet).Milliseconds())
 			if outOfTime || byWall < byFleet-wallSlack {
-				s.endRolledBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE,
-					"the deadline may have passed while too few controllers were up to keep time")
+				s.endRolledBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE, "")
+				r.Ending = repeatableEnding(r)
 			}
 		}
 		for _, b := range svc.Builds {

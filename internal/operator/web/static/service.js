@@ -76,7 +76,7 @@ function verdict(r, live) {
   return h('div.note.' + tone, {id: 'verdict'},
     h('span', live && ['The last rollout, of build ', h('code', short(r.release.build)), ': '], h('b', what),
       h('span.why', sentence(withdrawal?.reason ?? ending.reason))),
-    h('small', withdrawal ? `at ${clock(withdrawal.committed)}` : `at ${clock(ending.ended)}, after ${duration(ending.ended.fleetMs - r.accepted.fleetMs)}`));
+    h('small', withdrawal ? `at ${clock(withdrawal.committed)}` : `at ${clock(ending.ended)}, after ${duration(ending.ended.fleetMs - r.accepted.fleetMs || ending.ended.wallUnixMs - r.accepted.wallUnixMs)}`));
 }
 
 function progressCard(status) {
