@@ -453,12 +453,16 @@ func TestTheSearchHasTheBuildsThatItNeedsMadeAgain(t *testing.T) {
 			}
 			r.crashes = is(commits(9, 260)...)
 			r.land(commits(1, 260)...)
-			r.runUntil("the culprit", func() bool {
+			// Each build takes half a minute.
+			for builds := 0; !slices.Contains(r.Culprits(), "c9"); builds++ {
+				if builds == 25 {
+					t.Fatalf("the culprits are %v, and the service is waiting for %s", r.Culprits(), r.waitingFor())
+				}
 				if _, c := r.leader.Claim(r.Stamp(), "builder"); c != nil {
 					r.Built(c.Id)
 				}
-				return slices.Contains(r.Culprits(), "c9")
-			})
+				r.runFor(30 * time.Second)
+			}
 		})
 	}
 }
@@ -479,7 +483,7 @@ func TestACommitWithTheBytesThatALaterStageRunsIsConvictedOnce(t *testing.T) {
 }
 
 func TestAFaultInTwoRegionsIsNoIncident(t *testing.T) {
-	r := newCanaryRig(t, 6, 2)
+	r := newCanaryRig(t, 6, 6)
 	r.Svc().Spec.Policy.EveryMs = time.Hour.Milliseconds() // The train would otherwise find the fault first.
 	// The commit is first tried on canaries in one region alone.
 	for _, h := range r.hosts[:6] {
