@@ -17,7 +17,7 @@ and it walked the whole line once for each commit.
 
 `markNeeded` walks the line once, whenever the line is derived, and marks every entry that the train or the search is waiting for: the newest that
 could ship, all that block a search on canaries, a suspect's parent, and the middle of the gap that rollouts are halving. A needed build is kept, and if
-it is gone a builder makes it again. A build that leaves out a suspect is also kept while its commit waits on top of a fault.
+it is gone a builder makes it again, with growing pauses if that fails. A build that leaves out a suspect is also kept while its commit waits on top of a fault.
 
 With builds from CI, each unbuilt commit copied the list of those before it. They now share one.
 
@@ -28,5 +28,5 @@ culprit lies further back than that. No format has changed.
 
 ## Tests
 
-`TestABuildWithoutASuspectIsKeptForTheSearchAfterItsRevert`, `TestTheSearchHasTheBuildsThatItNeedsMadeAgain` and
+`TestABuildWithoutASuspectIsKeptForTheSearchAfterItsRevert`, `TestTheSearchHasTheBuildsThatItNeedsMadeAgain`, `TestALostBuildThatCanNoLongerBeMadeIsTriedLessAndLessOften` and
 `TestAskingForWorkCostsNoMoreThanApplyingAnEntryHoweverManyCommitsWait`.

@@ -32,7 +32,7 @@ commit that fails on hosts is named, and not reverted.
 
 ## Tests
 
-`TestAMirrorThatSpoilsBuildsIsAnIncidentAfterWhichTheyAreMadeAgain`, `TestBuildsThatAreNeverTheSameTwiceHideNeitherACulpritNorAnOutage`,
+`TestAMirrorThatSpoilsBuildsIsAnIncidentAfterWhichTheyAreMadeAgain`, `TestAnIncidentOfSpoiltBuildsEndsWhenABuildHasBytesThatHavePassed`, `TestBuildsThatAreNeverTheSameTwiceHideNeitherACulpritNorAnOutage`,
 `TestTheControlOfATrialOnHostsIsTheBranchAsItWasJustBefore`, `TestASuspectWhoseParentCannotBeBuiltAgainIsOnlyNamed` and `TestTheControlOfATrialOnHostsIsPublishedToo`.
 
 `TestASecondCulpritInARowIsRevertedOnlyOnceANewerBuildHasPassed` asserted T8. `TestASecondCulpritInARowIsRevertedOnlyOnceItHasLostToANewBuild` replaces it, and also demands that

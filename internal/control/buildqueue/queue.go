@@ -227,7 +227,7 @@ func (q *Queue) firstJob(now time.Duration, svc *state.Service, builder string) 
 func (q *Queue) needsBuilding(now time.Duration, svc *state.Service, e *state.Entry) bool {
 	built := fleet.Millis(e.Built.GetFleetMs())
 	switch failingFor := built - fleet.Millis(e.FirstFailed.GetFleetMs()); {
-	case e.Status == state.Unbuilt || e.Status != state.BuildFailed && svc.Build(e.Build) == nil:
+	case e.Status == state.Unbuilt:
 		return true
 	case e.Status == state.Failed && e.Suspect && e.Control.Pair == nil:
 		return true
@@ -235,13 +235,26 @@ func (q *Queue) needsBuilding(now time.Duration, svc *state.Service, e *state.En
 		last := fleet.Millis(e.Control.Pair.Ended.FleetMs)
 		return now >= last+fleet.ProbePause(last-fleet.Millis(e.Seen.FleetMs))
 	case e.Status != state.BuildFailed:
-		return now > max(built, q.termBegan)+LostAfter && (q.missing(e.Build) || e.Control.Conclusive && q.missing(e.Control.Build))
+		lost := now > max(built, q.termBegan)+LostAfter && (q.missing(e.Build) || e.Control.Conclusive && q.missing(e.Control.Build))
+		return (lost || svc.Build(e.Build) == nil) && now >= rebuildDue(e.Commit)
 	case !e.Suspect:
 		return len(e.FailedOn) == 1 || now >= built+fleet.RetryPause(failingFor)
 	case e.Results[len(e.Results)-1].ControlFailed:
 		return now >= built+fleet.ProbePause(failingFor)
 	}
 	return true
+}
+
+// rebuildDue returns when a commit whose build is gone may be tried again. One that can no longer be built must not keep the builders from others.
+func rebuildDue(c *api.Commit) (due time.Duration) {
+	last := fleet.Millis(c.Results[len(c.Results)-1].Ended.FleetMs)
+	for _, r := range slices.Backward(c.Results) {
+		if r.Failure == "" {
+			break
+		}
+		due = last + fleet.RetryPause(last-fleet.Millis(r.Ended.FleetMs))
+	}
+	return due
 }
 
 // reservedForAnother reports whether a commit that has failed should be retried on a different builder: one on which its control

@@ -146,3 +146,20 @@ func TestABuilderThatKeepsLettingACommitGoIsShownAndLeavesItToOthers(t *testing.
 		t.Errorf("once the commit is built, the problem is %q", got)
 	}
 }
+
+func TestALostBuildThatCanNoLongerBeMadeIsTriedLessAndLessOften(t *testing.T) {
+	l := statetest.New(t, 3, nil)
+	l.Merge("old")
+	l.Finish("builder", &api.FinishCommitRequest{Commit: "old", Build: l.Register("old")})
+	q, tries := New(l.State, 0, func(string) bool { return true }), 0
+	for range 600 {
+		l.Time += time.Second
+		if _, c := q.Claim(l.Stamp(), "builder"); c != nil {
+			tries++
+			l.FailedOn("builder", c.Id)
+		}
+	}
+	if tries < 2 || tries > 10 {
+		t.Errorf("it was tried %d times in ten minutes", tries)
+	}
+}

@@ -537,3 +537,17 @@ func TestNoCommitGetsPastTheCanariesAtTheEndOfALongOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestAnIncidentOfSpoiltBuildsEndsWhenABuildHasBytesThatHavePassed(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	bytes := "spoilt" // The commit changes only a comment, so every build is the same as its parent's.
+	r.crashes = is("spoilt")
+	r.buildWith(func(string) string { return bytes })
+	r.Merge("comment")
+	r.runUntil("an incident", func() bool { return r.Svc().Incident(api.Incident_KIND_BUILDS) != nil })
+	bytes = "base"
+	r.untilShipped("comment")
+	if r.wantNobodyBlamed(); r.Svc().Incident(api.Incident_KIND_BUILDS) != nil {
+		t.Errorf("the incidents are %v", r.Svc().Incidents)
+	}
+}

@@ -133,6 +133,7 @@ func (s *State) setGroups(svc *Service, groups []*api.CanaryGroup, why string) {
 
 // tidyCanaries takes a build off the canaries in the same command that bars it, and gives a borrowed host back.
 func (s *State) tidyCanaries(svc *Service) {
+	s.endSpoiling(svc, svc.Stable().GetBuild(), "") // A build may have succeeded without the canaries.
 	for _, round := range slices.Clone(svc.CanaryRounds) {
 		for _, side := range round.Sides {
 			if bar := svc.Barred(side.Run.Build); bar != nil {
@@ -284,7 +285,7 @@ func (s *State) endCanaryRound(svc *Service, cmd *api.Command, end *api.EndCanar
 	s.judgeHosts(svc, round, end, runs)
 	for _, run := range runs {
 		if run.Commit != "" && (run.Result == api.CanaryRun_RESULT_PASSED || run.Control && runs[0].Outlasted) {
-			s.endSpoiling(svc, run, runs[0])
+			s.endSpoiling(svc, run.Build, runs[0].Build)
 		}
 	}
 	s.recordRound(svc, round, runs)

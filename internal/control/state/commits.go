@@ -156,7 +156,7 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 		return reject(NotFound, "build %s is not registered", fleet.Short(done.ControlBuild))
 	case done.Build == "" && done.Attempt != c.Rebuilds+1:
 		return nil // The report is late, or has been repeated.
-	case built && !(svc.MayBuild(c) && (done.Build != "" || pair)):
+	case built && !(svc.MayBuild(c) && (pair || !done.Conflicts)):
 		return nil // Another builder finished first.
 	}
 	result := &api.BuildResult{
@@ -180,6 +180,9 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 	cured := slices.ContainsFunc(svc.line, func(e *Entry) bool { return e.Seq > c.Seq && e.Status >= Untried && !e.Ahead })
 	switch {
 	case svc.buildsAreSpoilt():
+		if svc.standing(done.Build, svc.nextDigest, 0).PassedIn() { // These bytes need no run.
+			s.endSpoiling(svc, done.Build, "")
+		}
 	case pair && done.Build == "" && !svc.line.Entry(c).AwaitsPair(): // Its trial may yet clear it, and then nothing would end an incident.
 	case done.Build != "" || result.Control != "" && !result.ControlFailed && !done.Conflicts:
 		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs-done.TookMs)

@@ -88,24 +88,24 @@ func (s *State) beginSpoiling(svc *Service, control Control) {
 	s.addIncident(svc, &api.Incident{Kind: api.Incident_KIND_BUILDS, SpoiltBuilds: true, Reason: reason, FailedOn: []string{control.Pair.Builder}})
 }
 
-// endSpoiling takes a run that has done well. If its build was made since builds began to be spoilt, that is over, and the builds
-// that have failed are made again. The suspect of the run's round has just been.
-func (s *State) endSpoiling(svc *Service, well, suspect *api.CanaryRun) {
+// endSpoiling takes a build that has done well. If it was made since builds began to be spoilt, that is over, and the builds that have
+// failed are made again, except for that of a suspect which has just lost to it.
+func (s *State) endSpoiling(svc *Service, well, suspect string) {
 	if !svc.buildsAreSpoilt() {
 		return
 	}
-	if s.endIncident(svc, api.Incident_KIND_BUILDS, svc.registeredAt(well.Build)); svc.buildsAreSpoilt() {
+	if s.endIncident(svc, api.Incident_KIND_BUILDS, svc.registeredAt(well)); svc.buildsAreSpoilt() {
 		return
 	}
 	failed := slices.DeleteFunc(slices.Clone(svc.line), func(e *Entry) bool {
-		return e.Status != Failed || e.Seq <= svc.ShippedSeq || e.Build == suspect.Build
+		return e.Status != Failed || e.Seq <= svc.ShippedSeq || e.Build == suspect
 	})
 	for _, e := range failed {
 		svc.startAfresh(svc.Commit(e.Seq))
 	}
 }
 
-// buildsAreSpoilt reports whether an incident is going on that only a canary run can end.
+// buildsAreSpoilt reports whether an incident is going on that only a new build can end, by running well.
 func (svc *Service) buildsAreSpoilt() bool {
 	return svc.Incident(api.Incident_KIND_BUILDS).GetSpoiltBuilds() && len(svc.CanaryGroups) > 0
 }
