@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
 
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
@@ -38,6 +39,9 @@ func (p *program) prepareData() error {
 		return fmt.Errorf("%s is a link or a file: name the folder itself", dir)
 	}
 	owner, user := ownerOf(info), p.template.uid()
+	if err := undoHandOver(dir, info); err != nil {
+		return err
+	}
 	switch {
 	case owner == user || os.Geteuid() != 0:
 		return nil
@@ -65,16 +69,49 @@ func isEmpty(dir string) bool {
 	return err == nil && (len(entries) == 0 || len(entries) == 1 && entries[0].Name() == "lost+found")
 }
 
-// handOver gives a new user what the former one owns in a folder. It follows no link out of the folder, whatever that user's
-// programs do meanwhile. The folder itself goes last, so that the next start finishes a handover that was interrupted.
+// handOverMark is a symbolic link in a folder that is being handed over. It names the new user.
+const handOverMark = ".fleetwave-hand-over"
+
+// handOver gives a new user what the former one owns in a folder.
 func handOver(dir string, former uint32, user, group int) error {
+	mark := filepath.Join(dir, handOverMark)
+	_ = os.Remove(mark)
+	// A full disk does not stop the hand-over, which needs no room.
+	if os.Symlink(strconv.Itoa(user), mark) == nil {
+		_ = atomicfile.SyncDir(dir)
+	}
+	if err := changeOwner(dir, former, user, group); err != nil {
+		return err
+	}
+	_ = os.Remove(mark)
+	return nil
+}
+
+// undoHandOver gives a folder's owner back the files that a hand-over took before it was interrupted. The next program may be the former user's.
+func undoHandOver(dir string, folder fs.FileInfo) error {
+	mark := filepath.Join(dir, handOverMark)
+	// The folder's owner can make a link of this name, but not one that belongs to root.
+	if info, err := os.Lstat(mark); err != nil || ownerOf(info) != 0 {
+		return nil
+	}
+	target, _ := os.Readlink(mark)
+	if taker, err := strconv.ParseUint(target, 10, 32); err == nil {
+		if err := changeOwner(dir, uint32(taker), int(ownerOf(folder)), int(folder.Sys().(*syscall.Stat_t).Gid)); err != nil {
+			return err
+		}
+	}
+	return os.Remove(mark)
+}
+
+// changeOwner follows no link out of the folder, whatever the former user's programs do meanwhile. The folder itself goes last.
+func changeOwner(dir string, former uint32, user, group int) error {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
 	err = fs.WalkDir(root.FS(), ".", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || path == "." {
+		if err != nil || path == "." || path == handOverMark {
 			return err
 		}
 		info, err := root.Lstat(path)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -82,8 +83,19 @@ func (p *program) awaitClients(limit time.Duration) {
 }
 
 func stopSignal(name string) syscall.Signal {
-	if signal := unix.SignalNum("SIG" + strings.TrimPrefix(strings.ToUpper(name), "SIG")); signal != 0 {
+	name = strings.TrimPrefix(strings.ToUpper(name), "SIG")
+	if signal := unix.SignalNum("SIG" + name); signal != 0 {
 		return signal
+	}
+	// An image may give a number, or a real-time signal as the C library counts them.
+	const firstRealTime, last = 34, 64
+	digits, realTime := strings.CutPrefix(name, "RTMIN+")
+	number, err := strconv.Atoi(digits)
+	if realTime {
+		number += firstRealTime
+	}
+	if err == nil && number > 0 && number <= last {
+		return syscall.Signal(number)
 	}
 	return syscall.SIGTERM
 }

@@ -1,0 +1,21 @@
+# X-purge. Purging the package deleted programs' own files
+
+## How it showed
+
+Found by reading. A purge deleted programs' home folders, and an absolute `run.data` such as `/var/lib/fleetwave/db`.
+
+## Cause
+
+The script deleted everything under `/var/lib/fleetwave` but the volumes.
+
+## Fix
+
+It deletes only within the roles' own folders, and spares the homes there. An absolute `run.data` *inside* a role's folder is still deleted.
+
+## Cost
+
+A purge leaves homes that are not empty.
+
+## Tests
+
+`TestThePackageUnderARealSystemd`, in its last step.
