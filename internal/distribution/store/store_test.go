@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/distribution/publish"
 )
@@ -235,26 +235,34 @@ func TestDamageIsReportedEvenIfItIsRepairedBeforeTheScrubEnds(t *testing.T) {
 
 func TestBuildsThatHaveGoneDoNotDelayTheScrub(t *testing.T) {
 	t.Parallel()
-	r, kept := newRig(t), newBuild(t, random(1000))
-	east := r.store("east", scrubOften, func(s *rigStore) { s.testOptions.grace = time.Second })
-	r.publish(kept)
-	// Scrubbing them all would take 100 s. They share one file, so that they are quick to store.
-	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, "large"), make([]byte, 100e6), 0o644))
-	var bases []*artifact.Source
-	for n := range 100 {
-		must(t, os.WriteFile(filepath.Join(dir, "version"), []byte{byte(n)}, 0o644))
-		source, err := artifact.Cut(dir)
+	builds, err := cache.Open(t.TempDir(), cache.Options{Seed: true})
+	must(t, err)
+	defer builds.Close()
+	stored := func(content []byte) *cache.Copy {
+		m := newBuild(t, content).source.Manifest
+		c, err := builds.Begin(m, &api.Signed{}, "")
 		must(t, err)
-		p, err := publish.Register(t.Context(), r, r.builder, "search", source, bases...)
-		must(t, err)
-		must(t, p.Upload(t.Context(), nil))
-		r.list(kept.id, p.Build)
-		bases = []*artifact.Source{source}
+		for i := range m.NumChunks() {
+			must(t, c.PutPiece(i, content[m.ChunkOffset(i):][:m.ChunkLen(i)]))
+		}
+		return c
 	}
-	r.list(kept.id)
-	flip(t, east.path(kept), 5)
-	await(t, "the damage to be found", func() bool { return !east.lists(kept.id) })
+	s, passing, kept := &store{scrubs: scrubPacer{line: make(chan struct{}, 1)}}, stored(make([]byte, 10e6)), stored(random(1000))
+
+	// Scrubbing them all would take 500 s, and they are removed after one.
+	life, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	for range 5000 {
+		s.running.Go(func() { _ = s.awaitDamage(life, passing, nil) })
+	}
+	s.running.Wait()
+
+	flip(t, filepath.Join(kept.Dir(), "program"), 5)
+	patience, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := s.awaitDamage(patience, kept, nil); !errors.Is(err, cache.ErrMissing) {
+		t.Errorf("waiting for the damage to be found ended with %v", err)
+	}
 }
 
 func TestAReadFindsDamageBeforeTheScrub(t *testing.T) {
