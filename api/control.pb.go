@@ -4533,6 +4533,8 @@ type ServiceStatus struct {
 	Health       *ServiceHealth `protobuf:"bytes,190,opt,name=health,proto3" json:"health,omitempty"`
 	// The train waits for somebody to merge a fix.
 	NeedsFix bool `protobuf:"varint,191,opt,name=needs_fix,json=needsFix,proto3" json:"needs_fix,omitempty"`
+	// A stable build that no store has, as after a restore from an old backup.
+	LostBuild string `protobuf:"bytes,260,opt,name=lost_build,json=lostBuild,proto3" json:"lost_build,omitempty"`
 	// Why the controllers keep refusing one of the leader's own steps. That is a bug in Fleetwave.
 	RefusedStep   string `protobuf:"bytes,193,opt,name=refused_step,json=refusedStep,proto3" json:"refused_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4763,6 +4765,13 @@ func (x *ServiceStatus) GetNeedsFix() bool {
 		return x.NeedsFix
 	}
 	return false
+}
+
+func (x *ServiceStatus) GetLostBuild() string {
+	if x != nil {
+		return x.LostBuild
+	}
+	return ""
 }
 
 func (x *ServiceStatus) GetRefusedStep() string {
@@ -7016,7 +7025,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xc1\t\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xe1\t\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -7048,7 +7057,9 @@ const file_control_proto_rawDesc = "" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\x12$\n" +
 	"\rforge_trouble\x18\xfa\x01 \x01(\tR\fforgeTrouble\x124\n" +
 	"\x06health\x18\xbe\x01 \x01(\v2\x1b.fleetwave.v1.ServiceHealthR\x06health\x12\x1c\n" +
-	"\tneeds_fix\x18\xbf\x01 \x01(\bR\bneedsFix\x12\"\n" +
+	"\tneeds_fix\x18\xbf\x01 \x01(\bR\bneedsFix\x12\x1e\n" +
+	"\n" +
+	"lost_build\x18\x84\x02 \x01(\tR\tlostBuild\x12\"\n" +
 	"\frefused_step\x18\xc1\x01 \x01(\tR\vrefusedStep\"\xed\x01\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +

@@ -18,6 +18,7 @@ lower version, every build that the store had not already seen dropped counts as
 
 A store reports its forgotten builds with their services, which a build's signature now names. The leader takes them back, and keeps
 them for a week, 500 at most for each service. What is never taken back goes after the store has run for 30 days.
+`status` and `doctor` name a stable build that no store has, as the backup's often is.
 
 Comparing versions alone was the wrong guess: a new fleet's version overtakes the old one's in the end.
 
@@ -28,5 +29,5 @@ After any election that may have lost entries, a store that was away keeps what 
 
 ## Tests
 
-`store.TestRetention`, `store.TestAStoreKeepsWhatTheControllersLostWhileItWasDown` and `rollout.TestABuildThatWasLostInARestoreIsTakenBackForAWeek`.
+`store.TestRetention`, `rollout.TestTheStatusNamesAStableBuildThatNoStoreHas`, `store.TestAStoreKeepsWhatTheControllersLostWhileItWasDown` and `rollout.TestABuildThatWasLostInARestoreIsTakenBackForAWeek`.
 The case "until that leader has caught up" of `TestRetention` expected a build to be deleted for a leader that had never known it. Two cases replace it.

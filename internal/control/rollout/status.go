@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/buildqueue"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -63,6 +64,9 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		Canaries: live.canaries.status(svc), Stages: s.Stages(svc), ForgeTrouble: svc.Forge.GetTrouble(),
 		Health: s.health(svc), NeedsFix: live.waiting.needsFix, RefusedStep: live.rejections.repeated(s.now()),
 		Incident: proto.CloneOf(cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), svc.Incident(api.Incident_KIND_BUILDS))),
+	}
+	if s.now() > s.began+buildqueue.LostAfter {
+		status.LostBuild = s.stores.lostBuild(svc)
 	}
 	if status.Rollout != nil {
 		status.Rollout.CountedHosts, status.Rollout.CanaryHosts, status.Rollout.IgnoredHosts = nil, nil, nil

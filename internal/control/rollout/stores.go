@@ -111,6 +111,21 @@ func (s *stores) InSomeStore(build string) bool {
 // missing reports whether some stores are connected, and none of them holds the build.
 func (s *stores) missing(build string) bool { return s.anyConnected() && !s.InSomeStore(build) }
 
+// lostBuild returns the stable build of any of the service's stages that no store has, or "".
+// A store that is out of reach is taken to have what it last had.
+func (s *stores) lostBuild(svc *state.Service) string {
+	for _, stage := range svc.Stages {
+		if len(stage.Good) == 0 {
+			continue
+		}
+		id := stage.Good[0].Build
+		if b := svc.Build(id); s.missing(id) && len(b.GetStores())+len(b.GetAbsentStores()) == 0 {
+			return id
+		}
+	}
+	return ""
+}
+
 // nextUpdate returns a command for the newest build whose recorded stores differ from the inventories, or else for a
 // build that the service has forgotten, or nil.
 func (s *stores) nextUpdate(svc *state.Service) *api.Command {

@@ -71,3 +71,18 @@ func TestABuildStaysReadyThroughAShortAbsenceOfAStoreButNotALongOne(t *testing.T
 		t.Errorf("under the next leader the build is %v", r.Svc().Build(id))
 	}
 }
+
+func TestTheStatusNamesAStableBuildThatNoStoreHas(t *testing.T) {
+	r := newRig(t, 3, nil)
+	v1 := r.ship("v1")
+	r.ending(v1)
+	r.leader.Inventory("store-a", &api.Inventory{})
+	r.leader.StoreLost("store-b")
+	if r.runFor(time.Minute); r.leader.Status(r.Svc()).LostBuild != "" {
+		t.Error("the build is called lost, although a store that had it has not been heard")
+	}
+	r.leader.Inventory("store-b", &api.Inventory{})
+	if r.runFor(time.Second); r.leader.Status(r.Svc()).LostBuild != v1.Release.Build {
+		t.Error("the build is not called lost")
+	}
+}

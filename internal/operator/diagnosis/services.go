@@ -98,12 +98,23 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 
 // serviceProblems returns the problems that belong to one service alone.
 func serviceProblems(s *api.ServiceStatus) []Problem {
-	problems := slices.Concat(programsFailing(s), lateForRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s),
+	problems := slices.Concat(programsFailing(s), lateForRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s), lostBuild(s),
 		waitingForOrders(s), rejectedSettings(s), repeatedInVain(s))
 	for i := range problems {
 		problems[i].Subject, problems[i].Services = s.Service, []string{s.Service}
 	}
 	return problems
+}
+
+func lostBuild(s *api.ServiceStatus) []Problem {
+	if s.LostBuild == "" {
+		return nil
+	}
+	return []Problem{{
+		Kind: Stuck, Title: fmt.Sprintf("No store has build %s, which the hosts of %s are to run", fleet.Short(s.LostBuild), s.Service),
+		Detail: sentences("A host that lacks it cannot start the service. A store that has just started may still be checking its copy"),
+		Next:   "ship the program again or, after a restore, a later build with `fleetwave ship --build ID --service " + s.Service + "`",
+	}}
 }
 
 // programsFailing returns the problem of hosts that serve nothing, and that of an incident. They are one problem if the incident
