@@ -146,6 +146,8 @@ const (
 	Record_FALLBACK_UNSPECIFIED Record_Fallback = 0
 	Record_FALLBACK_STARTS      Record_Fallback = 1
 	Record_FALLBACK_FAILS       Record_Fallback = 2
+	// The host cannot tell whether the candidate is to blame.
+	Record_FALLBACK_UNKNOWN Record_Fallback = 3
 )
 
 // Enum value maps for Record_Fallback.
@@ -154,11 +156,13 @@ var (
 		0: "FALLBACK_UNSPECIFIED",
 		1: "FALLBACK_STARTS",
 		2: "FALLBACK_FAILS",
+		3: "FALLBACK_UNKNOWN",
 	}
 	Record_Fallback_value = map[string]int32{
 		"FALLBACK_UNSPECIFIED": 0,
 		"FALLBACK_STARTS":      1,
 		"FALLBACK_FAILS":       2,
+		"FALLBACK_UNKNOWN":     3,
 	}
 )
 
@@ -1429,7 +1433,13 @@ type Record struct {
 	// The programs that the supervisor had when the host gave up. Any other is a fresh one.
 	EarlierPrograms []uint64 `protobuf:"varint,12,rep,packed,name=earlier_programs,json=earlierPrograms,proto3" json:"earlier_programs,omitempty"`
 	// How often the release has failed again after the host gave up on it, not counting when the fallback was failing too.
-	Relapses      uint32 `protobuf:"varint,13,opt,name=relapses,proto3" json:"relapses,omitempty"`
+	Relapses uint32 `protobuf:"varint,13,opt,name=relapses,proto3" json:"relapses,omitempty"`
+	// How many separate times it has failed. Failures count as one unless some program got ready between them.
+	Rounds uint32 `protobuf:"varint,14,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	// For a candidate: the host has given up on it once, and has begun to try it a second time.
+	SecondLook bool `protobuf:"varint,15,opt,name=second_look,json=secondLook,proto3" json:"second_look,omitempty"`
+	// The longest that a program which failed had been ready, and so may have had traffic. Zero if none got ready.
+	LongestRunMs  int64 `protobuf:"varint,16,opt,name=longest_run_ms,json=longestRunMs,proto3" json:"longest_run_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1551,6 +1561,27 @@ func (x *Record) GetEarlierPrograms() []uint64 {
 func (x *Record) GetRelapses() uint32 {
 	if x != nil {
 		return x.Relapses
+	}
+	return 0
+}
+
+func (x *Record) GetRounds() uint32 {
+	if x != nil {
+		return x.Rounds
+	}
+	return 0
+}
+
+func (x *Record) GetSecondLook() bool {
+	if x != nil {
+		return x.SecondLook
+	}
+	return false
+}
+
+func (x *Record) GetLongestRunMs() int64 {
+	if x != nil {
+		return x.LongestRunMs
 	}
 	return 0
 }
@@ -1678,7 +1709,7 @@ const file_host_proto_rawDesc = "" +
 	"\x06judged\x18\x04 \x03(\x04R\x06judged\x12\x1f\n" +
 	"\vhas_started\x18\x05 \x01(\bR\n" +
 	"hasStarted\x12\x18\n" +
-	"\aunsaved\x18\x06 \x01(\bR\aunsaved\"\xe7\x03\n" +
+	"\aunsaved\x18\x06 \x01(\bR\aunsaved\"\xdc\x04\n" +
 	"\x06Record\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x16\n" +
@@ -1694,11 +1725,16 @@ const file_host_proto_rawDesc = "" +
 	" \x01(\rR\aexcuses\x129\n" +
 	"\bfallback\x18\v \x01(\x0e2\x1d.fleetwave.v1.Record.FallbackR\bfallback\x12)\n" +
 	"\x10earlier_programs\x18\f \x03(\x04R\x0fearlierPrograms\x12\x1a\n" +
-	"\brelapses\x18\r \x01(\rR\brelapses\"M\n" +
+	"\brelapses\x18\r \x01(\rR\brelapses\x12\x16\n" +
+	"\x06rounds\x18\x0e \x01(\rR\x06rounds\x12\x1f\n" +
+	"\vsecond_look\x18\x0f \x01(\bR\n" +
+	"secondLook\x12$\n" +
+	"\x0elongest_run_ms\x18\x10 \x01(\x03R\flongestRunMs\"c\n" +
 	"\bFallback\x12\x18\n" +
 	"\x14FALLBACK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fFALLBACK_STARTS\x10\x01\x12\x12\n" +
-	"\x0eFALLBACK_FAILS\x10\x022\xa1\x01\n" +
+	"\x0eFALLBACK_FAILS\x10\x02\x12\x14\n" +
+	"\x10FALLBACK_UNKNOWN\x10\x032\xa1\x01\n" +
 	"\x04Host\x12J\n" +
 	"\rGetProgramLog\x12\x1f.fleetwave.v1.ProgramLogRequest\x1a\x18.fleetwave.v1.ProgramLog\x12M\n" +
 	"\x0eGetContainment\x12 .fleetwave.v1.ContainmentRequest\x1a\x19.fleetwave.v1.ContainmentB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"

@@ -45,12 +45,18 @@ const (
 	// The subject is a rollout: its release has failed here `count` times, including those put down to the host.
 	Fact_KIND_FAILURES Fact_Kind = 8
 	// The subject is a rollout: its release has failed here, and the fallback has since been started afresh and got ready.
-	// A host also says so if it has no fallback, or if the old program is healthy and the host cannot start a second one.
+	// A host also says so if it has no fallback. It says this, and KIND_GAVE_UP, only after any second look at the release.
 	Fact_KIND_FALLBACK_STARTS Fact_Kind = 9
 	// The subject is a rollout: its release has failed here, and the fallback has since been started afresh and failed too.
 	Fact_KIND_FALLBACK_FAILS Fact_Kind = 10
 	// There is no subject. Nothing healthy runs here, because a fault of the host itself keeps every program from starting.
 	Fact_KIND_BLOCKED Fact_Kind = 11
+	// The subject is a rollout: the host has given up on its release, and cannot tell whether the release is to blame.
+	Fact_KIND_CANNOT_TELL Fact_Kind = 12
+	// The subject is a rollout: its release has failed here twice, and some program got ready in between.
+	Fact_KIND_FAILED_TWICE Fact_Kind = 13
+	// The subject is a rollout: its release has failed here once and serves again, but has not yet run for as long as it did before.
+	Fact_KIND_ON_PROBATION Fact_Kind = 14
 	// These are about the host, and not about a service. The subject is a processor, by Go's name for it, or a version of Fleetwave.
 	Fact_KIND_PROCESSOR          Fact_Kind = 30
 	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
@@ -72,6 +78,9 @@ var (
 		9:  "KIND_FALLBACK_STARTS",
 		10: "KIND_FALLBACK_FAILS",
 		11: "KIND_BLOCKED",
+		12: "KIND_CANNOT_TELL",
+		13: "KIND_FAILED_TWICE",
+		14: "KIND_ON_PROBATION",
 		30: "KIND_PROCESSOR",
 		31: "KIND_AGENT_VERSION",
 		32: "KIND_SUPERVISOR_VERSION",
@@ -89,6 +98,9 @@ var (
 		"KIND_FALLBACK_STARTS":    9,
 		"KIND_FALLBACK_FAILS":     10,
 		"KIND_BLOCKED":            11,
+		"KIND_CANNOT_TELL":        12,
+		"KIND_FAILED_TWICE":       13,
+		"KIND_ON_PROBATION":       14,
 		"KIND_PROCESSOR":          30,
 		"KIND_AGENT_VERSION":      31,
 		"KIND_SUPERVISOR_VERSION": 32,
@@ -2040,11 +2052,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xa3\x03\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xe7\x03\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xbd\x02\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\x81\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2059,7 +2071,10 @@ const file_link_proto_rawDesc = "" +
 	"\x14KIND_FALLBACK_STARTS\x10\t\x12\x17\n" +
 	"\x13KIND_FALLBACK_FAILS\x10\n" +
 	"\x12\x10\n" +
-	"\fKIND_BLOCKED\x10\v\x12\x12\n" +
+	"\fKIND_BLOCKED\x10\v\x12\x14\n" +
+	"\x10KIND_CANNOT_TELL\x10\f\x12\x15\n" +
+	"\x11KIND_FAILED_TWICE\x10\r\x12\x15\n" +
+	"\x11KIND_ON_PROBATION\x10\x0e\x12\x12\n" +
 	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
 	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
 	"\x17KIND_SUPERVISOR_VERSION\x10 \"\x8a\x01\n" +

@@ -223,3 +223,52 @@ func TestARolloutEndsAtOnceIfNoTwoHostsCanJudgeItsBuild(t *testing.T) {
 	}
 	r.wantEnd(v2, api.Cause_CAUSE_INCIDENT, 10*time.Second)
 }
+
+func TestOneFailureOnEachOfTwoHostsBarsNothing(t *testing.T) {
+	for failures, cause := range []api.Cause{api.Cause_CAUSE_UNSPECIFIED, api.Cause_CAUSE_VERDICT} {
+		r := newRig(t, 4, &api.Policy{WavesPercent: []float64{50, 100}, BakeMs: 10_000})
+		wantSuccess(t, r.ending(r.ship("v1")))
+		v2 := r.ship("v2")
+		r.awaitBake(v2)
+		for range 1 + failures {
+			for _, h := range r.exposed(v2) {
+				h.fail(v2.Release)
+			}
+			r.runFor(time.Second)
+		}
+		r.wantEnd(v2, cause, time.Minute)
+	}
+}
+
+func TestHostsThatCannotTellGetNoBuildBarredAndShowNoIncident(t *testing.T) {
+	for _, hosts := range []int{1, 24} {
+		r, v2 := secondRollout(t, hosts, 5*time.Second)
+		r.crashes = is("v2")
+		r.lie = func(aggregate *api.Aggregate) {
+			for _, set := range aggregate.Facts {
+				if set.Fact.Kind == api.Fact_KIND_FALLBACK_STARTS {
+					set.Fact.Kind = api.Fact_KIND_CANNOT_TELL
+				}
+			}
+		}
+		r.wantEnd(v2, api.Cause_CAUSE_STALLED, 10*time.Second)
+	}
+}
+
+func TestNoWaveOpensWhileHostsOweASecondLook(t *testing.T) {
+	r := newRig(t, 100, &api.Policy{WavesPercent: []float64{50, 100}, BakeMs: 1000})
+	wantSuccess(t, r.ending(r.ship("v1")))
+	v2 := r.ship("v2")
+	r.awaitBake(v2)
+	for _, h := range r.exposed(v2)[:4] { // The wave can do without five.
+		h.fail(v2.Release)
+		h.slow = true
+	}
+	if r.runFor(20 * time.Second); len(v2.Waves) != 1 {
+		t.Fatalf("%d waves are open", len(v2.Waves))
+	}
+	for _, h := range r.hosts {
+		h.slow = false
+	}
+	r.wantEnd(v2, api.Cause_CAUSE_UNSPECIFIED, time.Minute)
+}

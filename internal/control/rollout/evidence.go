@@ -15,11 +15,11 @@ import (
 
 // evidence is what a rollout's hosts have shown besides that they failed. A host stays in each set even if it falls silent.
 type evidence struct {
-	// failedAgain are the hosts on which the release has failed more than once, and gaveUp those that have stopped trying
-	// it.
-	failedAgain, gaveUp *roaring.Bitmap
-	// recovered are the hosts on which the release failed, and some program has worked since. Without a stable release
-	// there is nothing else to try, so every failed host counts.
+	// gaveUp are the hosts that have stopped trying the release. Of those, cannotTell do not know whether it is to blame, and so
+	// are neither accusers nor a sign of an incident.
+	gaveUp, cannotTell *roaring.Bitmap
+	// recovered are the hosts on which the release has failed twice, and some program has worked in between and since. Without a
+	// stable release there is nothing else to try, so nothing need have worked since.
 	recovered *roaring.Bitmap
 	// fallbackFails are the failed hosts on which the stable release has failed too.
 	fallbackFails *roaring.Bitmap
@@ -35,7 +35,7 @@ type evidence struct {
 
 func newEvidence() evidence {
 	return evidence{
-		failedAgain: roaring.New(), gaveUp: roaring.New(), recovered: roaring.New(), fallbackFails: roaring.New(), flaky: roaring.New(),
+		gaveUp: roaring.New(), cannotTell: roaring.New(), recovered: roaring.New(), fallbackFails: roaring.New(), flaky: roaring.New(),
 		keptFailingBefore: roaring.New(),
 	}
 }
@@ -44,15 +44,16 @@ func newEvidence() evidence {
 func (p *progress) gatherEvidence() {
 	e := &p.evidence
 	p.tried = roaring.And(p.assigned, roaring.FastOr(p.tried, p.healthy, p.failed))
-	p.gather(e.failedAgain, api.Fact_KIND_KEEPS_FAILING)
 	p.gather(e.gaveUp, api.Fact_KIND_GAVE_UP)
 	e.gaveUp.And(p.failed) // No honest host gives up without having failed.
+	p.gather(e.cannotTell, api.Fact_KIND_CANNOT_TELL)
+	p.gather(e.recovered, api.Fact_KIND_FALLBACK_STARTS)
 	if p.Previous == nil {
-		e.recovered = p.failed
+		p.gather(e.recovered, api.Fact_KIND_FAILED_TWICE)
+		e.recovered = roaring.And(p.failed, roaring.Or(e.recovered, e.gaveUp))
 		return
 	}
-	e.recovered.Or(roaring.And(p.failed, p.healthy))
-	p.gather(e.recovered, api.Fact_KIND_FALLBACK_STARTS)
+	e.recovered.Or(roaring.And(p.healthy, p.reported(api.Fact_KIND_FAILED_TWICE, p.Release.Rollout)))
 	p.gather(e.fallbackFails, api.Fact_KIND_FALLBACK_FAILS)
 
 	// If most hosts have failed lately and are well again, that was an outage and says nothing about any one of them. They may
@@ -74,6 +75,7 @@ func (p *progress) gatherEvidence() {
 	// The counts include the host's own errors, such as a start that was refused because the new build had stopped the supervisor.
 	stableFailed.And(p.reported(api.Fact_KIND_FAILED, p.Previous.Rollout))
 	e.fallbackFails.Or(roaring.And(p.failed, stableFailed))
+	e.fallbackFails.AndNot(e.cannotTell)
 	e.controlFailed = e.controlFailed || p.controlIsFailing(stableFailed)
 }
 
@@ -90,11 +92,27 @@ func (p *progress) controlIsFailing(stableFailed *roaring.Bitmap) bool {
 
 // accusers returns the hosts on which the release fails and the stable one does not.
 func (p *progress) accusers() *roaring.Bitmap {
-	return roaring.AndNot(p.evidence.recovered, roaring.Or(p.evidence.fallbackFails, p.evidence.flaky))
+	return roaring.AndNot(p.evidence.recovered, roaring.FastOr(p.evidence.fallbackFails, p.evidence.cannotTell, p.evidence.flaky))
+}
+
+// undecided returns the hosts on which the release has failed, and that have neither recovered nor shown what they will.
+func (p *progress) undecided() *roaring.Bitmap {
+	e := &p.evidence
+	return roaring.AndNot(p.failed, roaring.FastOr(p.healthy, e.recovered, e.fallbackFails, e.cannotTell))
+}
+
+// awaitsSecondLooks returns the hosts that are still trying the release after a failure, if they could bring about a verdict.
+func (p *progress) awaitsSecondLooks() *roaring.Bitmap {
+	trying := roaring.AndNot(roaring.And(p.undecided(), p.present), p.cannotRun())
+	trying.Or(roaring.And(p.failed, p.reported(api.Fact_KIND_ON_PROBATION, p.Release.Rollout)))
+	if mayAccuse := roaring.Or(trying, p.accusers()); count(mayAccuse) < 2 || !p.tooMany(mayAccuse) {
+		return roaring.New()
+	}
+	return trying
 }
 
 // failedOnHosts returns why the accusers justify a verdict, or "" if they do not. One accuser could be an accident, so it
-// takes two or, in a service of one host, two failures.
+// takes two, unless the service has only one host.
 func (p *progress) failedOnHosts() string {
 	accusers, spare := p.accusers(), fleet.MayBeMissing(int(p.HostCount))
 	if p.noProgressTooLong() {
@@ -102,7 +120,7 @@ func (p *progress) failedOnHosts() string {
 		spare /= 2
 	}
 	switch gaveUp := roaring.And(accusers, p.evidence.gaveUp); {
-	case p.HostCount == 1 && (accusers.Intersects(p.evidence.failedAgain) || !gaveUp.IsEmpty()):
+	case p.HostCount == 1 && !accusers.IsEmpty():
 		return fmt.Sprintf("the build keeps failing on the only host (%s)", p.exampleHost(accusers))
 	case count(accusers) < 2:
 	case p.tooMany(accusers):
@@ -120,7 +138,7 @@ func (p *progress) stableFailsToo() (string, *roaring.Bitmap) {
 	enough := func(hosts *roaring.Bitmap) bool { return count(hosts) > 1 && (p.tooMany(hosts) || p.cannotSucceed()) }
 	// One host must do if the rollout would otherwise never learn more.
 	noMoreToTry := p.HostCount == 1 || fleet.MaySwitch(p.Policy.MaxUnavailable, int(p.HostCount)) == 1 ||
-		count(p.failed) == 2 && count(p.accusers()) == 1 || p.sparesHealthyHosts()
+		count(p.failed) == 2 && count(p.accusers()) == 1 || p.sparesHealthyHosts() || p.tooFewAccusersWillCome()
 	switch incident := p.svc.Incident(api.Incident_KIND_PROGRAMS); {
 	case enough(both) || !both.IsEmpty() && noMoreToTry:
 		return fmt.Sprintf("the build failed, but so did the stable one on %s (%s)", p.listHosts(both), p.exampleHost(both)), both
@@ -175,6 +193,12 @@ func (p *progress) noVerdictCanCome() bool {
 	if count(p.failed) == 1 {
 		judges = p.counted // A second host may be added.
 	}
-	return roaring.AndNot(p.failed, roaring.Or(p.evidence.recovered, p.evidence.fallbackFails)).IsEmpty() &&
+	return p.undecided().IsEmpty() &&
 		count(roaring.AndNot(judges, p.evidence.flaky)) < min(2, int(p.HostCount))
+}
+
+// tooFewAccusersWillCome reports whether the rollout cannot succeed, and several hosts have failed and shown all that they will,
+// without bringing about a verdict.
+func (p *progress) tooFewAccusersWillCome() bool {
+	return p.cannotSucceed() && count(p.failed) > 1 && p.undecided().IsEmpty() && count(p.accusers()) < 2
 }

@@ -399,7 +399,7 @@ func TestAFailureOfTheStableReleaseInItsOwnRolloutIsAnIncident(t *testing.T) {
 	again := r.Svc().Running()
 	r.runUntil("a wave", func() bool { return again.Waves != nil })
 	for _, h := range r.hosts {
-		h.failed, h.failures = again.Id, 1
+		h.failed, h.failures, h.rounds = again.Id, 2, 2
 	}
 	if cause := r.ending(again).Cause; cause != api.Cause_CAUSE_INCIDENT {
 		t.Errorf("the ending is %v", again.Ending)

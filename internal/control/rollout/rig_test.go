@@ -53,9 +53,11 @@ type host struct {
 	serving    *api.Release
 	since      time.Duration
 	stoppedAt  time.Duration
+	ranFor     time.Duration // how long it served its release before the first failure
 	started    map[string]bool
 	failed     string // the last rollout whose release failed here
 	failures   uint32 // of that release
+	rounds     int    // of those failures, the first and each that followed a sound start
 	broken     bool   // the stable build keeps failing here
 }
 
@@ -177,6 +179,9 @@ func (r *rig) follow(h *host) {
 	if h.gaveUp(want) {
 		h.serving = fleet.Assign(r.goal, h.Node).Fallback
 	} else if want.Id == h.serving.GetId() {
+		if h.failed != want.Rollout {
+			h.ranFor = r.Time - h.since
+		}
 		h.started[want.Rollout] = true
 		h.dead = r.kills(h, want.Build)
 	} else if r.grantedIn(fleet.Assign(r.goal, h.Node).Group, want) {
@@ -193,7 +198,10 @@ func (r *rig) follow(h *host) {
 
 func (h *host) fail(release *api.Release) {
 	if h.failed != release.Rollout {
-		h.failed, h.failures = release.Rollout, 0
+		h.failed, h.failures, h.rounds = release.Rollout, 0, 0
+	}
+	if h.failures == 0 || h.serving.GetId() == release.Id {
+		h.rounds++
 	}
 	if h.failures++; h.serving.GetId() == release.Id {
 		h.serving = nil
@@ -234,6 +242,10 @@ func (r *rig) report() {
 		says(api.Fact_KIND_GAVE_UP, release.Rollout, func(h *host) bool { return h.gaveUp(release) })
 		says(api.Fact_KIND_KEEPS_FAILING, release.Rollout, func(h *host) bool {
 			return h.failed == release.Rollout && h.failures > 1 || h.broken && release == r.goal.Stable
+		})
+		says(api.Fact_KIND_FAILED_TWICE, release.Rollout, func(h *host) bool { return h.failed == release.Rollout && h.rounds > 1 })
+		says(api.Fact_KIND_ON_PROBATION, release.Rollout, func(h *host) bool {
+			return h.failed == release.Rollout && h.rounds == 1 && h.serving.GetId() == release.Id && r.Time-h.since < h.ranFor+2*time.Second
 		})
 		says(api.Fact_KIND_FALLBACK_STARTS, release.Rollout, func(h *host) bool { return h.gaveUp(release) && !r.fallbackFails(h) })
 		says(api.Fact_KIND_FALLBACK_FAILS, release.Rollout, func(h *host) bool { return h.gaveUp(release) && r.fallbackFails(h) })

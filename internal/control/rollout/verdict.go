@@ -58,6 +58,9 @@ func (p *progress) whyStalled() string {
 	case p.cannotSucceed() && allHaveTried && p.outlastedFailure(p.secondHosts()):
 		return fmt.Sprintf("a success needs every host and one cannot run the build, but no other host has failed on it (%s)",
 			p.exampleHost(p.evidence.gaveUp))
+	case allHaveTried && !p.evidence.cannotTell.IsEmpty() && (p.tooFewAccusersWillCome() || p.HostCount == 1):
+		return fmt.Sprintf("too many hosts have given up on the build, and cannot tell whether it is to blame (%s)",
+			p.exampleHost(p.evidence.cannotTell))
 	case p.noProgressTooLong():
 		return fmt.Sprintf("no progress for %v: of %d hosts, %d cannot run the build and %d are silent (%s)",
 			(p.now() - p.best.improvedAt).Round(time.Second), p.HostCount, count(p.cannotRun()),

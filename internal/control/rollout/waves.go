@@ -54,6 +54,8 @@ func (p *progress) nextWaveStep() decision {
 	case p.cannotSucceed():
 		return decision{wait: waitf("evidence of whether the build is at fault: too many hosts have given up on it (%s)",
 			p.exampleHost(p.evidence.gaveUp))}
+	case !p.awaitsSecondLooks().IsEmpty() && state.OpenWave(p.Rollout).PromotedBy == "":
+		return decision{wait: waitf("a second look at the build on the hosts where it has failed (%s)", p.exampleHost(p.awaitsSecondLooks()))}
 	case state.InLastWave(p.Rollout):
 		return p.attest()
 	default:

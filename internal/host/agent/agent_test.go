@@ -135,7 +135,7 @@ func TestACrashLoopEndsInTheFallbackForGood(t *testing.T) {
 	r.startAgent()
 	r.await(api.Fact_KIND_HEALTHY, v1.Id)
 	r.await(api.Fact_KIND_GAVE_UP, bad.Rollout)
-	if n := r.starts("bad"); n != reconcile.MaxTries {
+	if n := r.starts("bad"); n != reconcile.MaxTries+1 { // The last is its second look.
 		t.Fatalf("the bad build was started %d times", n)
 	}
 }

@@ -138,7 +138,7 @@ func (m *Machine) renewPermit(p *api.Program) {
 }
 
 func (m *Machine) switchTo(p *api.Program) {
-	if !m.reached(time.Duration(p.ReadyNs) + m.probation(m.want)) {
+	if m.onlyWatches(m.want) || !m.reached(time.Duration(p.ReadyNs)+m.probation(m.want)) {
 		return
 	}
 	if ends, permitted := m.mayActivate(m.want); permitted && m.diskAllows(m.want) {
@@ -168,6 +168,8 @@ func (m *Machine) reason() string {
 		return "nothing healthy is running, and only the goal's fallback can get a permit"
 	case m.needsSpare():
 		return "the candidate has failed, and a second program will show whether the fallback can still start"
+	case m.takesSecondLook(m.want):
+		return "the fallback has started since it failed, so it gets a second look"
 	case m.finishingRollback():
 		return "the host goes back to it before it tries the candidate"
 	case m.want != m.assigned.Release:

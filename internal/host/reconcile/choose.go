@@ -56,7 +56,7 @@ func (m *Machine) standIn(r *api.Release) *api.Release {
 // start it, cannot save it, or has a rollback to finish.
 func (m *Machine) target() *api.Release {
 	release, fallback := m.assigned.Release, m.assigned.Fallback
-	if m.finishingRollback() || m.onTemporaryFallback() {
+	if m.finishingRollback() || m.onTemporaryFallback() || m.onlyWatches(release) && !(m.served() && runs(m.serving(), fallback)) {
 		return fallback
 	}
 	if m.isUnsavedCandidate(release) && fallback != nil && !(m.served() && runs(m.serving(), release)) {
@@ -66,7 +66,7 @@ func (m *Machine) target() *api.Release {
 		return release
 	}
 	if m.hasCandidate() {
-		return fallback // a candidate gets no second chance
+		return fallback // reviewSecondLook decides whether a candidate gets another try
 	}
 	switch {
 	case m.lacks(fallback) && !runs(m.serving(), fallback):

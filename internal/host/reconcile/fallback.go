@@ -10,7 +10,7 @@ import (
 // A candidate may have failed only because something that every release needs is down. So a host that gives up on one tells the
 // leader how the next fresh start of the fallback goes. Usually it makes that start anyway. If the old program has never stopped
 // serving, the host starts a spare one beside it. A spare gets no traffic and is stopped as soon as it is ready, and its failure
-// does not count against the release.
+// does not count against the release. A host that has trouble of its own with the fallback cannot tell, and says so.
 
 // owesFallbackCheck reports whether the host has given up on its candidate, and does not know yet whether the fallback starts.
 func (m *Machine) owesFallbackCheck() bool {
@@ -43,8 +43,10 @@ func (m *Machine) reviewFallbackCheck() {
 		return
 	}
 	ready := m.program(func(p *api.Program) bool { return m.checksFallback(p) && startedWell(p) })
-	if ready != nil || m.assigned.Fallback == nil || m.served() && m.program(m.checksFallback) == nil && m.cannotCheckFallback() {
+	if ready != nil || m.assigned.Fallback == nil {
 		m.edit(m.assigned.Release).Fallback = api.Record_FALLBACK_STARTS
+	} else if m.served() && m.program(m.checksFallback) == nil && m.cannotCheckFallback() {
+		m.edit(m.assigned.Release).Fallback = api.Record_FALLBACK_UNKNOWN
 	}
 }
 

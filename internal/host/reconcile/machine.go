@@ -112,6 +112,7 @@ type Machine struct {
 	actions       []Action
 	want          *api.Release // what the host should be running; nil for nothing
 	withoutPermit bool         // want is the last good build, and needs no permit
+	onProbation   bool         // see api.Fact_KIND_ON_PROBATION
 	standingIn    bool         // want is the goal's fallback, because the target gets no permit or has not arrived
 }
 
@@ -177,6 +178,7 @@ func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration)
 		m.reviewCrowding()
 		m.countFailures()
 		m.reviewFallbackCheck()
+		m.reviewSecondLook()
 		m.save()
 		m.advance()
 	}

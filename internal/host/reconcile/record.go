@@ -138,10 +138,13 @@ func (m *Machine) noteFailure(r *api.Release, p *api.Program, why string, excusa
 	if m.noteCrowding(p) {
 		return
 	}
-	if excusable && m.served() {
-		m.answerForFallback(p, api.Record_FALLBACK_STARTS)
+	if excusable && (p.Ran || p.Fault != api.Program_FAULT_HOST || m.hostError.release == r.Id && m.hostError.count >= maxHostErrors-1) {
+		m.answerForFallback(p, api.Record_FALLBACK_UNKNOWN)
 	}
-	if m.isSpare(p) {
+	if m.isSpare(p) && excusable {
+		m.noteHostError(r, name(r)+" "+why)
+		return
+	} else if m.isSpare(p) {
 		m.answerForFallback(p, api.Record_FALLBACK_FAILS)
 		return
 	}
@@ -165,12 +168,17 @@ func (m *Machine) noteFailure(r *api.Release, p *api.Program, why string, excusa
 func (m *Machine) strike(r *api.Release, p *api.Program, why string) {
 	record := m.edit(r)
 	m.noteStarted(r)
+	failsSecondLook := m.onlyWatches(r) || m.takesSecondLook(r) && p.ReadyNs == 0
+	if !record.Failed || p.ReadyNs != 0 || failsSecondLook {
+		record.Rounds++
+	}
 	record.Failed = true
 	record.LastFailure = why
 	record.StartupMs, record.RanMs = 0, 0
 	if p.ReadyNs != 0 {
 		record.StartupMs = max(time.Duration(p.ReadyNs-p.StartedNs).Milliseconds(), 1)
 		record.RanMs = time.Duration(p.FaultNs - p.ReadyNs).Milliseconds()
+		record.LongestRunMs = max(record.LongestRunMs, record.RanMs, 1)
 	}
 	// If the fallback is failing too, something that both need is down, and the release is no worse for it.
 	if record.Strikes >= MaxTries && !m.gaveUp(m.assigned.Fallback) {
@@ -178,8 +186,8 @@ func (m *Machine) strike(r *api.Release, p *api.Program, why string) {
 	}
 	record.Strikes++
 	// The host gives up at once if the start timed out, or if a restart failed while clients were waiting. More tries
-	// would take too long.
-	if p.Fault == api.Program_FAULT_NEVER_READY || record.Strikes > 1 && p.ReadyNs == 0 && !m.served() {
+	// would take too long. A second look is a single try.
+	if failsSecondLook || p.Fault == api.Program_FAULT_NEVER_READY || record.Strikes > 1 && p.ReadyNs == 0 && !m.served() {
 		record.Strikes = max(record.Strikes, MaxTries)
 	}
 	m.answerForFallback(p, api.Record_FALLBACK_FAILS)
@@ -214,7 +222,9 @@ func (m *Machine) noteStarted(r *api.Release) {
 
 // noteServing forgets the past failures of a release that is now serving well.
 func (m *Machine) noteServing(r *api.Release, p *api.Program) {
-	m.hostError = hostError{}
+	if !m.owesFallbackCheck() { // The errors of a spare program are counted until there is an answer.
+		m.hostError = hostError{}
+	}
 	if m.gaveUp(r) && r == m.target() {
 		m.edit(r).GaveUp = false
 	}
@@ -273,9 +283,14 @@ func (m *Machine) cooldownEnds(r *api.Release) time.Duration {
 // probation is how long a ready program must stay healthy before it gets the traffic.
 func (m *Machine) probation(r *api.Release) time.Duration {
 	if m.coolingDown(r) {
-		return max(minProbation, 2*min(fleet.Millis(m.record(r).RanMs), forgivenAfter))
+		return probationAfter(m.record(r).RanMs)
 	}
 	return 0
+}
+
+// probationAfter is how long to watch a release that has failed after running for so long.
+func probationAfter(ranMs int64) time.Duration {
+	return max(minProbation, 2*min(fleet.Millis(ranMs), forgivenAfter))
 }
 
 // startTimeout is how long the release's program may take to become ready. It is cut short for a candidate that has failed

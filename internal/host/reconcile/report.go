@@ -31,9 +31,14 @@ func (m *Machine) Report() *api.ServiceReport {
 		addFact(r.Started, api.Fact_KIND_STARTED, r.Rollout)
 		addFact(r.Failed, api.Fact_KIND_FAILED, r.Rollout)
 		durable := m.durable(r)
+		if m.owesSecondLook(durable) {
+			durable = nil // What the host has found so far is not its last word.
+		}
 		addFact(r.GaveUp && durable.GetGaveUp(), api.Fact_KIND_GAVE_UP, r.Rollout)
 		addFact(durable.GetFallback() == api.Record_FALLBACK_STARTS, api.Fact_KIND_FALLBACK_STARTS, r.Rollout)
 		addFact(durable.GetFallback() == api.Record_FALLBACK_FAILS, api.Fact_KIND_FALLBACK_FAILS, r.Rollout)
+		addFact(durable.GetFallback() == api.Record_FALLBACK_UNKNOWN, api.Fact_KIND_CANNOT_TELL, r.Rollout)
+		addFact(r.Rounds > 1 && m.hasCandidate() && r.Rollout == m.assigned.Release.Rollout, api.Fact_KIND_FAILED_TWICE, r.Rollout)
 		addFact(r.Strikes > 1, api.Fact_KIND_KEEPS_FAILING, r.Rollout)
 		if r.Failures > 0 {
 			report.Facts = append(report.Facts, &api.Fact{
@@ -41,6 +46,7 @@ func (m *Machine) Report() *api.ServiceReport {
 			})
 		}
 	}
+	addFact(m.onProbation, api.Fact_KIND_ON_PROBATION, m.assigned.Release.GetRollout())
 	addFact(m.blocked(), api.Fact_KIND_BLOCKED, "")
 	report.Trouble = fleet.Clip(m.trouble(), fleet.MaxTroubleBytes)
 	return report

@@ -461,7 +461,7 @@ func describe(report *api.ServiceReport) string {
 		return "nothing"
 	}
 	text := fmt.Sprint("epoch ", report.Epoch)
-	for kind := api.Fact_KIND_HOLDS; kind <= api.Fact_KIND_BLOCKED; kind++ {
+	for kind := api.Fact_KIND_HOLDS; kind <= api.Fact_KIND_ON_PROBATION; kind++ {
 		var subjects []string
 		for _, fact := range report.Facts {
 			if fact.Kind == kind && fact.Count > 0 {

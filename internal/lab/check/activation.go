@@ -209,22 +209,26 @@ func (r *record) knewOfWithdrawal(h *instance, o *rollout, by moment) bool {
 	})
 }
 
-// P4: while a rollout runs, a host leaves its candidate only if that fails, and then does not come back to it.
+// P4: while a rollout runs, a host leaves its candidate only if that fails, and then does not come back to it. It may
+// start it once more, for a second look, but that process answers clients only if no earlier one has.
 func (r *record) hostsDoNotFlip() {
 	for _, o := range r.rollouts {
 		for _, h := range r.hostsIn(o) {
 			var tried, left *process
+			var served, lookedAgain bool
 			for _, p := range h.processes {
 				switch {
 				case r.lostAfter(o.ordered) <= p.started, p.forked < o.seen || p.started > o.running ||
 					r.mayBeCutOff(h, p.forked-cutOffMemory, p.started) && p.Build != o.build():
 				case tried != nil && r.affected(h.Name, tried.forked, p.started, damages...):
-					tried, left = nil, nil
+					tried, left, served, lookedAgain = nil, nil, false, false
+				case p.Build == o.build() && left != nil && !lookedAgain && !(served && p.serving < o.running):
+					tried, left, lookedAgain = p, nil, true
 				case p.Build == o.build() && left != nil:
 					r.violation("P4", "%s gave up on rollout %s at %v, and started its build again at %v",
 						h.Name, o.Id, left.started, p.started)
 				case p.Build == o.build():
-					tried = p
+					tried, served = p, served || p.serving != never
 				case tried != nil && !r.mayHaveFailed(h, o, p.started):
 					r.violation("P4", "%s left the sound build of rollout %s for %s at %v",
 						h.Name, o.Id, short(p.Build), p.started)

@@ -1,0 +1,94 @@
+package reconcile
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A short outage can fail every start of a candidate, and be over when the fallback is started. So a host accuses a candidate only if
+// that has failed twice, with a sound start in between and another afterwards. If all of its failures came in a row, the host tries it once
+// more after the fallback has started, and tells the leader that it has given up only then. This all comes before any rollback.
+//
+// Traffic never returns to a candidate that has lost it. Such a candidate is only watched for a while beside the fallback.
+
+const (
+	// secondLookAfter is the pause between a candidate's last failure and the second look.
+	secondLookAfter = 3 * time.Second
+	// A restarted candidate is on probation until it has run for this much longer than the program that failed.
+	probationMargin = 2 * time.Second
+	// The second look at a stop-first candidate is an outage. In a large fan-in hosts spread those over secondLookSpread, in
+	// secondLookSlots steps, so that the first few bring the verdict.
+	secondLookSpread, secondLookSlots = 30 * time.Second, 16
+)
+
+// owesSecondLook reports whether the record is that of a candidate which the host would try again after giving up on it. Canaries
+// leave that to a trial, and an agent that has failed is never tried again.
+func (m *Machine) owesSecondLook(record *api.Record) bool {
+	candidate, fallback := m.assigned.Release, m.assigned.Fallback
+	switch {
+	case !m.hasCandidate() || record.GetRollout() != candidate.Rollout || candidate.Id == fallback.GetId():
+		return false
+	case fleet.IsCanaryGroup(m.assigned.Group) || m.goal.Service == fleet.AgentService:
+		return false
+	case record.Fallback == api.Record_FALLBACK_FAILS || record.Fallback == api.Record_FALLBACK_UNKNOWN:
+		return false
+	case m.hasLostTraffic(record) && (exclusive(candidate, fallback) || candidate.Run.GetFront() == api.Run_FRONT_INHERIT):
+		return false // It cannot run without traffic.
+	}
+	return record.Rounds == 1 && !record.SecondLook
+}
+
+func (m *Machine) hasLostTraffic(record *api.Record) bool {
+	return record.GetLongestRunMs() > 0 && m.assigned.Fallback != nil
+}
+
+// takesSecondLook reports whether r is the candidate, and has not failed since the host began its second look.
+func (m *Machine) takesSecondLook(r *api.Release) bool {
+	record := m.record(r)
+	return m.hasCandidate() && r == m.assigned.Release && record.GetSecondLook() && record.Rounds == 1 && !record.GaveUp
+}
+
+// onlyWatches reports whether r is to run without traffic.
+func (m *Machine) onlyWatches(r *api.Release) bool {
+	return m.takesSecondLook(r) && m.hasLostTraffic(m.record(r))
+}
+
+// reviewSecondLook begins a second look that is due. It also ends one in which a candidate has done well without traffic. That
+// may have failed only because of its traffic, so the host cannot tell.
+func (m *Machine) reviewSecondLook() {
+	candidate := m.assigned.Release
+	m.onProbation = m.hasYetToOutlastFailure(candidate)
+	switch record := m.record(candidate); {
+	case m.owesSecondLook(record):
+		if record.GaveUp && record.Fallback == api.Record_FALLBACK_STARTS && m.reached(m.secondLookAt()) {
+			record = m.edit(candidate)
+			record.SecondLook, record.GaveUp, record.Strikes = true, false, 1
+			record.Fallback, record.EarlierPrograms = api.Record_FALLBACK_UNSPECIFIED, nil
+		}
+	case m.onlyWatches(candidate):
+		p := m.liveProgram(candidate)
+		if p.GetReadyNs() != 0 && m.reached(time.Duration(p.ReadyNs)+probationAfter(record.LongestRunMs)) {
+			record = m.edit(candidate)
+			record.GaveUp, record.Strikes, record.Fallback = true, MaxTries, api.Record_FALLBACK_UNKNOWN
+		}
+	}
+}
+
+// hasYetToOutlastFailure reports whether the candidate has failed once after it had got ready, and serves again, but not for as long.
+// That restart is its second look.
+func (m *Machine) hasYetToOutlastFailure(candidate *api.Release) bool {
+	record, p := m.record(candidate), m.serving()
+	return m.hasCandidate() && record.GetRounds() == 1 && record.LongestRunMs > 0 && runs(p, candidate) &&
+		!m.reached(time.Duration(p.ReadyNs)+min(fleet.Millis(record.LongestRunMs), forgivenAfter)+probationMargin)
+}
+
+func (m *Machine) secondLookAt() time.Duration {
+	at := cmp.Or(m.failedAt[m.assigned.Release.Rollout], m.startedAt) + secondLookAfter
+	if exclusive(m.assigned.Release, m.assigned.Fallback) {
+		at += fleet.ForFanIn(m.permits.fanIn, secondLookSpread) * time.Duration(m.Host.GetNumber()%secondLookSlots) / secondLookSlots
+	}
+	return at
+}

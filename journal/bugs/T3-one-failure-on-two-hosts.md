@@ -1,0 +1,50 @@
+# T3. One failure on each of two hosts barred a sound build
+
+## How it showed
+
+A database was away for a moment as a wave started its program, or the program was killed once on each of two hosts. The same build then ran
+well there. It was barred all the same, and its commit was named.
+
+## Cause
+
+A host accused a build once that had failed there and anything had worked since, even the build itself.
+
+## Fix
+
+A host accuses a build only if it has failed there twice, with a sound start in between and another afterwards. The host counts such rounds in its
+record, so a reboot changes nothing (`reconcile/secondlook.go`). All this comes before the rollback is committed.
+
+- If the failures came in a row, the host goes back to the fallback as before, and starts the candidate once more 3 s after the last. Only then does it
+  report that it has given up.
+- Traffic does not move back and forth. A candidate that has had it is only watched beside the fallback. If it does well there, the host cannot tell,
+  and the rollout ends as stalled, with no bar.
+- A candidate that was restarted after one failure is on probation until it has run for as long again. Without that, a build that crashes just after each
+  bake would have succeeded, which `TestASecondHostRunsTheBuildForAsLongAsTheFirstDid` showed.
+- No wave opens, and no rollout succeeds, while second looks could still bring a verdict.
+- Where thousands of hosts share a relay, they spread the second looks at a stop-first build over 30 s, so that only the first few pay for it.
+
+A stop-first or `inherit` candidate cannot run without traffic. If it has had the traffic, it gets no second look, and a crash that is followed by a
+failed restart counts as two failures. Canaries leave the second look to a trial, and agents get none.
+
+## Cost
+
+Measured on real processes, from `ship` to the committed rollback, with four hosts, a first wave of two and a `start_timeout` of 5 s. Each figure is the mean of two runs.
+
+| The bad build | Before | After |
+|---|---|---|
+| exits at once | 2.2 s | 5.6 s |
+| crashes after 2 s | 4.3 s | 6.5 s |
+| never gets ready | 7.4 s | 15.4 s |
+
+A build that never gets ready costs one more `start_timeout`, and under stop-first the host serves nothing meanwhile. `Record` has three new fields, and there are two
+new facts. An agent or a relay of version 0.1.0 sends neither, so there a host accuses a build only once it has given up on it.
+
+## Tests
+
+`reconcile/testdata/second-look.txt`, `rollout.TestOneFailureOnEachOfTwoHostsBarsNothing` and `rollout.TestNoWaveOpensWhileHostsOweASecondLook`. These changed:
+
+- The lab's rule `hostsDoNotFlip` forbade any start of a candidate that a host had left. It now allows one, which must not answer clients if an earlier one has.
+  Its stories have a second look, a return of the traffic and a third look.
+- `agent.TestACrashLoopEndsInTheFallbackForGood` expects four starts and not three. `rollout.TestAFailureOfTheStableReleaseInItsOwnRolloutIsAnIncident` has two
+  failures on each host, since one no longer ends a rollout.
+- The other transcripts show the second look, or wait for it.
