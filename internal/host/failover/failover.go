@@ -23,6 +23,8 @@ const (
 	// urgentPatience is how long a relay has to bring a permit to a host whose clients are waiting for one. A move
 	// loses the answers that are on their way, so it must cover the longest round trip.
 	urgentPatience = fleet.RelayStepTimeout
+	// A new connection's first answer may take up to this many doublings of fleet.ReportAckTimeout.
+	maxAckDoublings = 2
 	// How long a host stays away from its preferred relay. It doubles while that relay stays broken.
 	firstBackoff, maxBackoff = 15 * time.Second, 5 * time.Minute
 	// With these, 120,000 hosts that can reach no relay make about a thousand calls a second to the controllers.
@@ -71,6 +73,8 @@ type Link struct {
 	avoided []string
 	// failures and moves count since the last good answer, and returns since the host was last on its preferred relay.
 	failures, moves, returns int
+	// unanswered counts the connections that were given up before their first answer, since one last answered in the usual time.
+	unanswered int
 }
 
 type connection struct {
@@ -117,6 +121,9 @@ type Effects struct {
 // Step returns what is to be done now.
 func (l *Link) Step(now time.Duration, host Situation) Effects {
 	if l.current != nil && now >= l.silentAt(host) {
+		if l.current.reportGap == 0 {
+			l.unanswered++
+		}
 		l.Lost(now, false)
 		l.effects.Disconnect = true
 	}
@@ -149,9 +156,14 @@ func (l *Link) Step(now time.Duration, host Situation) Effects {
 	return out
 }
 
-// silentAt is when the relay will have left a report unanswered for too long. The first report is sent on connecting.
+// silentAt is when the relay will have left a report unanswered for too long. The first report is sent on connecting. If
+// moving has not helped, the host's own link may be slow, so it waits longer for that answer. Later ones overlap, and need no more time.
 func (l *Link) silentAt(host Situation) time.Duration {
-	return host.HeardAt + l.current.reportGap + fleet.ReportAckTimeout + l.jitter(l.jitterShare)
+	timeout := fleet.ReportAckTimeout
+	if l.current.reportGap == 0 {
+		timeout <<= min(l.unanswered, maxAckDoublings)
+	}
+	return host.HeardAt + l.current.reportGap + timeout + l.jitter(l.jitterShare)
 }
 
 // considerDialling starts a race if there is no connection, or a reason to want another.
@@ -219,6 +231,9 @@ func (l *Link) Connected(now time.Duration, relay *api.Node) {
 // Received takes a message that has come over the present connection.
 func (l *Link) Received(now time.Duration, m *api.RelayToHost) {
 	c := l.current
+	if c.reportGap == 0 && now < c.since+fleet.ReportAckTimeout {
+		l.unanswered = 0
+	}
 	l.fanIn = max(l.fanIn, m.FanIn)
 	c.reportGap = max(c.reportGap, fleet.ReportGap(m.FanIn))
 	switch {

@@ -90,3 +90,23 @@ func TestABlockedHostWaitsForARoundTripAndDoesNotMoveWhileItSearches(t *testing.
 		t.Error("it stayed with a relay that brings no permit")
 	}
 }
+
+func TestAHostOnASlowLinkWaitsLongerOnceMovingHasNotHelped(t *testing.T) {
+	l, now := newLink("h"), time.Second
+	// connect reports whether a new connection lasts until its first answer.
+	connect := func(roundTrip time.Duration) bool {
+		now += time.Minute
+		l.Connected(now, l.Step(now, Situation{}).Dial)
+		if l.Step(now+roundTrip, Situation{HeardAt: now}).Disconnect {
+			return false
+		}
+		l.Received(now+roundTrip, &api.RelayToHost{})
+		l.Lost(now+roundTrip, true)
+		return true
+	}
+	const slow, fast = 4 * time.Second, time.Millisecond
+	got := []bool{connect(slow), connect(slow), connect(slow), connect(fast), connect(slow)}
+	if want := []bool{false, true, true, true, false}; !slices.Equal(got, want) {
+		t.Errorf("the connections lasted %v, want %v", got, want)
+	}
+}
