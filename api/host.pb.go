@@ -1439,7 +1439,11 @@ type Record struct {
 	// For a candidate: the host has given up on it once, and has begun to try it a second time.
 	SecondLook bool `protobuf:"varint,15,opt,name=second_look,json=secondLook,proto3" json:"second_look,omitempty"`
 	// The longest that a program which failed had been ready, and so may have had traffic. Zero if none got ready.
-	LongestRunMs  int64 `protobuf:"varint,16,opt,name=longest_run_ms,json=longestRunMs,proto3" json:"longest_run_ms,omitempty"`
+	LongestRunMs int64 `protobuf:"varint,16,opt,name=longest_run_ms,json=longestRunMs,proto3" json:"longest_run_ms,omitempty"`
+	// For a candidate: a program of it is running, or is about to. An agent that finds none knows that the host went down.
+	Running bool `protobuf:"varint,17,opt,name=running,proto3" json:"running,omitempty"`
+	// How often the host has gone down while the candidate was running.
+	HostLosses    uint32 `protobuf:"varint,18,opt,name=host_losses,json=hostLosses,proto3" json:"host_losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1586,6 +1590,20 @@ func (x *Record) GetLongestRunMs() int64 {
 	return 0
 }
 
+func (x *Record) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
+}
+
+func (x *Record) GetHostLosses() uint32 {
+	if x != nil {
+		return x.HostLosses
+	}
+	return 0
+}
+
 var File_host_proto protoreflect.FileDescriptor
 
 const file_host_proto_rawDesc = "" +
@@ -1709,7 +1727,7 @@ const file_host_proto_rawDesc = "" +
 	"\x06judged\x18\x04 \x03(\x04R\x06judged\x12\x1f\n" +
 	"\vhas_started\x18\x05 \x01(\bR\n" +
 	"hasStarted\x12\x18\n" +
-	"\aunsaved\x18\x06 \x01(\bR\aunsaved\"\xdc\x04\n" +
+	"\aunsaved\x18\x06 \x01(\bR\aunsaved\"\x97\x05\n" +
 	"\x06Record\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x16\n" +
@@ -1729,7 +1747,10 @@ const file_host_proto_rawDesc = "" +
 	"\x06rounds\x18\x0e \x01(\rR\x06rounds\x12\x1f\n" +
 	"\vsecond_look\x18\x0f \x01(\bR\n" +
 	"secondLook\x12$\n" +
-	"\x0elongest_run_ms\x18\x10 \x01(\x03R\flongestRunMs\"c\n" +
+	"\x0elongest_run_ms\x18\x10 \x01(\x03R\flongestRunMs\x12\x18\n" +
+	"\arunning\x18\x11 \x01(\bR\arunning\x12\x1f\n" +
+	"\vhost_losses\x18\x12 \x01(\rR\n" +
+	"hostLosses\"c\n" +
 	"\bFallback\x12\x18\n" +
 	"\x14FALLBACK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fFALLBACK_STARTS\x10\x01\x12\x12\n" +

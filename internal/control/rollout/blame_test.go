@@ -272,3 +272,17 @@ func TestNoWaveOpensWhileHostsOweASecondLook(t *testing.T) {
 	}
 	r.wantEnd(v2, api.Cause_CAUSE_UNSPECIFIED, time.Minute)
 }
+
+func TestASecondHostThatGoesDownGetsTimeToComeBackBeforeAThirdIsAdded(t *testing.T) {
+	r, v2 := secondRollout(t, 24, 5*time.Second)
+	first := r.awaitBake(v2)
+	r.runFor(3 * time.Second)
+	first.fail(v2.Release)
+	r.runUntil("a second host", func() bool { return len(r.exposed(v2)) == 2 })
+	r.step()
+	for _, h := range r.exposed(v2) {
+		h.dead = h != first
+	}
+	r.runFor(30 * time.Second)
+	r.wantExposed(v2, 2)
+}

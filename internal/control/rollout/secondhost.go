@@ -66,7 +66,9 @@ func (p *progress) needsSecondHost(second *roaring.Bitmap) bool {
 		return false
 	}
 	others := roaring.AndNot(p.assigned, roaring.Or(p.failed, p.cannotRun()))
-	noneCanTry := !others.Intersects(p.holding) && p.hadTimeForReports()
+	// A host that has started the build and says no more may have been taken down by it, and gets time to come back.
+	mayComeBack := others.Intersects(p.started) && p.now() < p.firstHost.failedAt+deadlySilence
+	noneCanTry := !others.Intersects(p.holding) && p.hadTimeForReports() && !mayComeBack
 	return others.IsEmpty() || noneCanTry || p.outlastedFailure(others)
 }
 

@@ -257,7 +257,9 @@ func StopPrograms(dataDir string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
 	var group errgroup.Group
+	memory := &diskMemory{dir: filepath.Join(dir, servicesDir), log: slog.New(slog.DiscardHandler)}
 	for _, service := range services {
+		group.Go(func() error { memory.noteOrderlyStop(ctx, service.Name()); return nil })
 		group.Go(func() error { return supervisor.Stop(ctx, filepath.Join(dir, servicesDir, service.Name())) })
 	}
 	if err := group.Wait(); err != nil {

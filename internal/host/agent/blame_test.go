@@ -32,3 +32,22 @@ func TestDamageExcusesOnlyTwoCrashes(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatGoesDownUnderACandidateCountsThatUnlessItWasDrained(t *testing.T) {
+	r := newRig(t)
+	v1, v2 := r.serve("v1"), r.publish("v2")
+	r.assign(v1, v2)
+	r.await(api.Fact_KIND_HEALTHY, v2.Id)
+	r.stopAgent(syscall.SIGTERM)
+	check(StopPrograms(r.data))
+	r.startAgent()
+	if r.await(api.Fact_KIND_HEALTHY, v2.Id); r.says(api.Fact_KIND_FAILURES, v2.Rollout) {
+		t.Fatalf("after an orderly reboot the report is %v", r.report())
+	}
+
+	r.powerCut()
+	r.startAgent()
+	if r.await(api.Fact_KIND_FAILURES, v2.Rollout); r.says(api.Fact_KIND_FAILED, v2.Rollout) {
+		t.Fatalf("after one power cut the report is %v", r.report())
+	}
+}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,15 +52,21 @@ func (d *diskMemory) Load() (memories []*api.HostMemory, err error) {
 	}
 	syncsEnd := time.Now().Add(slowSave)
 	for _, service := range services {
-		memory := d.load(service.Name(), syncsEnd)
-		if unsaved, err := readMemory(d.unsavedPath(service.Name())); err == nil && epochOf(unsaved) >= epochOf(memory) {
-			memory, unsaved.Unsaved = unsaved, true
-		}
-		if memory != nil {
+		if memory := d.newest(service.Name(), syncsEnd); memory != nil {
 			memories = append(memories, memory)
 		}
 	}
 	return memories, nil
+}
+
+// newest returns what the last agent knew about a service, or nil.
+func (d *diskMemory) newest(service string, syncsEnd time.Time) *api.HostMemory {
+	memory := d.load(service, syncsEnd)
+	if unsaved, err := readMemory(d.unsavedPath(service)); err == nil && epochOf(unsaved) >= epochOf(memory) {
+		unsaved.Unsaved = true
+		return unsaved
+	}
+	return memory
 }
 
 // load returns what the disk has for a service, or nil.
@@ -203,4 +211,23 @@ func (d *diskMemory) step(name string) error {
 		return nil
 	}
 	return d.beforeStep(name)
+}
+
+// noteOrderlyStop records that no program of a service is running, so that the next agent does not blame one for the host's going down.
+// If that cannot be saved, a candidate is charged with one failure, which alone does not count against it.
+func (d *diskMemory) noteOrderlyStop(ctx context.Context, service string) {
+	memory := d.newest(service, time.Now())
+	if !slices.ContainsFunc(memory.GetRecords(), (*api.Record).GetRunning) {
+		return
+	}
+	memory.Unsaved = false
+	for _, record := range memory.Records {
+		record.Running = false
+	}
+	ctx, saved := context.WithTimeout(ctx, 10*slowSave)
+	go func() {
+		defer saved()
+		_ = d.Save(service, memory)
+	}()
+	<-ctx.Done()
 }

@@ -104,7 +104,7 @@ func (m *Machine) start() {
 	if m.hasUncountedFailure(r) {
 		return // Counting the last failure may make the host give up on the release.
 	}
-	if m.mustRecheck(r.Build) {
+	if m.mustSaveRunning(r) || m.mustRecheck(r.Build) {
 		return
 	}
 
@@ -119,7 +119,7 @@ func (m *Machine) start() {
 
 	m.forgetVerification(c)
 	m.lastProgram = max(m.lastProgram+1, uint64(m.now))
-	m.lastStarted = r.Build
+	m.lastStarted, m.hostLoss.startsBy = r.Build, 0
 	m.order("start "+name(r)+": "+m.reason(), &api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
 		Program: m.lastProgram, Release: r, ByNs: int64(ends), StartTimeoutMs: m.startTimeout(r).Milliseconds(), Renewable: true,
 	}}})

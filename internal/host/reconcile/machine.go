@@ -104,6 +104,7 @@ type Machine struct {
 	temporaryFallback temporaryFallback
 	challenges        []challenge
 	turn              turn
+	hostLoss          hostLoss
 	crowding          crowding
 	warmUp            warmUp
 
@@ -176,6 +177,7 @@ func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration)
 	}
 	if m.supervisorIsCurrent() {
 		m.reviewCrowding()
+		m.reviewRunning()
 		m.countFailures()
 		m.reviewFallbackCheck()
 		m.reviewSecondLook()
