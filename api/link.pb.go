@@ -744,7 +744,9 @@ type Grant struct {
 	Root    []byte        `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Allowed []*Activation `protobuf:"bytes,2,rep,name=allowed,proto3" json:"allowed,omitempty"`
 	// The services for which an activation is held back only because the goal is about to change.
-	Changing      []string `protobuf:"bytes,3,rep,name=changing,proto3" json:"changing,omitempty"`
+	Changing []string `protobuf:"bytes,3,rep,name=changing,proto3" json:"changing,omitempty"`
+	// The activations that are held back because a change that is not yet committed takes their release away.
+	Revoking      []*Activation `protobuf:"bytes,4,rep,name=revoking,proto3" json:"revoking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +798,13 @@ func (x *Grant) GetAllowed() []*Activation {
 func (x *Grant) GetChanging() []string {
 	if x != nil {
 		return x.Changing
+	}
+	return nil
+}
+
+func (x *Grant) GetRevoking() []*Activation {
+	if x != nil {
+		return x.Revoking
 	}
 	return nil
 }
@@ -2090,11 +2099,12 @@ const file_link_proto_rawDesc = "" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\tR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bextended\x18\x04 \x01(\bR\bextended\"k\n" +
+	"\bextended\x18\x04 \x01(\bR\bextended\"\xa1\x01\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x122\n" +
 	"\aallowed\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\aallowed\x12\x1a\n" +
-	"\bchanging\x18\x03 \x03(\tR\bchanging\"^\n" +
+	"\bchanging\x18\x03 \x03(\tR\bchanging\x124\n" +
+	"\brevoking\x18\x04 \x03(\v2\x18.fleetwave.v1.ActivationR\brevoking\"^\n" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
@@ -2270,39 +2280,40 @@ var file_link_proto_depIdxs = []int32{
 	8,  // 16: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
 	8,  // 17: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
 	8,  // 18: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
-	30, // 19: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
-	14, // 20: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
-	16, // 21: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
-	22, // 22: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
-	24, // 23: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
-	27, // 24: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	30, // 25: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
-	30, // 26: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	33, // 27: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	30, // 28: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	23, // 29: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	11, // 30: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	34, // 31: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	25, // 32: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	20, // 33: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	17, // 34: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
-	18, // 35: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
-	19, // 36: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
-	19, // 37: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
-	21, // 38: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	28, // 39: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	32, // 40: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	6,  // 41: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	8,  // 42: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	30, // 43: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	26, // 44: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	35, // 45: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	36, // 46: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	8,  // 19: fleetwave.v1.Grant.revoking:type_name -> fleetwave.v1.Activation
+	30, // 20: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	14, // 21: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
+	16, // 22: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
+	22, // 23: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
+	24, // 24: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
+	27, // 25: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
+	30, // 26: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
+	30, // 27: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	33, // 28: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	30, // 29: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	23, // 30: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	11, // 31: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	34, // 32: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	25, // 33: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	20, // 34: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	17, // 35: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	18, // 36: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	19, // 37: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	19, // 38: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	21, // 39: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	28, // 40: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	32, // 41: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 42: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 43: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	30, // 44: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	26, // 45: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	35, // 46: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	36, // 47: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }

@@ -3,6 +3,7 @@ package fleet
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -100,4 +101,9 @@ func pairHash(a, b []byte) []byte {
 	}
 	sum := sha256.Sum256(append(append([]byte{1}, a...), b...))
 	return sum[:]
+}
+
+// Revoking reports whether a grant says that a pending change, such as a withdrawal, takes a release away from a group of hosts.
+func Revoking(grant *api.Grant, service string, scope Scope) bool {
+	return slices.ContainsFunc(grant.GetRevoking(), func(a *api.Activation) bool { return a.Service == service && ScopeOf(a) == scope })
 }

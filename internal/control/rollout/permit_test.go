@@ -136,7 +136,8 @@ func TestOnlyALeaderThatCanChangeTheGoalTellsHostsToWaitForThat(t *testing.T) {
 	r.order(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
 	r.cannotMakeDurable = true
 	for r.step(); fleet.Names(r.Svc().Goal, v2.Id); r.step() {
-		if grant := r.ask(v2, true); len(grant.Allowed) > 0 || len(grant.Changing) == 0 {
+		if grant := r.ask(v2, true); len(grant.Allowed) > 0 || len(grant.Changing) == 0 ||
+			!fleet.Revoking(grant, service, fleet.Scope{Release: v2.Id}) {
 			t.Fatalf("while the withdrawal waits, the answer is %v", grant)
 		}
 	}

@@ -73,7 +73,12 @@ func (p *permits) answer(grant *api.Grant, goal *api.Goal, want *api.Activation)
 	unpublished := fleet.GroupEpoch(p.published, scope.Group) != epoch
 	switch {
 	case unpublished && p.durability.stuck():
-	case unpublished || slices.Contains(p.suspended, scope):
+	case slices.Contains(p.suspended, scope):
+		askToWait(grant, want.Service)
+		if !fleet.Revoking(grant, want.Service, scope) {
+			grant.Revoking = append(grant.Revoking, &api.Activation{Service: want.Service, Group: scope.Group, Release: scope.Release})
+		}
+	case unpublished:
 		askToWait(grant, want.Service)
 	case slices.Contains(p.grantable, scope) && fleet.Life(grant, goal, scope) == 0:
 		extended := want.Extended && fleet.MayExtend(goal, scope)

@@ -93,7 +93,7 @@ func (m *Machine) rememberGood() {
 }
 
 // lastGood is what a host that is cut off may start: the newest good build that it holds, unless it has given up on
-// that one and another has failed less.
+// that one and another has failed less. One that the leader has just said it is about to withdraw does not count.
 //
 // A host that has never had a permit has no last good build, because a relay could have given it any goal that was ever
 // signed.
@@ -106,6 +106,7 @@ func (m *Machine) lastGood() (best *api.Release) {
 		case held.Scanning:
 			return best
 		case !m.holds(r):
+		case r.Id == m.permits.revoked && !m.reached(m.permits.revokedUntil):
 		case !m.gaveUp(r):
 			return r
 		case best == nil || m.record(r).Strikes < m.record(best).Strikes:

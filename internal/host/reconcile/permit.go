@@ -54,6 +54,9 @@ type permits struct {
 	wasServed bool // at the last step
 	// standInUntil is until when the latest permit for the stand-in counts as proof that the host is not cut off.
 	standInUntil time.Duration
+	// revoked is the release that the leader last said it is about to take away, and revokedUntil is how long the host goes by that.
+	revoked      string
+	revokedUntil time.Duration
 	// searched is whether other regions have been tried.
 	searched bool
 
@@ -173,6 +176,11 @@ func (m *Machine) reviewAnswer(a *ask) {
 		p.waiting = false
 	} else if slices.Contains(p.grant.Changing, m.goal.Service) {
 		p.inVainSince = m.now
+	}
+	if fleet.Revoking(p.grant, m.goal.Service, fleet.Scope{Group: m.assigned.Group, Release: a.release}) {
+		p.revoked, p.revokedUntil = a.release, m.now+fleet.CutOffAfter
+	} else if usable && a.release == p.revoked {
+		p.revoked = ""
 	}
 	if _, ok := m.heldPermit(a.standIn); ok {
 		p.standInUntil = m.now + fleet.CutOffAfter

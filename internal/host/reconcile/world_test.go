@@ -128,7 +128,7 @@ func (w *world) do(words []string) {
 		w.readTakes = w.duration(args[0])
 	case "habit": // BUILD is slow | needs-room | crashes | never-ready | port-in-use | loses-port | fine, when it is started
 		w.habits[args[0]] = args[1]
-	case "disk", "controllers", "supervisor": // disk slow | full | fine; controllers down | holding | empty | up; supervisor frozen | unresponsive | fine
+	case "disk", "controllers", "supervisor": // disk slow | full | fine; controllers down | holding | revoking | empty | up; supervisor frozen | unresponsive | fine
 		w.set[verb] = args[0]
 	case "drains": // slowly | quickly. A program that drains slowly is listed until it exits.
 		w.set[verb] = args[0]
@@ -346,7 +346,7 @@ func (w *world) grant(ask *api.Ask, how string) {
 	tree := fleet.NewNonceTree([][]byte{[]byte("another host"), nonce})
 	grant := &api.Grant{Root: tree.Root()}
 	for _, wanted := range []*api.Activation{ask.Activation, ask.StandIn} {
-		if wanted == nil || how == "holding" || how == "empty" {
+		if wanted == nil || how == "holding" || how == "revoking" || how == "empty" {
 			continue
 		}
 		allowed := proto.CloneOf(wanted)
@@ -356,7 +356,10 @@ func (w *world) grant(ask *api.Ask, how string) {
 		}
 		grant.Allowed = append(grant.Allowed, allowed)
 	}
-	if how == "holding" {
+	if how == "revoking" {
+		grant.Revoking = []*api.Activation{ask.Activation}
+	}
+	if how == "holding" || how == "revoking" {
 		grant.Changing = []string{ask.Activation.Service}
 	}
 	w.m.Granted(&api.Permit{Nonce: ask.Nonce, Path: tree.Path(1)}, grant)
