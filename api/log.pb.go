@@ -2941,7 +2941,9 @@ type StageRecord struct {
 	// The releases that succeeded here and were not withdrawn, newest first.
 	Good []*Release `protobuf:"bytes,2,rep,name=good,proto3" json:"good,omitempty"`
 	// The releases at the stage's gate, oldest first. One stays here until it, or a newer one, has succeeded in the stage.
-	Waiting       []*WaitingRelease `protobuf:"bytes,3,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting []*WaitingRelease `protobuf:"bytes,3,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	// The sequences of the good releases that have a commit which had been reverted by the time of the last success here.
+	Reverted      []uint64 `protobuf:"varint,4,rep,packed,name=reverted,proto3" json:"reverted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2993,6 +2995,13 @@ func (x *StageRecord) GetGood() []*Release {
 func (x *StageRecord) GetWaiting() []*WaitingRelease {
 	if x != nil {
 		return x.Waiting
+	}
+	return nil
+}
+
+func (x *StageRecord) GetReverted() []uint64 {
+	if x != nil {
+		return x.Reverted
 	}
 	return nil
 }
@@ -4170,11 +4179,12 @@ const file_log_proto_rawDesc = "" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x1a<\n" +
 	"\x0eChecksumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\"\x86\x01\n" +
+	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\"\xa2\x01\n" +
 	"\vStageRecord\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12)\n" +
 	"\x04good\x18\x02 \x03(\v2\x15.fleetwave.v1.ReleaseR\x04good\x126\n" +
-	"\awaiting\x18\x03 \x03(\v2\x1c.fleetwave.v1.WaitingReleaseR\awaiting\"\xd9\x01\n" +
+	"\awaiting\x18\x03 \x03(\v2\x1c.fleetwave.v1.WaitingReleaseR\awaiting\x12\x1a\n" +
+	"\breverted\x18\x04 \x03(\x04R\breverted\"\xd9\x01\n" +
 	"\x0eWaitingRelease\x12/\n" +
 	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12)\n" +
 	"\x05since\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x05since\x12\x1f\n" +

@@ -46,7 +46,7 @@ func (s *State) refresh(svc *Service) {
 func (svc *Service) deriveGoal() *api.Goal {
 	return &api.Goal{
 		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
-		Assignments: svc.assignments(), Stable: svc.StableIn(svc.lastStage()), Fallback: svc.fallbackIn(svc.lastStage()),
+		Assignments: svc.assignments(), Stable: svc.StableIn(svc.lastStage()), Fallback: svc.safeFallbackIn(svc.lastStage()),
 		Stage: svc.prefetches(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
 		RollbackDeadlineMs: svc.shortenedRollbackDeadline(), Incident: svc.Incident(api.Incident_KIND_PROGRAMS) != nil,
 	}
@@ -119,7 +119,7 @@ func newPrefetch(build string, size int64, base string) *api.Stage {
 func (svc *Service) GoalView() *api.GoalView {
 	g := svc.Goal
 	view := &api.GoalView{
-		Service: g.Service, Epoch: g.Epoch, Hosts: g.Hosts, Stable: svc.Stable(), Fallback: svc.fallback(),
+		Service: g.Service, Epoch: g.Epoch, Hosts: g.Hosts, Stable: svc.Stable(), Fallback: svc.safeFallbackIn(0),
 		Stage: g.Stage, Withdrawn: g.Withdrawn, Deleted: g.Deleted,
 	}
 	if r := svc.Running(); len(r.GetWaves()) > 0 {

@@ -622,3 +622,23 @@ func TestARevertWaitsForWhatWasMergedWhileTheServiceWasFrozen(t *testing.T) {
 		t.Error("the revert waits for ever for commits that nothing tries")
 	}
 }
+
+func TestAReleaseWithARevertedCommitIsNoFallback(t *testing.T) {
+	l := reverting(t, 10)
+	ship := func(commit string) {
+		l.Built(commit)
+		id := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: l.Svc().CommitByID(commit).Seq}}}).Rollout
+		l.Must(open(id, 0))
+		l.Must(succeed(id, 3))
+	}
+	l.Merge("harmful")
+	ship("harmful")
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"harmful"}})
+	if ship("revert"); l.Svc().Goal.Fallback != nil {
+		t.Errorf("after the revert, the fallback is %v", l.Svc().Goal.Fallback)
+	}
+	l.Merge("next")
+	if ship("next"); l.Svc().Goal.Fallback.GetCommit() != "revert" {
+		t.Errorf("after the next commit, the fallback is %v", l.Svc().Goal.Fallback)
+	}
+}

@@ -35,6 +35,27 @@ func (svc *Service) fallbackIn(stage int) *api.Release {
 	return at(good, slices.IndexFunc(good, func(r *api.Release) bool { return r.Id != good[0].Id }))
 }
 
+// safeFallbackIn returns the fallback that a goal may name. Hosts go there by themselves, so it must not bring back a reverted commit.
+func (svc *Service) safeFallbackIn(stage int) *api.Release {
+	if r := svc.fallbackIn(stage); !slices.Contains(svc.Stages[stage].Reverted, r.GetSequence()) {
+		return r
+	}
+	return nil
+}
+
+// withRevertedCommits returns the sequences of those releases that have a commit, and lack the later one that reverts it.
+func (svc *Service) withRevertedCommits(releases []*api.Release) (sequences []uint64) {
+	for _, r := range releases {
+		head := svc.CommitByID(r.Commit).GetSeq()
+		if slices.ContainsFunc(svc.Commits, func(c *api.Commit) bool {
+			return c.RevertedBy != "" && c.Seq <= head && !slices.Contains(r.Without, c.Id) && svc.CommitByID(c.RevertedBy).GetSeq() > head
+		}) {
+			sequences = append(sequences, r.Sequence)
+		}
+	}
+	return sequences
+}
+
 func (svc *Service) lastStage() int { return len(svc.Stages) - 1 }
 
 // stageNamed returns the position of a stage.
@@ -179,10 +200,10 @@ func (svc *Service) setStages(next []*api.RolloutStage) {
 	if len(svc.Stages) == max(1, len(next)) && slices.EqualFunc(svc.Spec.Stages, next, sameStageName) {
 		return
 	}
-	good := svc.goodIn(svc.lastStage())
+	good, reverted := svc.goodIn(svc.lastStage()), svc.Stages[svc.lastStage()].Reverted
 	svc.Stages = nil
 	for range max(1, len(next)) {
-		svc.Stages = append(svc.Stages, &api.StageRecord{Good: slices.Clone(good)})
+		svc.Stages = append(svc.Stages, &api.StageRecord{Good: slices.Clone(good), Reverted: slices.Clone(reverted)})
 	}
 }
 
@@ -190,7 +211,7 @@ func (svc *Service) setStages(next []*api.RolloutStage) {
 func (svc *Service) stageAssignment(stage int, hosts []byte) *api.Assignment {
 	return &api.Assignment{
 		Hosts: hosts, Group: svc.StageGroup(stage), Good: svc.goodIfAhead(stage),
-		Release: svc.StableIn(stage), Fallback: svc.fallbackIn(stage),
+		Release: svc.StableIn(stage), Fallback: svc.safeFallbackIn(stage),
 	}
 }
 
@@ -199,7 +220,7 @@ func (svc *Service) goodIfAhead(stage int) *api.GoodReleases {
 	if stage == svc.lastStage() {
 		return nil
 	}
-	return &api.GoodReleases{Stable: svc.StableIn(stage), Fallback: svc.fallbackIn(stage)}
+	return &api.GoodReleases{Stable: svc.StableIn(stage), Fallback: svc.safeFallbackIn(stage)}
 }
 
 // waveAssignment gives the running rollout's release to the hosts of its open waves.
@@ -220,6 +241,7 @@ func (svc *Service) waveAssignment(r *api.Rollout) *api.Assignment {
 func (svc *Service) recordSuccess(r *api.Rollout) {
 	stage := int(r.StageIndex)
 	svc.Stages[stage].Good = slices.Insert(svc.goodIn(stage), 0, r.Release)
+	svc.Stages[stage].Reverted = svc.withRevertedCommits(svc.goodIn(stage))
 	svc.leaveGate(r)
 	if stage < svc.lastStage() {
 		svc.joinGate(stage+1, r.Release, r.Ending.Ended)

@@ -275,8 +275,15 @@ func (m *Machine) coolingDown(r *api.Release) bool {
 }
 
 // cooldownEnds is when a release that the host gave up on may be tried again. If the failure came before the agent started,
-// it counts from that start, because a reboot resets the boot clock.
+// it counts from that start, because a reboot resets the boot clock. If the fallback has failed too, that was an outage, and the
+// release gets a try as soon as the fallback works again, provided that the two can run side by side.
 func (m *Machine) cooldownEnds(r *api.Release) time.Duration {
+	fallback := m.assigned.Fallback
+	failed, recently := m.failedAt[r.Rollout]
+	sharedFailure := recently && m.record(fallback).GetStrikes() > 0 && m.failedAt[fallback.Rollout]+maxBackOff >= failed
+	if sharedFailure && m.served() && r == m.assigned.Release && m.record(r).GetRelapses() == 0 && !exclusive(r, fallback) {
+		return failed
+	}
 	return cmp.Or(m.failedAt[r.Rollout], m.startedAt) + doubled(firstCooldown, int(m.record(r).GetRelapses()), maxCooldown)
 }
 
