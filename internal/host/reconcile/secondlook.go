@@ -92,3 +92,10 @@ func (m *Machine) secondLookAt() time.Duration {
 	}
 	return at
 }
+
+// wasWatched reports whether the program has failed while it was watched, and the fallback has yet to be checked. It may have used up
+// what the fallback needs, and nobody is kept waiting, so the check comes after its exit.
+func (m *Machine) wasWatched(p *api.Program) bool {
+	record := m.record(m.assigned.Release)
+	return m.owesFallbackCheck() && record.SecondLook && m.hasLostTraffic(record) && runs(p, m.assigned.Release) && m.served()
+}

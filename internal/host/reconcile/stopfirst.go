@@ -16,7 +16,7 @@ func exclusive(a, b *api.Release) bool {
 // program which has processes and is not serving, since stopUnwanted stops all of those.
 func (m *Machine) awaitsExit(r *api.Release) bool {
 	return m.program(func(p *api.Program) bool {
-		return p.Phase != api.Program_PHASE_SERVING && p.Phase != api.Program_PHASE_ENDED && (exclusive(p.Release, r) || m.wasInTheWay(p))
+		return p.Phase != api.Program_PHASE_SERVING && p.Phase != api.Program_PHASE_ENDED && (exclusive(p.Release, r) || m.wasInTheWay(p) || m.wasWatched(p))
 	}) != nil
 }
 
