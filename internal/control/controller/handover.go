@@ -98,7 +98,7 @@ func (t *term) keepComparingReach() {
 		if t.handovers.due(time.Now(), best != "") {
 			t.Log.Warn("making way for a controller that reaches more relays or stores",
 				"reached_here", own, "other", best, "reached_there", followers[best])
-			if err := t.raft.MakeWay(t.ctx, best); err != nil {
+			if err := t.raft.MakeWay(t.ctx, best); err != nil && t.ctx.Err() == nil {
 				t.Log.Warn("cannot make way yet", "err", err)
 			}
 		}
