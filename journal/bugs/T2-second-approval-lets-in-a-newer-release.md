@@ -11,11 +11,13 @@ The order took the oldest release without an approval that contained the commit,
 ## Fix
 
 A commit names only the release that was made to ship it. If that is approved, is through, or has been replaced at a full gate, the order is
-refused and says that nothing was approved. New settings on the same commit are another release.
+refused and says that nothing was approved. New settings on the same commit are another release, and so a repeated `approve --build`
+does not approve those either.
 
 ## Cost
 
-A repeated `approve --commit` exits with 4, as a repeated `approve --build` does.
+A repeated `approve --commit` exits with 4, as a repeated `approve --build` does. New settings on a build that the stage already has
+are approved by a plain `approve`, or in the dashboard, and no longer by `--build`.
 
 ## Tests
 

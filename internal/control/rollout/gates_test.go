@@ -116,6 +116,11 @@ func TestAnApprovalOfACommitLetsInNoOtherRelease(t *testing.T) {
 	r.runUntil("the settings at the gate", func() bool { return len(r.Svc().Stages[2].Waiting) == 3 })
 	r.Must(approveCommit("newest"))
 	refused("newest", "with new settings behind it")
+	if r.Do(approve("newest")).Err == nil {
+		t.Error("a second approval of a build approved the settings behind it")
+	}
+	r.awaitStages("newest", "newest", "newest")
+	r.Must(approveCommit(""))
 }
 
 func TestAGateHoldsAReleaseWithACommitThatWasTakenBack(t *testing.T) {

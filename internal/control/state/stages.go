@@ -355,6 +355,8 @@ func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *a
 			if svc.Obsolete(i, w) != "" {
 				needed = req.Build != "" || req.Rollout != ""
 			}
+			// To name a build is to say nothing about new settings that follow it.
+			needed = needed && (req.Build == "" || req.Rollout != "" || !svc.onlyChangesSettings(i, w))
 			return needed && (commit == nil || svc.madeToShip(w.Release, commit)) &&
 				strings.HasPrefix(w.Release.Build, req.Build) && strings.HasPrefix(w.Release.Rollout, req.Rollout)
 		}))
@@ -371,10 +373,23 @@ func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *a
 		return 0, nil, reject(Conflict, "the release that shipped commit %[1]s is not waiting for an approval, so nothing was approved: "+
 			"see `fleetwave where %[1]s`, and name any other release with --build", fleet.Short(commit.Id))
 	}
+	if found == nil && req.Build != "" {
+		return 0, nil, reject(Conflict, "no such release of %[1]s is waiting for an approval: see `fleetwave status %[1]s`, "+
+			"and approve new settings without --build", svc.Name())
+	}
 	if found == nil {
 		return 0, nil, reject(Conflict, "no such release of %[1]s is waiting for an approval: see `fleetwave status %[1]s`", svc.Name())
 	}
 	return stage, found, nil
+}
+
+// onlyChangesSettings reports whether a waiting release is a rollout of new settings, on a build that its stage runs or is about to get.
+func (svc *Service) onlyChangesSettings(stage int, w *api.WaitingRelease) bool {
+	ahead := func(other *api.WaitingRelease) bool {
+		return other.Release.Build == w.Release.Build && other.Release.Sequence < w.Release.Sequence && svc.Obsolete(stage, other) == ""
+	}
+	return (svc.StableIn(stage).GetBuild() == w.Release.Build || slices.ContainsFunc(svc.Stages[stage].Waiting, ahead)) &&
+		slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Release.Sequence == w.Release.Sequence && r.SettingsOnly })
 }
 
 // madeToShip reports whether a release is the one that first brought a commit to the first stage, or was shipped as that commit since.
