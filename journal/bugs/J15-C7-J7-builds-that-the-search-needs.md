@@ -24,7 +24,7 @@ With builds from CI, each unbuilt commit copied the list of those before it. The
 ## Cost
 
 By reasoning: stores keep up to one more build for each of the newest 200 commits while a fault is open, and builders repeat builds when a
-culprit lies further back than that. No format has changed.
+culprit lies further back than that. No format has changed. [T5](T5-reverted-after-its-fix.md#cost) has the figures of the lab, which other fixes made worse.
 
 ## Tests
 

@@ -27,6 +27,7 @@ This replaces `onlyOldBuildsPass`, `NewRecipe`, `RecipeChangedMs` and `leastLife
 ## Cost
 
 By reasoning: two more builds for each suspect on hosts. A conviction comes up to one bake later, and one build and one more trial later if builds are slow or not reproducible.
+[T5](T5-reverted-after-its-fix.md#cost) has the figures of the lab for both fixes together.
 The messages between builders and controllers, `BuildResult` and `Incident` have new fields. A builder of version 0.1.0 publishes no control, so with only such builders a
 commit that fails on hosts is named, and not reverted.
 

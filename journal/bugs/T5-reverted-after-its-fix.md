@@ -19,7 +19,20 @@ We considered waiting only for commits that touch the culprit's files or name it
 
 ## Cost
 
-By reasoning: on a branch with untried commits, a revert comes up to one build and one failure later. No format has changed.
+On a branch with untried commits, a revert comes up to one build, one transfer and one failure later. No format has changed.
+
+`fleetwave-lab incidents --count 100` (seeds 0 to 24, with 102 incidents and 433 culprits) measures this together with J15, T4 and the other fixes to trials, and without those to hosts:
+
+| | Version 0.1.0 | With these fixes |
+|---|---|---|
+| Wrong reverts; violations | 0; 0 | 0; 0 |
+| Sound builds barred | 3 | 2 |
+| Culprits not reverted within five minutes | 20 (4.6%) | 43 (9.9%) |
+| From a bad commit's merge to its revert | not recorded | p50 192 s, p99 373 s, at most 429 s |
+| From a sound commit's merge to its success | 224 s in the median seed | p50 233 s, p99 491 s |
+
+So more culprits miss the lab's five minutes than before, although a trial fix of J15 alone had left only 2. In seed 7 this wait took about 30 s for each culprit that did not build. For one that fails
+on hosts it should take 45 to 80 s, and the parent's whole bake up to 40 s more. We have not measured the shares separately. We keep the fix: a late revert costs time, and a wrong one takes out sound work.
 
 ## Tests
 
