@@ -36,6 +36,8 @@ Measured on real processes, from `ship` to the committed rollback, with four hos
 | crashes after 2 s | 4.3 s | 6.5 s |
 | never gets ready | 7.4 s | 15.4 s |
 
+In the same 100 seeds of `explore`, rollouts barred 34 sound builds, where they had barred 57. That lab also kills programs and ships bad settings.
+
 A build that never gets ready costs one more `start_timeout`, and under stop-first the host serves nothing meanwhile. `Record` has three new fields, and there are two
 new facts. An agent or a relay of version 0.1.0 sends neither, so there a host accuses a build only once it has given up on it.
 

@@ -23,8 +23,8 @@ type agent struct {
 var faultyAgents = map[string]agent{
 	"crash": {"900.1.0", []mutation.Edit{{
 		File: "internal/host/agent/agent.go",
-		Old:  "	defer unlock()\n	services := ",
-		New:  "	defer unlock()\n	if dir != \"\" {\n		panic(\"planted\")\n	}\n	services := ",
+		Old:  "	services := filepath",
+		New:  "	if dir != \"\" {\n		panic(\"planted\")\n	}\n	services := filepath",
 	}}},
 	"hang": {"900.2.0", []mutation.Edit{{
 		File: "internal/host/agent/host.go",
