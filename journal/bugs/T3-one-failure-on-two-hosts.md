@@ -1,5 +1,7 @@
 # T3. One failure on each of two hosts barred a sound build
 
+Partly fixed: under `stop-first` or `front: inherit`, one outage still bars a sound build if, on two hosts, it ends the running program, fails its restart, and is over when the fallback starts.
+
 ## How it showed
 
 A database was away for a moment as a wave started its program, or the program was killed once on each of two hosts. The same build then ran
