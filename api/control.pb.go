@@ -2256,11 +2256,13 @@ func (x *LiftBarRequest) GetReason() string {
 }
 
 type SteerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Rollout       string                 `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	Action        SteerRequest_Action    `protobuf:"varint,3,opt,name=action,proto3,enum=fleetwave.v1.SteerRequest_Action" json:"action,omitempty"`
-	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Rollout string                 `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Action  SteerRequest_Action    `protobuf:"varint,3,opt,name=action,proto3,enum=fleetwave.v1.SteerRequest_Action" json:"action,omitempty"`
+	Reason  string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The operator named a service, and this was its newest rollout. A repeat of the order may find another, and is still a repeat.
+	ByService     bool `protobuf:"varint,5,opt,name=by_service,json=byService,proto3" json:"by_service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2321,6 +2323,13 @@ func (x *SteerRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *SteerRequest) GetByService() bool {
+	if x != nil {
+		return x.ByService
+	}
+	return false
 }
 
 type GetCommitRequest struct {
@@ -6820,12 +6829,14 @@ const file_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xfa\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x99\x02\n" +
 	"\fSteerRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x129\n" +
 	"\x06action\x18\x03 \x01(\x0e2!.fleetwave.v1.SteerRequest.ActionR\x06action\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"k\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1d\n" +
+	"\n" +
+	"by_service\x18\x05 \x01(\bR\tbyService\"k\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x01\x12\x11\n" +

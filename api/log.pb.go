@@ -97,6 +97,8 @@ type Command struct {
 	// The version of the rules by which the entry is to be applied: state.Rules of the leader that wrote it. Version 0.1.0 wrote none.
 	// It stops at an entry that has this field, and so cannot come to disagree with a newer controller.
 	Rules uint32 `protobuf:"varint,8,opt,name=rules,proto3" json:"rules,omitempty"`
+	// With rollback: the operator named no rollout, and the leader has filled in the one that was meant when the order came.
+	RolloutPinned bool `protobuf:"varint,84,opt,name=rollout_pinned,json=rolloutPinned,proto3" json:"rollout_pinned,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
@@ -256,6 +258,13 @@ func (x *Command) GetRules() uint32 {
 		return x.Rules
 	}
 	return 0
+}
+
+func (x *Command) GetRolloutPinned() bool {
+	if x != nil {
+		return x.RolloutPinned
+	}
+	return false
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -3905,7 +3914,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x91\x1b\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xb8\x1b\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -3916,7 +3925,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0eunknown_caller\x18\a \x01(\v2\x12.fleetwave.v1.NodeR\runknownCaller\x12\x1b\n" +
 	"\tlift_bars\x18R \x03(\tR\bliftBars\x12\x19\n" +
 	"\broll_out\x18Z \x01(\bR\arollOut\x12\x14\n" +
-	"\x05rules\x18\b \x01(\rR\x05rules\x128\n" +
+	"\x05rules\x18\b \x01(\rR\x05rules\x12%\n" +
+	"\x0erollout_pinned\x18T \x01(\bR\rrolloutPinned\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
 	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x12G\n" +

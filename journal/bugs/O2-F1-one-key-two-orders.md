@@ -16,11 +16,14 @@ whether that was carried out. The digest covers everything unless `orderDigest` 
 that a `ship` or `publish` has built, the words of a failure, and what the leader chooses for a rotation of keys. A secret's id is now a keyed hash of the order and its value,
 so another value is told from a repeat although the state can read neither.
 
+The first version of this fix refused a true repeat of `rollback SERVICE` or `resume SERVICE` once the service had had another rollout, because the digest covered the rollout that had been
+filled in. The scenario `mixed` of check/fleet found that. A rollout now counts only if the operator named it (the script `repeats`).
+
 ## Cost
 
 - About 50 bytes for each of 10,000 receipts, in two new fields. Receipts that 0.1.0 wrote have no digest, and match any order until they are pushed out.
-- A repeated `pause SERVICE`, or `resume`, `promote` or `abort`, is refused if the service has begun another rollout since. So is a repeated `secret set` or `token create` across a rotation of the keys.
-  The controllers cannot tell those from a new order. The refusal says that the first was carried out.
+- A repeated `secret set` or `token create` is refused if the keys have been rotated since, because the controllers cannot then tell it from a new order. The refusal says that the first was carried out.
+- A new field tells the controllers that `pause`, `resume`, `promote` or `abort` named a service. Those of 0.1.0 refuse it, so upgrade the command line last.
 
 ## Tests
 

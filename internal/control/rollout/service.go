@@ -99,7 +99,7 @@ func (s *service) enqueue(svc *state.Service, order *Proposal) error {
 	}
 	// A rollback that names no rollout is pinned now. Otherwise, if a verdict came first, it would withdraw the success before.
 	if rollback := order.Command.GetRollback(); rollback != nil && rollback.Rollout == "" {
-		rollback.Rollout = svc.MeantByRollback(rollback.Stage, s.now()).GetId()
+		rollback.Rollout, order.Command.RolloutPinned = svc.MeantByRollback(rollback.Stage, s.now()).GetId(), true
 	}
 	s.orders, s.restsUntil = append(s.orders, order), 0
 	return nil

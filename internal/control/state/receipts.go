@@ -91,6 +91,14 @@ func orderDigest(cmd *api.Command) []byte {
 		if kind.Publish.Failure != "" {
 			kind.Publish.Failure = "failed"
 		}
+	case *api.Command_Rollback: // Where the operator named no rollout, a repeat may be taken to mean a newer one.
+		if cmd.RolloutPinned {
+			kind.Rollback.Rollout = ""
+		}
+	case *api.Command_Steer:
+		if kind.Steer.ByService {
+			kind.Steer.Rollout = ""
+		}
 	case *api.Command_SetSecret: // The id stands for the value, which is encrypted differently each time.
 		kind.SetSecret.Ciphertext, kind.SetSecret.Generation = nil, 0
 	case *api.Command_RotateKeys: // The leader chooses these two, by the keys that the fleet has now.

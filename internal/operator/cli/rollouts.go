@@ -225,7 +225,7 @@ func (a *app) steerCommands() []*cobra.Command {
 				return refusedError(err)
 			}
 			if r, err = a.client.Steer(ctx,
-				&api.SteerRequest{Key: key, Rollout: r.Id, Action: action, Reason: reason}); err != nil {
+				&api.SteerRequest{Key: key, Rollout: r.Id, Action: action, Reason: reason, ByService: args[0] == r.Service}); err != nil {
 				return orderError(err, key)
 			}
 			return a.show(r, func() {
