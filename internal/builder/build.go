@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -331,8 +332,13 @@ func (a attempt) makeOutput(ctx context.Context) (*artifact.Source, error) {
 }
 
 // makeOutputInSlot checks the commit out, builds it, and hashes and verifies the result. It gives back the slot that was taken for it.
-func (a attempt) makeOutputInSlot(ctx context.Context) (*artifact.Source, error) {
+func (a attempt) makeOutputInSlot(ctx context.Context) (output *artifact.Source, err error) {
 	defer a.slots.giveBack()
+	defer func(before int32) {
+		if failure, _ := commitFailure(err); failure != "" && a.space.mirror.deletions.Load() != before {
+			err = errors.New("the build failed while this builder's mirror was being replaced")
+		}
+	}(a.space.mirror.deletions.Load())
 	src := a.service.GetSource()
 	external, err := a.checkOut(ctx)
 	if err != nil {
@@ -340,19 +346,17 @@ func (a attempt) makeOutputInSlot(ctx context.Context) (*artifact.Source, error)
 		return nil, err
 	}
 	a.space.mirror.failures.Store(0)
+	placeholders := a.tree.watchPlaceholders(external)
+	defer placeholders.close()
 	if err := a.runBuildCommand(ctx); err != nil {
 		return nil, err
 	}
-	if err := a.tree.checkFetched(external); err != nil {
-		return nil, err
-	}
-	var output *artifact.Source
 	if buildsImages(a.service) {
 		output, err = a.tree.unpackImage(ctx, a.service)
 	} else {
 		output, err = a.tree.cut(src.Output)
 	}
-	if err != nil {
+	if err = cmp.Or(placeholders.check(), err); err != nil {
 		return nil, err
 	}
 	if err := a.runVerifyCommand(ctx); err != nil {

@@ -88,6 +88,8 @@ type builder struct {
 	watchers   map[string]*watcher
 	workspaces map[string]*workspace
 	setbacks   map[string]setback // by service
+	// revertSetbacks has, by service, the last try at a revert if that has failed. A value is never changed.
+	revertSetbacks map[string]*api.Setback
 }
 
 // Run watches and builds until ctx ends.
@@ -137,6 +139,7 @@ func open(cfg Config) (*builder, error) {
 	b := &builder{
 		slots: make(slots, cfg.Jobs), log: cfg.Log, dir: filepath.Join(data, "services"),
 		watchers: map[string]*watcher{}, workspaces: map[string]*workspace{}, setbacks: map[string]setback{},
+		revertSetbacks: map[string]*api.Setback{},
 	}
 	if err := os.MkdirAll(b.dir, 0o755); err != nil {
 		return nil, err

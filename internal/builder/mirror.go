@@ -52,7 +52,9 @@ type mirror struct {
 
 	// failures counts the failures since the last checkout that may be due to damage.
 	failures atomic.Int32
-	fetching progress
+	// deletions grows whenever it is deleted. A checkout that was made before then has lost its objects.
+	deletions atomic.Int32
+	fetching  progress
 
 	mu       sync.Mutex    // held while fetching, and taken with lock
 	opened   bool          // the repository exists, and has no stale lock files
@@ -242,7 +244,9 @@ func (m *mirror) noteFailure(ctx context.Context, src *api.Source, err error) {
 	defer m.mu.Unlock()
 	m.failures.Store(0)
 	m.opened = false
-	_ = os.RemoveAll(m.dir) // If this fails, the next fetch reports it.
+	m.deletions.Add(1)
+	defer m.deletions.Add(1) // for a checkout that begins meanwhile
+	_ = os.RemoveAll(m.dir)  // If this fails, the next fetch reports it.
 }
 
 // readFiles fails unless every file of a commit can be read.

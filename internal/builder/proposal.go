@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -68,21 +69,42 @@ func (m *mirror) onlyReverts(ctx context.Context, job *api.RevertJob, tip, id st
 	if contained, err := m.contains(ctx, id, job.Culprit.Commit); !contained {
 		return false, err
 	}
-	base, err := m.git(ctx, "merge-base", tip, id)
-	if err != nil {
+	// If they met in two places, the commit may be a revert of one that also undoes the other.
+	base, err := m.git(ctx, "merge-base", "--all", tip, id)
+	if err != nil || strings.Contains(base, "\n") {
 		return false, err
 	}
-	var tree string
-	later, err := m.commitsAfter(ctx, job, base)
-	if err == nil {
-		tree, _, err = m.undoCulprit(ctx, job.Culprit, later, base)
-	}
+	own, err := m.ownRevert(ctx, job, base)
 	if _, refused := errors.AsType[refusal](err); refused {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	return m.sameFiles(ctx, id, tree)
+	if !slices.Equal(revertedIn(added[0].body), revertedIn(own.body)) {
+		return false, nil
+	}
+	return m.sameFiles(ctx, id, own.Id)
+}
+
+// ownRevert makes the revert that Fleetwave would have pushed when the branch was at a commit.
+func (m *mirror) ownRevert(ctx context.Context, job *api.RevertJob, tip string) (commit, error) {
+	later, err := m.commitsAfter(ctx, job, tip)
+	if err != nil {
+		return commit{}, err
+	}
+	tree, undone, err := m.undoCulprit(ctx, job.Culprit, later, tip)
+	if err != nil {
+		return commit{}, err
+	}
+	id, err := m.commitRevert(ctx, job, undone, tip, tree)
+	if err != nil {
+		return commit{}, err
+	}
+	made, err := m.log(ctx, "-1", id)
+	if err != nil {
+		return commit{}, err
+	}
+	return made[0], nil
 }
 
 // describeProposal finds the culprit's revert among the commits that head would add to tip. It returns nil if there is none.

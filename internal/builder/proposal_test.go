@@ -163,3 +163,46 @@ func TestTheCommitOfAProposalHasNothingButTheRevert(t *testing.T) {
 		})
 	}
 }
+
+func TestSomebodysRevertIsTheProposalOnlyIfFleetwaveWouldHaveMadeIt(t *testing.T) {
+	revert := func(w revertWorld, culprit, more string) {
+		w.git("revert", "--no-commit", culprit)
+		w.commit("Revert\n\nThis reverts commit " + culprit + "." + more)
+	}
+	for name, forge := range map[string]func(w revertWorld, culprit string){
+		"it names a commit that it leaves": func(w revertWorld, culprit string) {
+			other := w.change("c.txt", "sound too")
+			w.editProposal(&api.Proposal{Commit: other}, func() { revert(w, culprit, "\nThis reverts commit "+other+".") })
+		},
+		"it changes another team's files": func(w revertWorld, culprit string) {
+			w.service.Source.Paths = []string{"a.txt"}
+			w.editProposal(&api.Proposal{Commit: culprit}, func() { revert(w, culprit, "") })
+		},
+		"it meets the branch in two places, and undoes one": func(w revertWorld, culprit string) {
+			w.git("checkout", "-b", "topic", culprit+"^")
+			w.write("c.txt", "sound too\n")
+			w.git("add", "-A")
+			if _, err := self().with(fleetwaveAsAuthor...).with("GIT_COMMITTER_DATE=@1000000000 +0000").git(w.t.Context(), w.repo, "commit", "-m", "topic"); err != nil {
+				w.t.Fatal(err)
+			}
+			w.git("checkout", "main")
+			w.git("merge", "--no-ff", "topic")
+			w.git("push", "origin", "main")
+			w.editProposal(&api.Proposal{Commit: culprit}, func() {
+				w.git("revert", "--no-commit", culprit)
+				w.commit("Take it out")
+				w.git("merge", "--strategy=ours", "topic", "-m", "Revert\n\nThis reverts commit "+culprit+".")
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newRevertWorld(t)
+			culprit := w.change("b.txt", "bad")
+			forge(w, culprit)
+			theirs := w.remote(proposalBranch)
+			if p := w.propose(culprit, &api.Proposal{Branch: proposalBranch}); p.GetCommit() == theirs {
+				t.Errorf("the proposal is %v", p)
+			}
+		})
+	}
+}

@@ -61,11 +61,24 @@ func (b *builder) keepReverting(ctx context.Context) {
 		if job.GetCulprit() != nil {
 			if err = b.runRevert(ctx, job); err == nil {
 				pause = 0
+				b.noteRevert(job, nil)
 			} else if !errors.Is(err, errClaimLost) && connect.CodeOf(err) == connect.CodeUnknown { // not the controllers' error
 				pause = revertBackoff
+				b.noteRevert(job, err)
 			}
 		}
 		failures.note(ctx, err)
+	}
+}
+
+// noteRevert records how a try at a revert has ended, so that the controllers can show one that keeps failing.
+func (b *builder) noteRevert(job *api.RevertJob, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	last := b.revertSetbacks[job.Service.Name]
+	delete(b.revertSetbacks, job.Service.Name)
+	if err != nil {
+		b.revertSetbacks[job.Service.Name] = &api.Setback{Commit: job.Culprit.Commit, Reason: summarize(err), Count: last.GetCount() + 1}
 	}
 }
 

@@ -187,28 +187,28 @@ func (m *mirror) checkReverts(ctx context.Context, paths []string, c commit, bef
 	if c.revertedFor() != "" || before == "" {
 		return nil // Fleetwave's own reverts are whole.
 	}
-	var gone []string
-	for _, id := range c.Reverts {
-		remains, err := m.remainsAfter(ctx, paths, &api.Change{Commit: c.Id, Before: before}, id)
+	left := map[string]bool{}
+	for ids := range slices.Chunk(c.Reverts, maxReverts) {
+		// Nothing remains of a commit that the repository does not have.
+		found, err := m.log(ctx, append([]string{"--no-walk", "--ignore-missing"}, ids...)...)
 		if err != nil {
 			return err
 		}
-		if !remains {
-			gone = append(gone, id)
+		for _, reverted := range found {
+			if left[reverted.Id], err = m.remainsAfter(ctx, paths, &api.Change{Commit: c.Id, Before: before}, reverted); err != nil {
+				return err
+			}
 		}
 	}
-	c.Reverts = gone
+	c.Reverts = slices.DeleteFunc(c.Reverts, func(id string) bool { return left[id] })
 	return nil
 }
 
 // remainsAfter reports whether a revert has left something of a commit's change in some paths. A merge may have been reverted
-// to any of its parents. Nothing remains of a commit that the repository does not have.
-func (m *mirror) remainsAfter(ctx context.Context, paths []string, revert *api.Change, id string) (remains bool, err error) {
-	found, err := m.log(ctx, "-1", "--ignore-missing", id)
-	if err != nil || len(found) == 0 {
-		return false, err
-	}
-	for _, parent := range found[0].parents {
+// to any of its parents.
+func (m *mirror) remainsAfter(ctx context.Context, paths []string, revert *api.Change, reverted commit) (remains bool, err error) {
+	id := reverted.Id
+	for _, parent := range reverted.parents {
 		changed, err := m.changedFiles(ctx, paths, parent, id)
 		if err != nil {
 			return false, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -104,11 +105,12 @@ func (b *builder) nudge(branch string) {
 	}
 }
 
-// branches says when each service's branch was last read, why any cannot be, and which builds have been let go.
+// branches says when each service's branch was last read, why any cannot be, and which builds and reverts have been let go.
 func (b *builder) branches() *api.ClaimCommitRequest {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	report := &api.ClaimCommitRequest{Unreadable: map[string]string{}, ReadMsAgo: map[string]int64{}, Setbacks: map[string]*api.Setback{}}
+	report.RevertSetbacks = maps.Clone(b.revertSetbacks)
 	for name, s := range b.setbacks {
 		report.Setbacks[name] = &api.Setback{Commit: s.commit, Reason: s.reason, Count: s.count, BackoffMs: s.backoffLeft().Milliseconds()}
 	}

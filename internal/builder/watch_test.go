@@ -74,6 +74,18 @@ func TestAForcePushDropsOnlyWhatItTakesOffTheBranch(t *testing.T) {
 	w.expectKnown("sound a b c pull mistake")
 	w.git("reset", "--hard", "HEAD~")
 	w.expectKnown("sound a b c pull")
+
+	// The branch goes back to a commit that was dropped, and that only a merge had brought in again.
+	dropped := w.commit("dropped")
+	w.expectKnown("sound a b c pull dropped")
+	w.git("reset", "--hard", "HEAD~")
+	w.commit("instead")
+	w.expectKnown("sound a b c pull instead")
+	w.git("merge", dropped, "-m", "back")
+	w.expectKnown("sound a b c pull instead back")
+	w.git("reset", "--hard", dropped)
+	w.commit("next")
+	w.expectKnown("sound a b c pull dropped next")
 }
 
 func TestARepositoryWithSHA256IsFollowedBuiltAndReverted(t *testing.T) {
@@ -178,18 +190,53 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 	b := w.builder(Config{})
 	w.write(".gitattributes", "*.bin filter=lfs\n")
 	w.write("model.bin", lfsPointerStart+"v1\noid sha256:"+strings.Repeat("0", 64)+"\nsize 7\n")
+	w.write("old.bin", "done\n")
 	os.Mkdir(filepath.Join(w.repo, "lib"), 0o755)
 	w.git("update-index", "--add", "--cacheinfo", "160000,"+strings.Repeat("1", 40)+",lib")
+	const (
+		pack           = "tar czf packed.tgz lib model.bin; echo done > out"
+		pointer, empty = `blamed: "model.bin" is a pointer of Git LFS`, `blamed: "lib" is an empty submodule`
+	)
 	for _, step := range []struct{ script, paths, want string }{
-		{"touch lib/file", "", `blamed: "model.bin" is a pointer of Git LFS`},
-		{"echo fetched > model.bin", "", `blamed: "lib" is an empty submodule`},
-		{"touch lib/file; echo fetched > model.bin", "", "built: done"},
-		{"true", "!lib !*.bin", "built: done"},
+		{"touch lib/file; " + pack, "", pointer},
+		{"echo fetched > model.bin; " + pack, "", empty},
+		{"echo fetched > model.bin; git init -q lib; " + pack, "", empty},
+		{"touch lib/file; cat model.bin; echo fetched > model.bin; " + pack, "", "built: done"},
+		{pack, "!lib !*.bin", "built: done"},
+		{"touch lib/file; mv model.bin out", "", pointer},
+		{"ln model.bin out", "", pointer},
+		{"mkdir out; echo done > out/file; mv lib out", "", empty},
+		{"gzip model.bin; mv model.bin.gz out", "", pointer},
+		{"cat model.bin; rm -r model.bin lib; mkdir lib; touch lib/file; echo done > model.bin; cp model.bin out", "", "built: done"},
+		{"mkdir -p .git/lfs/objects; cat model.bin; rm model.bin; echo done > model.bin; mv model.bin out", "", "built: done"},
+		// A build that does not need them is sound.
+		{"cp old.bin out", "", "built: done"},
+		{"git status; echo done > out", "", "built: done"},
+		{"rm model.bin; echo done > out", "", "built: done"},
 	} {
 		w.service.Source.Paths = strings.Fields(step.paths)
-		if got := w.outcome(b, w.script(step.script+"; echo done > out")); !strings.HasPrefix(got, step.want) {
+		if got := w.outcome(b, w.script(step.script)); !strings.HasPrefix(got, step.want) {
 			t.Errorf("%q gave %q, want %q", step.script, got, step.want)
 		}
+	}
+}
+
+func TestABuildWhoseMirrorIsReplacedMeanwhileBlamesNobody(t *testing.T) {
+	w := newWorld(t)
+	b := w.builder(Config{})
+	space, release := b.workspace("web")
+	defer release()
+	began, replaced := filepath.Join(t.TempDir(), "began"), filepath.Join(t.TempDir(), "replaced")
+	commit := w.script(fmt.Sprintf("touch %s; until test -e %s; do sleep 0.05; done; git log -1 --format=format:sound > out", began, replaced))
+	outcome := make(chan string)
+	go func() { outcome <- w.outcome(b, commit) }()
+	w.until("the build", func() bool { _, err := os.Stat(began); return err == nil })
+	for range maxMirrorFailures {
+		space.mirror.noteFailure(t.Context(), w.service.Source, gitError{"fetch", errors.New("exit status 128"), ""})
+	}
+	os.WriteFile(replaced, nil, 0o644)
+	if first, second := <-outcome, w.outcome(b, commit); !strings.HasPrefix(first, "let go") || second != "built: sound" {
+		t.Errorf("the build gave %q, and then %q", first, second)
 	}
 }
 

@@ -64,6 +64,7 @@ func (b *builder) removeUnusedWorkspaces(listed map[string]*api.GetServiceRespon
 		}
 		delete(b.workspaces, e.Name())
 		delete(b.setbacks, e.Name())
+		delete(b.revertSetbacks, e.Name())
 		if err := os.RemoveAll(filepath.Join(b.dir, e.Name())); err != nil {
 			b.log.Debug("cannot remove an old workspace", "err", err)
 		}

@@ -26,3 +26,7 @@ times in the checkout (make, Maven's compiler, Cargo without sccache) now does a
 `builder.TestABuildHasNothingOfAnotherCommit`. Three tests expected a warm checkout. `TestAFailureIsBlamedOnTheCommitOrTheBuilder` and
 `TestAServiceKeepsItsUserAndCachesButNoneThatWereShared` now demand that the ignored file is gone, and `TestAnOutputThatFailsVerificationIsNeverPublished` keeps
 its rotten file outside the checkout.
+
+## Attacked
+
+The reproduction was run again, and the three changed tests were read: they are as strict. It held.

@@ -19,3 +19,7 @@ By reasoning, one sync for each object of a small fetch, and for each that a rev
 ## Tests
 
 `builder.TestAMirrorWithEmptyObjectsIsReplacedWhateverUsesIt`.
+
+## Attacked
+
+The reproduction was run again, and the change to `TestADamagedMirrorIsReplaced` was read: it is as strict. A build that was running when its mirror was deleted got its commit blamed, which is mended (see O4).

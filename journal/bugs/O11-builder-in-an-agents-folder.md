@@ -21,3 +21,7 @@ A builder that has shared a folder needs another, and fetches its mirrors again.
 ## Tests
 
 The script `shared-data-folder`, and `builder.TestTwoBuildersDoNotShareAFolder`.
+
+## Attacked
+
+The reproduction was run again, and it held. `drain` with a wrong folder left an agent's lock file there, which would keep a builder out: see X-drain.

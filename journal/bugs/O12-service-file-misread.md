@@ -19,3 +19,7 @@ A file with such a tab has to be corrected.
 ## Tests
 
 `servicefile.TestAFileMeansTheSameHoweverAnEditorSavesIt` and `servicefile.TestATabInAValueIsKeptOrRefused`.
+
+## Attacked
+
+The reproduction was run again by somebody else, and it held. No further variant was tried.

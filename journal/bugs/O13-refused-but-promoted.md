@@ -21,3 +21,7 @@ One more call.
 ## Tests
 
 The script `controllers`.
+
+## Attacked
+
+The reproduction was run again. `publish --wait` could still exit with 1 after its order: see X-exit.

@@ -20,3 +20,7 @@ One more question to the remote when a mirror is made.
 ## Tests
 
 `builder.TestARepositoryWithSHA256IsFollowedBuiltAndReverted`.
+
+## Attacked
+
+The reproduction was run again by somebody else, and it held. No further variant was tried.

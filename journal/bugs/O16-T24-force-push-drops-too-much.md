@@ -20,3 +20,7 @@ One more call after a force push, and a new field in each of `GetServiceRequest`
 ## Tests
 
 `builder.TestAForcePushDropsOnlyWhatItTakesOffTheBranch`.
+
+## Attacked
+
+Both reproductions were run again. The test now also goes back to a commit that was dropped and merged in again. It held.

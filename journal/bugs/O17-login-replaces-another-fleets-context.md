@@ -21,3 +21,7 @@ A damaged session, or one of a fleet that has been made anew, has to be removed 
 ## Tests
 
 `examples.TestALoginReplacesOnlyASessionOfTheSameFleet`.
+
+## Attacked
+
+The reproduction was run again by somebody else, and it held. No further variant was tried.

@@ -21,3 +21,7 @@ API's `ApplyService` takes what it took before.
 ## Tests
 
 The script `hosts-typo`, and `diagnosis.TestEachCauseIsOneProblem`.
+
+## Attacked
+
+The reproduction was run again by somebody else, and it held. No further variant was tried.

@@ -20,3 +20,7 @@ Two new fields in `PendingSettings`.
 ## Tests
 
 The script `plan-and-apply-agree`.
+
+## Attacked
+
+The reproduction was run again by somebody else, and it held. No further variant was tried.

@@ -20,3 +20,7 @@ By reasoning, a fetch that is rightly silent for over 30 s is repeated, and take
 ## Tests
 
 `builder.TestAFetchThatHangsIsGivenUp`.
+
+## Attacked
+
+Both reproductions were run again, and the test was seen to fail without either half of the fix. It held.

@@ -15,15 +15,22 @@ A checkout that fails while the disk has room, and every file of the commit can 
 builder. Whatever else makes a builder let a commit go is a *setback*, which it reports. The leader gives it none of that service's commits while it backs off, and shows
 the reason from the second in a row until the commit needs no build.
 
-Checkouts never run LFS's filter. A build fails if its command leaves a pointer or an empty submodule that `source.paths` covers. Looking only at the output would have
+Checkouts never run LFS's filter. A build fails if it reads or ships a pointer or an empty submodule that `source.paths` covers. Looking only at the output would have
 missed a pointer that was compiled in or compressed.
 
 ## Cost
 
-A service whose repository has a submodule or an LFS file that it does not need stops building until `source.paths` excludes that. The failure says so. Each build runs
+A service whose build opens a submodule or an LFS file that it does not need stops building until `source.paths` excludes that. The failure says so. Each build runs
 two more git commands. `ClaimCommitRequest` has a new field. With a leader of 0.1.0 the whole job backs off, as before.
 
 ## Tests
 
 `builder.TestACommitThatCannotBeCheckedOutHasFailed`, `builder.TestAPlaceholderNeverShipsInPlaceOfItsFiles`, `builder.TestABuilderSaysWhyItLetsACommitGo` and
 `buildqueue.TestABuilderThatKeepsLettingACommitGoIsShownAndLeavesItToOthers`. No test runs git-lfs itself.
+
+## Attacked
+
+A pointer that the build moved into its output still shipped, and so did a submodule that held only `.git`. A commit that added a submodule which the build never looked at failed, and so
+could be reverted. The builder now has inotify tell it which placeholders the build or the hashing opens, and only those count; without inotify all do. Deleting one after
+reading it no longer passes for fetching it, so `rm -r` of an empty submodule fails too. A build that fails while its mirror is replaced now blames nobody: `builder.TestABuildWhoseMirrorIsReplacedMeanwhileBlamesNobody`.
+The two failing cases of `TestAPlaceholderNeverShipsInPlaceOfItsFiles` now read their placeholders, and it has ten more.

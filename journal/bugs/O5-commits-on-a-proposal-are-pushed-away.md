@@ -13,8 +13,8 @@ The revert was known by its id, which a rebase changes. A branch without that id
 
 Once a branch has had the revert, a builder replaces its head only if that holds nothing else: one commit, with the tree that Fleetwave would have made
 where it left the service's branch. Other work is left alone while it merges. If it conflicts, the builder refuses, which `where`, `status` and the webhook
-show. A second pull request was the other choice, and would have split the review. The leader deletes a branch only if it was merged, is still at the
-revert, or never had a pull request.
+show. A second pull request was the other choice, and would have split the review. The leader deletes a branch only if it is still at the
+revert, or at what was merged.
 
 ## Cost
 
@@ -25,3 +25,8 @@ A conflict in a pull request that a person has edited now waits for a person. So
 `builder.TestAProposalThatPeopleHaveWorkedOnIsNeverPushedOver`, `builder.TestAProposalThatWasOnlyBroughtUpToDateIsReplacedIfItConflicts` and
 `forge.TestABranchWithSomebodysCommitsOutlivesItsPullRequest`. `TestAPullRequestFollowsItsRevertAndIsClosedOnceThatIsNotWanted` now moves the branch when it
 changes the revert, as a builder does.
+
+## Attacked
+
+A push to the branch before it had a pull request was still deleted with it. The leader now asks the forge where the branch is, at the cost of one call, and deletes it
+only at the revert or at what was merged: `forge.TestABranchWithSomebodysCommitsStaysAlthoughItNeverHadAPullRequest`. The changed test was read, and is as strict.

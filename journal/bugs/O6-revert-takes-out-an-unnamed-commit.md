@@ -20,3 +20,7 @@ By reasoning, one more merge for each conflicting commit that a later one says i
 ## Tests
 
 `builder.TestARevertNamesACommitOfWhichAnythingIsLeft`.
+
+## Attacked
+
+The reproduction was run again, and the rule was read against a commit that is landed again, and a revert that a merge resolves away. It held.

@@ -13,9 +13,6 @@ It waited for the settings only while no rollout was active.
 It notes the revision that is due, and follows the first later rollout that carries it. It keeps waiting through an outage. If the revision is rejected with an
 earlier one it exits with 3, and if it is replaced or held with 5.
 
-A `watch SERVICE` that starts after the settings have had their rollout, and another has begun, follows that other one. Nothing tells it from the watch of somebody
-who means that rollout. Its ending says that rejected settings were left out.
-
 ## Cost
 
 `watch SERVICE` makes one more call. While settings are due, the running rollout has to be watched by its id.
@@ -23,3 +20,8 @@ who means that rollout. Its ending says that rejected settings were left out.
 ## Tests
 
 The script `watch-after-apply`.
+
+## Attacked
+
+A watch that began after the settings' rollout had ended followed the next one. A bare `watch SERVICE` cannot tell that from somebody who means the next one, so the command that
+`apply` and `secret set` print now has `--revision`, which finds the rollout among the last 50. The script also tries held settings.

@@ -20,3 +20,9 @@ By reasoning, a few more git commands when a proposal's branch has changed.
 ## Tests
 
 `builder.TestTheCommitOfAProposalHasNothingButTheRevert`.
+
+## Attacked
+
+Three more reverts of a stranger's were taken for the proposal: a criss-cross merge that also undid a sound commit, one that claimed to revert a commit which it left, and one outside
+`source.paths`. The commit must now meet the branch in one place, and have the files and name the commits of the revert that Fleetwave itself would push:
+`builder.TestSomebodysRevertIsTheProposalOnlyIfFleetwaveWouldHaveMadeIt`.

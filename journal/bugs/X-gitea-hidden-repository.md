@@ -20,3 +20,7 @@ One more call before a pull request is opened.
 ## Tests
 
 `forge.TestARepositoryThatGiteaHidesIsNotOneWithoutThePullRequest`.
+
+## Attacked
+
+Somebody else read the fix and ran its test, and found no fault. No real forge was tried.

@@ -20,3 +20,7 @@ None.
 ## Tests
 
 `builder.TestARevertNeverOverridesANewerPush`.
+
+## Attacked
+
+Somebody else read the fix and ran its test, and found no fault. No real forge was tried.

@@ -25,23 +25,23 @@ type sourceError struct {
 	at      time.Duration
 }
 
-// setbacks is what a builder last said about the builds that it has let go, by service, and when.
+// setbacks is what a builder last said about the builds and the reverts that it has let go, by service, and when.
 type setbacks struct {
-	of map[string]*api.Setback
-	at time.Duration
+	builds, reverts map[string]*api.Setback
+	at              time.Duration
 }
 
 // backsOff reports whether a builder has asked to be given none of a service's commits for now.
 func (q *Queue) backsOff(now time.Duration, builder string, svc *state.Service) bool {
 	said := q.setbacks[builder]
-	return now < said.at+fleet.Millis(said.of[svc.Name()].GetBackoffMs())
+	return now < said.at+fleet.Millis(said.builds[svc.Name()].GetBackoffMs())
 }
 
 // NoteBranches takes what a builder says about each service's branch: when it last read it, or why it cannot.
 func (q *Queue) NoteBranches(at *api.Stamp, builder string, report *api.ClaimCommitRequest) {
 	now := fleet.Millis(at.FleetMs)
 	maps.DeleteFunc(q.setbacks, func(_ string, old setbacks) bool { return now > old.at+builderSilence })
-	q.setbacks[builder] = setbacks{report.Setbacks, now}
+	q.setbacks[builder] = setbacks{report.Setbacks, report.RevertSetbacks, now}
 	for _, svc := range q.state.Services() {
 		if ago, read := report.ReadMsAgo[svc.Name()]; read {
 			q.branchRead[svc.Name()] = max(q.branchRead[svc.Name()], now-fleet.Millis(ago))
@@ -77,22 +77,34 @@ func (q *Queue) SourceProblem(now time.Duration, svc *state.Service) string {
 		return fmt.Sprintf("%s cannot follow the branch, so check the service's source and that builder's access: %s",
 			e.builder, e.message)
 	}
-	return q.WhyUnbuilt(now, svc, nil)
+	return cmp.Or(q.WhyUnbuilt(now, svc, nil), q.WhyUnreverted(now, svc, nil))
 }
 
-// CannotBuild is a part of every problem that WhyUnbuilt returns.
-const CannotBuild = " cannot build commit "
+// These are a part of every problem that WhyUnbuilt and WhyUnreverted return.
+const CannotBuild, CannotRevert = " cannot build commit ", " cannot revert commit "
 
 // WhyUnbuilt says why a builder keeps letting go of a commit that still needs a build, or is empty. With nil, any commit will do.
 func (q *Queue) WhyUnbuilt(now time.Duration, svc *state.Service, only *api.Commit) string {
+	return q.explainSetback(now, svc, only, CannotBuild, svc.MayBuild, func(said setbacks) *api.Setback { return said.builds[svc.Name()] })
+}
+
+// WhyUnreverted is like WhyUnbuilt, for a culprit that is still to be reverted.
+func (q *Queue) WhyUnreverted(now time.Duration, svc *state.Service, only *api.Commit) string {
+	wanted := func(c *api.Commit) bool { return svc.RevertPending(c) && !svc.ProposalIsCurrent(c) }
+	return q.explainSetback(now, svc, only, CannotRevert, wanted, func(said setbacks) *api.Setback { return said.reverts[svc.Name()] })
+}
+
+func (q *Queue) explainSetback(
+	now time.Duration, svc *state.Service, only *api.Commit, cannot string, wanted func(*api.Commit) bool, pick func(setbacks) *api.Setback,
+) string {
 	for _, builder := range slices.Sorted(maps.Keys(q.setbacks)) {
 		said := q.setbacks[builder]
-		last := said.of[svc.Name()]
+		last := pick(said)
 		if last.GetCount() < 2 || now > said.at+builderSilence {
 			continue
 		}
-		if c := svc.CommitByID(last.Commit); c != nil && svc.MayBuild(c) && cmp.Or(only, c).Id == c.Id {
-			return builder + CannotBuild + fleet.Short(c.Id) + ": " + fleet.Line(last.Reason, maxSourceErrorBytes)
+		if c := svc.CommitByID(last.Commit); c != nil && wanted(c) && cmp.Or(only, c).Id == c.Id {
+			return builder + cannot + fleet.Short(c.Id) + ": " + fleet.Line(last.Reason, maxSourceErrorBytes)
 		}
 	}
 	return ""

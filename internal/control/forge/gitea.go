@@ -97,6 +97,14 @@ func (g gitea) mergeWhenChecksPass(ctx context.Context, pr *pullRequest) error {
 	return err
 }
 
+func (g gitea) branchHead(ctx context.Context, branch string) (string, error) {
+	found, _, err := g.with(ctx).GetRepoBranch(g.owner, g.repo, branch)
+	if err != nil || found.Commit == nil {
+		return "", err
+	}
+	return found.Commit.ID, nil
+}
+
 func (g gitea) deleteBranch(ctx context.Context, branch string) error {
 	_, _, err := g.with(ctx).DeleteRepoBranch(g.owner, g.repo, branch)
 	return err

@@ -103,6 +103,11 @@ func (g gitHub) mergeWhenChecksPass(ctx context.Context, pr *pullRequest) error 
 	return err
 }
 
+func (g gitHub) branchHead(ctx context.Context, branch string) (string, error) {
+	ref, _, err := g.api.Git.GetRef(ctx, g.owner, g.repo, "heads/"+branch)
+	return ref.GetObject().GetSHA(), err
+}
+
 func (g gitHub) deleteBranch(ctx context.Context, branch string) error {
 	_, err := g.api.Git.DeleteRef(ctx, g.owner, g.repo, "heads/"+branch)
 	return err

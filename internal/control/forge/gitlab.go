@@ -86,6 +86,14 @@ func (g gitLab) mergeWhenChecksPass(ctx context.Context, pr *pullRequest) error 
 	return err
 }
 
+func (g gitLab) branchHead(ctx context.Context, branch string) (string, error) {
+	found, _, err := g.api.Branches.GetBranch(g.project, branch, gitlab.WithContext(ctx))
+	if err != nil || found.Commit == nil {
+		return "", err
+	}
+	return found.Commit.ID, nil
+}
+
 func (g gitLab) deleteBranch(ctx context.Context, branch string) error {
 	_, err := g.api.Branches.DeleteBranch(g.project, branch, gitlab.WithContext(ctx))
 	return err

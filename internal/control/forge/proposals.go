@@ -141,12 +141,13 @@ func (r *Reporter) finish(ctx context.Context, p *proposal, pr *pullRequest) err
 		// It is finished only once the forge says that it is closed, since it may have been merged just now.
 		return during("close "+pr.url, r.client.editPullRequest(ctx, pr, body, true))
 	}
-	// The branch stays if it may have somebody's work that has not been merged.
-	if pr == nil && p.State != api.Proposal_STATE_OPEN || pr != nil && (pr.merged || pr.head == p.Commit) {
-		// A refusal means that the branch has gone already, or is not Fleetwave's to delete.
-		if err := r.client.deleteBranch(ctx, p.Branch); resultOf(err) > Refused {
-			return during("delete "+p.Branch, err)
-		}
+	// The branch stays if it has somebody's work that has not been merged.
+	head, err := r.client.branchHead(ctx, p.Branch)
+	if err == nil && (head == p.Commit || pr != nil && pr.merged && head == pr.head) {
+		err = r.client.deleteBranch(ctx, p.Branch)
+	}
+	if resultOf(err) > Refused { // A refusal means that the branch has gone already, or is not Fleetwave's to delete.
+		return during("delete "+p.Branch, err)
 	}
 	return r.record(ctx, &api.ForgeReport{Proposal: ended})
 }

@@ -161,3 +161,16 @@ func TestABranchWithSomebodysCommitsOutlivesItsPullRequest(t *testing.T) {
 		})
 	})
 }
+
+func TestABranchWithSomebodysCommitsStaysAlthoughItNeverHadAPullRequest(t *testing.T) {
+	onEachForge(t, func(t *testing.T, w *world) {
+		s, p := proposing(w, "")
+		w.branches[ownBranch], p.ObsoleteBecause = "somebody's", "it is fixed"
+		s.elect()
+		time.Sleep(time.Hour)
+		s.stop()
+		if len(w.branches) == 0 || p.State != api.Proposal_STATE_WITHDRAWN {
+			t.Errorf("the proposal is %v, and the branches are %v", p, w.branches)
+		}
+	})
+}

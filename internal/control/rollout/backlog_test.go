@@ -91,3 +91,20 @@ func TestAServiceWithTheLongestQueueStillShips(t *testing.T) {
 		t.Errorf("the service waits for %s", r.waitingFor())
 	}
 }
+
+func TestAFullQueueTakesMoreCommitsOnlyIfItCannotShipWithoutThem(t *testing.T) {
+	r := newRig(t, 3, nil)
+	r.Must(freezeOrder())
+	r.pileUp(49_999)
+	r.Merge("culprit")
+	fix := &api.Command{Service: service, By: "builder", Kind: &api.Command_ObserveCommits{
+		ObserveCommits: &api.ObserveCommitsRequest{After: "culprit", Commits: []*api.Commit{{Id: "fix"}}},
+	}}
+	if r.Do(fix); r.Svc().Head != "culprit" {
+		t.Error("a full queue that may yet ship took another commit")
+	}
+	r.FailedOn("builder", "culprit")
+	if r.Do(fix); r.Svc().Head != "fix" {
+		t.Error("a full queue that ends in a failure did not take its fix")
+	}
+}

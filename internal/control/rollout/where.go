@@ -170,7 +170,11 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 		return "held", fmt.Sprintf("it shipped in rollout %s, which %s took back; it goes out again with the next commit",
 			latest.Id, latest.Withdrawal.OrderedBy)
 	case e != nil && (e.Failing() || e.Ahead):
-		return explainFailure(svc, e)
+		stage, explanation := explainFailure(svc, e)
+		if why := s.builds.WhyUnreverted(s.now(), svc, c); why != "" {
+			explanation += "\n" + why
+		}
+		return stage, explanation
 	case len(c.Without) > 0 && !svc.MayPrefetch(c):
 		reverted := svc.CommitByID(c.Without[len(c.Without)-1])
 		return "held", fmt.Sprintf("it is on top of %s, and ships without that: by itself, or with commit %s, which reverts it",

@@ -38,7 +38,7 @@ const (
 	keptRecoveredBuilds = 500
 	keptRecoveredFor    = 7 * 24 * time.Hour
 
-	// maxQueuedCommits limits the queue. Further commits stay in git, and are queued once some have shipped.
+	// maxQueuedCommits limits a queue that may yet ship. Further commits stay in git, and are queued once some have shipped.
 	maxQueuedCommits = 50_000
 )
 

@@ -239,10 +239,17 @@ func lockData(path string) (abs string, unlock func() error, err error) {
 	return abs, lock.Close, nil
 }
 
+// UsesFolder reports whether an agent may have run in a data folder. One that was emptied under its agent has no lock file.
+func UsesFolder(dataDir string) bool {
+	_, noLock := os.Lstat(filepath.Join(dataDir, lockName))
+	services, _ := os.ReadDir(filepath.Join(dataDir, servicesDir))
+	return !os.IsNotExist(noLock) || len(services) > 0
+}
+
 // StopPrograms drains and stops the programs that an agent has left running in a data folder, and their supervisors, and
 // frees the memory that held their builds. An agent that is started there afterwards starts them again.
 func StopPrograms(dataDir string) error {
-	if _, err := os.Stat(dataDir); os.IsNotExist(err) {
+	if !UsesFolder(dataDir) {
 		return nil
 	}
 	dir, unlock, err := lockData(dataDir)

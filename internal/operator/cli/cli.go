@@ -38,6 +38,9 @@ type app struct {
 	identityDir, contextName string
 	json                     bool
 
+	// givesOrder means that the command changes the fleet, so that exit code 1 would deny what it has done.
+	givesOrder bool
+
 	// Set by connect.
 	id     *identity.Identity
 	client *client.Client
@@ -47,8 +50,14 @@ type app struct {
 func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	a := &app{stdout: os.Stdout, stderr: os.Stderr}
+	stdout := &checkedOutput{file: os.Stdout}
+	a := &app{stdout: stdout, stderr: os.Stderr}
 	cmd, err := a.root().ExecuteContextC(ctx)
+	if failure := stdout.failure.Load(); err == nil && failure != nil && a.givesOrder {
+		err = &exitError{ExitUnknown, fmt.Errorf("the order was carried out, but its answer could not be printed: %w", *failure)}
+	} else if err == nil && failure != nil {
+		err = &exitError{ExitFailed, *failure}
+	}
 	if err == nil {
 		return ExitSucceeded
 	}
@@ -206,6 +215,14 @@ func orderError(err error, key string) error {
 		client.Message(err), key)}
 }
 
+// afterOrder gives an exit code to a failure that comes after the order has been carried out, unless it has one.
+func afterOrder(err error, what string) error {
+	if _, chosen := errors.AsType[*exitError](err); err == nil || chosen {
+		return err
+	}
+	return &exitError{ExitUnknown, fmt.Errorf("%s: %s", what, client.Message(err))}
+}
+
 // refusedError is for an order that was certainly not carried out, such as one that failed before it was sent.
 func refusedError(err error) error {
 	return &exitError{ExitRefused, fmt.Errorf("refused: %s", client.Message(err))}
@@ -216,6 +233,7 @@ func refusedError(err error) error {
 func (a *app) order(use, short string, give func(ctx context.Context, key string, args []string) error) *cobra.Command {
 	var key string
 	c := command(use, short, a.connected(func(ctx context.Context, args []string) error {
+		a.givesOrder = true
 		repeated := key != ""
 		if !repeated {
 			key = client.NewKey()

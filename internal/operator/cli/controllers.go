@@ -29,7 +29,7 @@ func (a *app) controllersCommand() *cobra.Command {
 				return err
 			}
 			if err := id.AdoptMemberList(a.id.SignedMemberList()); err != nil {
-				return err
+				return afterOrder(err, "the controller is added, but its credentials lack the new member list: repeat the command")
 			}
 			return a.showf(id.Node(), "Added %[1]s. Move %[2]s to its machine, start it there, and then give it a vote:\n"+
 				"  fleetwave controller --identity %[2]s --data DATA\n  fleetwave controllers promote %[1]s", id.Node().Name, dir)

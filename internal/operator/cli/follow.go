@@ -21,7 +21,10 @@ const (
 )
 
 func (a *app) watchCommand() *cobra.Command {
-	var timeout time.Duration
+	var (
+		timeout  time.Duration
+		revision uint32
+	)
 	c := command("watch SERVICE|ROLLOUT", "Follow a rollout to its end",
 		a.connected(func(ctx context.Context, args []string) error {
 			if timeout > 0 {
@@ -29,7 +32,7 @@ func (a *app) watchCommand() *cobra.Command {
 				ctx, cancel = context.WithTimeout(ctx, timeout)
 				defer cancel()
 			}
-			rollout, err := a.awaitSettings(ctx, args[0])
+			rollout, err := a.awaitSettings(ctx, args[0], revision)
 			if rollout == nil && err == nil {
 				rollout, err = a.findRollout(ctx, args[0])
 			}
@@ -47,6 +50,7 @@ func (a *app) watchCommand() *cobra.Command {
 			return a.follow(ctx, rollout, nil, false, view)
 		}))
 	c.Flags().DurationVar(&timeout, "timeout", 0, "stop watching after this long, and exit with code 5 (outcome unknown)")
+	c.Flags().Uint32Var(&revision, "revision", 0, "follow the rollout of the settings with this `number`, even if it has ended")
 	return a.onService(c)
 }
 

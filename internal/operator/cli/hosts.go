@@ -224,6 +224,7 @@ func (a *app) labelCommand() *cobra.Command {
 // leaveCommand is run on a host, with the host's own credentials.
 func (a *app) leaveCommand() *cobra.Command {
 	return command("leave", "Retire this host for good, as its machine shuts down", a.connected(func(ctx context.Context, _ []string) error {
+		a.givesOrder = true
 		done, err := a.client.Leave(ctx, &api.LeaveRequest{})
 		// Leaving revokes the key, which closes the connection. So the answer is often the refusal of a repeated call.
 		if connect.CodeOf(err) == connect.CodeUnauthenticated && strings.Contains(err.Error(), identity.ErrRevoked.Error()) {

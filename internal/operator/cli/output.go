@@ -3,7 +3,9 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -14,6 +16,19 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
+
+// A checkedOutput is standard output. It keeps its first failure for Main, so that no command has to check what it prints.
+type checkedOutput struct {
+	file    *os.File
+	failure atomic.Pointer[error]
+}
+
+func (o *checkedOutput) Write(text []byte) (int, error) {
+	if _, err := o.file.Write(text); err != nil {
+		o.failure.CompareAndSwap(nil, &err)
+	}
+	return len(text), nil
+}
 
 // show prints an answer: with --json it prints the value, and otherwise it calls forPeople.
 func (a *app) show(value any, forPeople func()) error {

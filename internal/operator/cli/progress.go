@@ -61,9 +61,9 @@ func (a *app) newProgress() *progress {
 	p := &progress{out: a.stdout, now: time.Now, began: time.Now()}
 	if a.json {
 		p.out = io.Discard
-	} else if f, ok := a.stdout.(*os.File); ok && os.Getenv("TERM") != "dumb" {
-		if columns, _ := terminalSize(f); columns > 0 {
-			p.terminal = f
+	} else if out, ok := a.stdout.(*checkedOutput); ok && os.Getenv("TERM") != "dumb" {
+		if columns, _ := terminalSize(out.file); columns > 0 {
+			p.terminal = out.file
 		}
 	}
 	return p

@@ -39,7 +39,7 @@ func (a *app) publishCommand() *cobra.Command {
 			}
 			where := &api.GetCommitRequest{Service: request.Service, Commit: request.Commit}
 			if follow {
-				return a.awaitCommit(ctx, where, timeout-time.Since(began))
+				return afterOrder(a.awaitCommit(ctx, where, timeout-time.Since(began)), "the commit is published, but cannot be followed")
 			}
 			found, err := a.client.GetCommit(ctx, where)
 			if err != nil { // The order has been carried out all the same.

@@ -94,6 +94,7 @@ func (a *app) restoreCommand() *cobra.Command {
 					"in the log of %s, and hosts return to the builds that they had then.\n"+
 					"If the controllers that do not answer are gone for good, add --accept-data-loss", args[0])
 			}
+			a.givesOrder = true
 			restored, err := sendBackup(ctx, a.inEmergency(ctx, controller), reason, backup)
 			if err != nil {
 				return recoveryError(err, "`fleetwave controllers` shows whether there is a leader")
@@ -148,6 +149,7 @@ func (a *app) overruleCommand() *cobra.Command {
 					"Bring back the other controllers or the stores if you can. If they are gone for good, " +
 					"add --accept-data-loss")
 			}
+			a.givesOrder = true
 			done, err := a.inEmergency(ctx, controller).Overrule(ctx, &api.OverruleRequest{Reason: reason})
 			if err != nil {
 				return recoveryError(err, "`fleetwave doctor` shows whether it still waits")

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"runtime/debug"
 	"strconv"
@@ -108,9 +109,21 @@ func (a *app) roleCommands() []*cobra.Command {
 	agentCommand.Flags().StringVar(&buildMemoryDir, "build-memory-dir", agent.DefaultBuildMemoryDir,
 		"the `folder` in which the agent makes its own for --build-memory")
 
-	var dataDir string
+	var (
+		dataDir string
+		ifUsed  bool
+	)
 	drainCommand := command("drain", "Stop the programs that a stopped agent has left serving",
-		func(context.Context, []string) error { return agent.StopPrograms(dataDir) })
+		func(context.Context, []string) error {
+			switch {
+			case agent.UsesFolder(dataDir) && !builder.UsesFolder(dataDir):
+				return agent.StopPrograms(dataDir)
+			case ifUsed:
+				return nil
+			}
+			return fmt.Errorf("%s is not an agent's data folder, so nothing was stopped: give the --data that the agent had", dataDir)
+		})
+	drainCommand.Flags().BoolVar(&ifUsed, "if-used", false, "succeed if no agent has used the folder")
 	drainCommand.Flags().StringVar(&dataDir, "data", "", "the agent's data `folder`")
 
 	return []*cobra.Command{

@@ -17,8 +17,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// settingsPoll is how often watch asks whether the rollout of new settings has started.
-const settingsPoll = 250 * time.Millisecond
+// Watch asks every settingsPoll whether the rollout of new settings is among the newest settingsHistory.
+const settingsPoll, settingsHistory = 250 * time.Millisecond, 50
 
 func holdFlag(c *cobra.Command, hold *bool) {
 	c.Flags().BoolVar(hold, "hold", false, "start no rollout: the new settings go out with the next build")
@@ -31,52 +31,48 @@ func (a *app) printOutlook(service string, pending *api.PendingSettings) {
 	case pending.RollOut && pending.Frozen:
 		a.printf("%s is frozen. Revision %d of the settings will roll out after `fleetwave thaw %[1]s`, or with a `ship`.", service, pending.Revision)
 	case pending.RollOut:
-		a.printf("Revision %d of the settings will roll out by itself: follow it with `fleetwave watch %s`.", pending.Revision, service)
+		a.printf("Revision %d of the settings will roll out by itself: follow it with `fleetwave watch %s --revision %[1]d`.", pending.Revision, service)
 	default:
 		a.printf("%s has %s.", service, describePending(pending))
 	}
 }
 
-// awaitSettings returns the rollout of a service's settings that are about to roll out, once it has begun. Otherwise a watch that follows
-// an apply would report the ending of the rollout before. It returns nil at once if there are none, or if the name is not a service's.
-func (a *app) awaitSettings(ctx context.Context, name string) (*api.Rollout, error) {
-	var (
-		revision uint32 // of the settings that are awaited
-		before   string // the newest rollout when they were found waiting
-	)
-	for {
-		// The rollouts are read on both sides of the service, so that none which begins in between is missed.
-		var now *api.GetServiceResponse
-		rollouts, err := a.rolloutsAfter(ctx, name, before)
-		if err == nil {
-			now, err = a.client.GetService(ctx, &api.GetServiceRequest{Service: name})
-		}
+// awaitSettings returns the rollout of a revision of a service's settings, once it has begun. Zero means those that are about to roll
+// out, since a watch that follows an apply would otherwise report the ending of the rollout before. If there are none, or if the name
+// is not a service's, it then returns nil at once.
+func (a *app) awaitSettings(ctx context.Context, name string, revision uint32) (*api.Rollout, error) {
+	over := map[string]bool{} // rollouts that had ended, and had left this revision to be tried again
+	for waiting := false; ; {
+		// The service is read first. If the settings are no longer due, their rollout is then in the list.
+		var rollouts []*api.Rollout
+		now, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: name})
 		due := now.GetPendingSettings().GetRollOut()
-		if err == nil && !due && revision != 0 {
-			rollouts, err = a.rolloutsAfter(ctx, name, before)
+		if revision == 0 && due {
+			revision = now.PendingSettings.Revision
 		}
-		switch {
+		if err == nil && revision != 0 {
+			rollouts, err = a.rolloutsSince(ctx, name, revision)
+		}
+		rollouts = slices.DeleteFunc(rollouts, func(r *api.Rollout) bool {
+			over[r.Id] = over[r.Id] || !waiting && due && now.PendingSettings.Revision == revision && r.Ending != nil
+			return over[r.Id]
+		})
+		switch carrier := carrierOf(revision, rollouts, due); {
 		case ctx.Err() != nil || revision != 0 && connect.CodeOf(err) == connect.CodeUnavailable:
-		case connect.CodeOf(err) == connect.CodeUnavailable:
-			return nil, err
-		case revision == 0 && !due:
+		case revision == 0 && (err == nil || connect.CodeOf(err) == connect.CodeNotFound || connect.CodeOf(err) == connect.CodePermissionDenied):
 			return nil, nil
 		case err != nil:
 			return nil, err
-		case revision == 0:
-			if revision = now.PendingSettings.Revision; len(rollouts) > 0 {
-				before = rollouts[len(rollouts)-1].Id
-			}
+		case carrier != nil:
+			return a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: carrier.Id})
+		case !due && len(now.PendingSettings.GetRejected()) > 0:
+			return nil, &exitError{ExitRolledBack, fmt.Errorf("%s has %s", name, describePending(now.PendingSettings))}
+		case !due:
+			return nil, &exitError{ExitUnknown, fmt.Errorf(
+				"revision %d of the settings has been replaced or held, and did not roll out: see `fleetwave status %s`", revision, name)}
+		case !waiting:
+			waiting = true
 			a.notef("Waiting for revision %d of the settings to start. If it does not, `fleetwave status %s` says why.", revision, name)
-		default:
-			if carrier := carrierOf(revision, rollouts, due); carrier != nil {
-				return a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: carrier.Id})
-			} else if !due && len(now.PendingSettings.GetRejected()) > 0 {
-				return nil, &exitError{ExitRolledBack, fmt.Errorf("%s has %s", name, describePending(now.PendingSettings))}
-			} else if !due {
-				return nil, &exitError{ExitUnknown, fmt.Errorf(
-					"revision %d of the settings has been replaced or held, and did not roll out: see `fleetwave status %s`", revision, name)}
-			}
 		}
 		if !wait.Sleep(ctx, settingsPoll) {
 			return nil, &exitError{ExitUnknown, fmt.Errorf("stopped watching before the new settings of %s began to roll out", name)}
@@ -84,12 +80,16 @@ func (a *app) awaitSettings(ctx context.Context, name string) (*api.Rollout, err
 	}
 }
 
-// rolloutsAfter returns a service's recent rollouts that came after one, oldest first.
-func (a *app) rolloutsAfter(ctx context.Context, service, id string) ([]*api.Rollout, error) {
-	list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: service, Limit: planHistory})
-	rollouts := list.GetRollouts()
-	slices.Reverse(rollouts)
-	return rollouts[1+slices.IndexFunc(rollouts, func(r *api.Rollout) bool { return r.Id == id }):], err
+// rolloutsSince returns the rollouts of a service's first stage that began after a revision of its settings was made, oldest first.
+func (a *app) rolloutsSince(ctx context.Context, service string, revision uint32) ([]*api.Rollout, error) {
+	list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: service, Limit: settingsHistory})
+	listed := len(list.GetRollouts())
+	first := slices.DeleteFunc(list.GetRollouts(), func(r *api.Rollout) bool { return r.StageIndex > 0 })
+	slices.Reverse(first)
+	if listed == settingsHistory && len(first) > 0 && first[0].SettingsRevision >= revision {
+		return nil, &exitError{ExitUnknown, fmt.Errorf("revision %d of the settings is too old: see `fleetwave history %s`", revision, service)}
+	}
+	return slices.DeleteFunc(first, func(r *api.Rollout) bool { return r.SettingsRevision < revision }), err
 }
 
 // carrierOf returns the first rollout that has a revision of the settings, or nil. That revision may itself be held. So once none
@@ -97,7 +97,7 @@ func (a *app) rolloutsAfter(ctx context.Context, service, id string) ([]*api.Rol
 func carrierOf(revision uint32, rollouts []*api.Rollout, stillDue bool) (carrier *api.Rollout) {
 	for _, r := range rollouts {
 		switch {
-		case r.StageIndex > 0 || r.Previous != nil && len(fleet.ChangedSettings(r.Previous.Run, r.Release.GetRun())) == 0:
+		case r.Previous != nil && len(fleet.ChangedSettings(r.Previous.Run, r.Release.GetRun())) == 0:
 		case r.Release.GetSettingsRevision() >= revision:
 			return r
 		case !stillDue:

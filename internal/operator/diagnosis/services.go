@@ -88,6 +88,8 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 		p.Title = "New commits of " + services + " go unseen"
 		if strings.Contains(trouble, buildqueue.CannotBuild) {
 			p.Title, p.Next = "A builder cannot build "+services, "repair what the error names, and read that builder's log"
+		} else if strings.Contains(trouble, buildqueue.CannotRevert) {
+			p.Title, p.Next = "A builder cannot revert a culprit of "+services, "repair what the error names, or revert the commit yourself"
 		} else if trouble == buildqueue.NoBuilder {
 			p.Kind, p.Subject, p.Title, p.Next = Node, "builders", "No builder is working", "start `fleetwave builder`"
 			p.Detail, p.HoldsUp = sentences("No commit of "+services+" is seen or built"), p.Services

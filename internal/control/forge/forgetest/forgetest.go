@@ -115,6 +115,15 @@ func (f *Forge) open(pr *PullRequest, show func(*PullRequest) object) (int, any)
 	return http.StatusCreated, show(pr)
 }
 
+// showBranch answers in the form of both forges.
+func (f *Forge) showBranch(c call) (int, any) {
+	head := f.Head(c.PathValue("branch"))
+	if head == "" {
+		return http.StatusNotFound, message("Not Found")
+	}
+	return http.StatusOK, object{"object": object{"sha": head}, "commit": object{"id": head}}
+}
+
 func (f *Forge) deleteBranch(c call) (int, any) {
 	f.DeleteBranch(c.PathValue("branch"))
 	return http.StatusNoContent, nil
@@ -174,6 +183,7 @@ func (f *Forge) serveGitHub() {
 		}
 		return http.StatusOK, object{"errors": []object{message("Pull request Pull request is in clean status")}}
 	})
+	f.handle("GET"+repo+"/git/ref/heads/{branch...}", f.showBranch)
 	f.handle("DELETE"+repo+"/git/refs/heads/{branch...}", f.deleteBranch)
 }
 
@@ -222,5 +232,6 @@ func (f *Forge) serveGitLab() {
 		}
 		return http.StatusOK, show(c.pr)
 	})
+	f.handle("GET"+project+"/repository/branches/{branch}", f.showBranch)
 	f.handle("DELETE"+project+"/repository/branches/{branch}", f.deleteBranch)
 }
