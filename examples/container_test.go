@@ -327,7 +327,7 @@ func testHostileImage(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 
 func testContainerLimits(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 	service := deployed{fleet: fleet, name: "limited"}
-	applyRun(t, fleet, service.name, `{runtime: container, limits: {memory: 96MiB, processes: 64}}`)
+	applyRun(t, fleet, service.name, `{runtime: container, limits: {memory: 96MiB, processes: 64}, health: {command: [touch, /tmp/checked], timeout: 1m}}`)
 	service.runScript(t, imagetest.Save(t, withScript(t, debian, "root", "")))
 
 	supervisor, runc, init, program := service.processes()
@@ -335,6 +335,10 @@ func testContainerLimits(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 		t.Fatal(err)
 	}
 	supervisortest.Eventually(t, "the container is adopted", func() bool { return strings.Contains(service.log(), "under a new supervisor") })
+	checked := fmt.Sprintf("/proc/%d/root/tmp/checked", program)
+	for range 3 { // The first ones may be from before the adoption.
+		supervisortest.Eventually(t, "its health command runs in the container", func() bool { return os.Remove(checked) == nil })
+	}
 	if err := syscall.Kill(runc, syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}

@@ -22,3 +22,8 @@ By reasoning: with `inherit` and `health.http`, a wave waits until the old progr
 ## Tests
 
 `TestAProgramProvesNothingWhileItsPredecessorMayAnswerForIt`, `TestAProgramIsCheckedOnceItsPredecessorHasClosedTheSocket`, `TestASecondProgramOfAReleaseThatServesWellIsChecked`.
+
+## Attacked
+
+Somebody else found that a predecessor on an overlapping address (H9) did not count as sharing the socket, though it may get the check. It does now:
+`TestAProgramIsNotCheckedWhileItsPredecessorHasAnOverlappingAddress`.

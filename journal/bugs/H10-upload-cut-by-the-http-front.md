@@ -31,3 +31,8 @@ that it is still open. A request that asks for an upgrade and has a body is pass
 `internal/host/proxy/direct_test.go` runs each conversation directly, behind `tcp` and behind `http`, with a switch in the middle. See above all
 `TestAnUploadArrivesWholeThoughTheProgramAnswersFirst` and `TestTheRestOfARefusedUploadIsNotTakenForARequest`. Behind `kernel` and `inherit`
 the connection is a direct one.
+
+## Attacked
+
+Somebody else tried pipelined requests with early hints and a half-close (`TestInformationalAnswersAndPipelinedRequestsPassInOrder`), and, under the race detector with a switch every
+20 ms, two-way streams with trailers in HTTP/1 and HTTP/2, upgraded connections, and 8,000 uploads with and without `Expect`. Nothing broke.

@@ -19,3 +19,7 @@ By reasoning: beyond that number each new connection first tries the addresses t
 ## Tests
 
 `TestAProgramCanHaveMoreClientsThanThereAreEphemeralPorts`, `TestACheckThatLacksAFileDescriptorIsNeitherAPassNorAFailure`.
+
+## Attacked
+
+Somebody else read the fix, ran the reproduction, and ran the tests under the race detector. Nothing broke.

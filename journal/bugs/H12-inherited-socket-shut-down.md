@@ -21,3 +21,7 @@ Clients that were in the backlog, or that come in that millisecond, are still lo
 ## Tests
 
 `TestTheSocketOutlivesAProgramThatShutsItDown`, `TestAProgramIsNeitherHealthyNorBlamedIfAnotherHasStoppedItFromAccepting`.
+
+## Attacked
+
+Somebody else read the fix, ran the reproduction, and ran the tests under the race detector. Nothing broke.

@@ -13,8 +13,8 @@ The drain was skipped for a program that had never been ready, and so was the si
 Every program that has begun to run is signalled and drained. Behind a proxy it gets no traffic meanwhile.
 
 With `inherit` the program has the socket itself, and only a kill can keep it from accepting. If it has closed the socket, it gets the whole drain. If it still
-has it after half a second, it is killed as before, unless it has `run.data` or is stop-first. Such a program gets its drain until it says `READY=1` or is seen with
-a new client. It can therefore answer clients for a moment, if it goes on starting in spite of its signal. That was judged better than losing its data.
+has it after half a second, it gets its drain until it says `READY=1` or is seen with a new client. It can therefore answer clients for a moment, if it goes on
+starting in spite of its signal. That was judged better than losing its data, and is what is left of W18.
 
 ## Cost
 
@@ -25,3 +25,9 @@ By reasoning: a stop-first rollback from a program that hangs and ignores its si
 `TestAProgramThatIsStillStartingIsKilledAtOnce` asserted the bug. It is replaced by `TestAProgramThatIsStillStartingGetsItsSignalAndItsDrain`,
 `TestAProgramThatIsNotReadyInTimeGetsItsSignalAndItsDrain`, `TestAProgramThatGetsReadyAfterItWasStoppedTakesNoTraffic` and
 `TestAStatefulProgramThatInheritsIsKilledIfItGetsReadyAfterItWasStopped`.
+
+## Attacked
+
+Somebody else found that with `inherit` a program without `run.data` was still killed after half a second, as in the middle of a migration. That exception is gone, and
+`TestAProgramThatIsStillStartingGetsItsSignalAndItsDrain` no longer asks for stop-first. `TestAProgramThatGetsReadyAfterItWasStoppedTakesNoTraffic` expected that kill, and now lets the
+program get ready first. While such a program has the socket, the stable one cannot be checked. The other changed tests were read.

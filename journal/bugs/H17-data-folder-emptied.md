@@ -17,8 +17,14 @@ Starting a supervisor also needs no write to the data disk any more.
 
 ## Cost
 
-An agent that is started with another *path* does not find the old supervisors. They exit when their folders are gone, or with `fleetwave drain`. After such an emptying, a supervisor that is killed still takes its program with it.
+An agent that is started with another *path* first drains the old programs, so nothing serves until it has the builds again. After an emptying, a supervisor that is killed still takes its program with it.
 
 ## Tests
 
 `TestTheNextAgentFindsTheSupervisorAfterTheDataFolderIsEmptied`, `TestProgramsAreReplacedAfterTheDataFolderIsEmptied`, `TestAnAgentThatKnowsNoRunFolderFindsTheSupervisor`.
+
+## Attacked
+
+Somebody else saw the tests fail without the fix, and broke it twice. With another `--data` the old programs still ran on, and `drain` missed those of a removed folder: a link in `/run` now leads
+to the former folder (`TestAnAgentWithAnotherDataFolderStopsTheProgramsOfTheFormer`). And removing the run folder, as systemd does in `/dev/shm` at a logout, stopped the programs, and would have let another user
+make it again (`TestASupervisorRestoresARunFolderThatHasBeenRemoved`, `TestNoRecordIsWrittenToAPlaceThatAnotherUserHasMade`). The supervisor's tests pass without root too.

@@ -22,3 +22,7 @@ was waiting for a program is delivered even if its client has left meanwhile, as
 ## Tests
 
 `TestAClientThatHasFinishedSendingGetsItsAnswer`, `TestAClientMayGoOnSendingAfterTheProgramHasFinished`. `TestAProgramLearnsThatItsClientHasHungUp` is unchanged.
+
+## Attacked
+
+Somebody else read the fix, ran the reproduction, and ran the tests under the race detector. Nothing broke.

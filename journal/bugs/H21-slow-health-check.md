@@ -19,3 +19,7 @@ One wake-up a second.
 ## Tests
 
 `TestOnlyAFreezeAndNotASlowCheckRestartsTheHealthyTime`. `TestALongFreezeIsNotHealthEither` is unchanged.
+
+## Attacked
+
+Somebody else ran the reproduction, and saw the test fail with the old rule put back.

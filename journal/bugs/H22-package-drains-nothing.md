@@ -19,3 +19,7 @@ None. It takes the new package, since `fleetwave upgrade` does not change units.
 ## Tests
 
 `TestProgramsAreDrainedUnderARealSystemdWhereverTheDataFolderIs`.
+
+## Attacked
+
+Somebody else ran the reproduction, and saw the test fail with the old unit. `drain` now also stops the programs of a data folder that has been removed (H17).

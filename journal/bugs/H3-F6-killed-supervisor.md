@@ -15,7 +15,7 @@ Every program was tethered to its supervisor, only the supervisor had the socket
 - It keeps a record of the serving program in `/run`. A program is in the record, and free of its tether, only while it has the traffic. So adopting it starts nothing
   and moves no traffic, and needs no permit. Its output goes to a pipe that it has open for reading too, so it gets no SIGPIPE.
 - The agent kills whatever else the dead supervisor has left, and starts the next one at once. That watches the program by a pidfd, and reports it as unchecked
-  until it passes a check. If no supervisor can be started, the program is drained and stopped.
+  until it passes a check. If no supervisor can be started for 10 s, the program is drained and stopped.
 - A lost supervisor gets the host's two excuses. A stable program just goes on. A candidate is replaced as it serves, so that one which kills its supervisor does
   so again, and is barred.
 
@@ -39,3 +39,9 @@ These asserted that the serving program dies, or used that to kill it, and were 
 - `TestAFrozenSupervisorMakesTheHostUnhealthyAndIsReplaced` and `testContainerLimits` expect the adoption. `excuses.txt` expects the excuses.
 - The agent tests' `powerCut`, `TestAProgramCannotPassForAnotherServicesProcess`, and the scenarios `answers-without-permits` and `slow-rollback` kill a program as well.
 - The lab's checker took a process to have a frozen supervisor for as long as it lived. The lab now records when the frozen supervisor died, and the checker goes by that.
+
+## Attacked
+
+Somebody else saw the tests fail without the fix, killed 240 supervisors around a switch, and ran a health command in an adopted container. Three things broke, and are mended. One failed start of the
+successor cost the program its life (`TestTheProgramAndItsSocketWaitForASupervisorThatCannotStartAtOnce`). After an adoption, a stop-first candidate's own crash was not counted (`adoption.txt`).
+And in the two changed scenarios the supervisor and the program were drawn on different hosts, so no host lost both: now the first host does again. The other changed tests, and the checker's change, were read.

@@ -20,3 +20,7 @@ By reasoning: a client that is in the old socket's backlog at the switch is rese
 ## Tests
 
 `TestAServiceCanMoveToAnotherAddressWithTheSamePort`.
+
+## Attacked
+
+Somebody else ran the reproduction, and tried the move with `inherit`, where it had opened a gap in the fix of H1. See that file.

@@ -14,3 +14,17 @@ These were first only read in the code. Each has been tried since.
 | Gitea's 404 for a hidden repository closes a proposal. | Reproduced against a stand-in, and fixed: X-gitea. |
 | `publish`, `access apply` and `leave` exit with 1 after their order. | Fixed with O13, and then tried with failing calls. `publish --wait` still did: X-exit. |
 | Submodules ship as empty folders. | Reproduced and fixed: O4. |
+
+## Suspicions about hosts
+
+These came from reading the code of version 0.1.0.
+
+| Suspicion | What came of trying it |
+|---|---|
+| A hand-over of `run.data` that stops half way leaves files with the new user | True, and fixed: X-handover |
+| A purge deletes programs' homes, and an absolute `run.data` | True, and fixed: X-purge |
+| An image's numeric `STOPSIGNAL` becomes SIGTERM | True, and fixed: X-stopsignal |
+| A silent name server gets the supervisor killed | True, and fixed: X-lookup |
+| A service that is deleted while its host is off keeps its ports there | True, and fixed: X-claim |
+| The next supervisor erases the panic of the last | Not tried. Since H3 the file is kept as `supervisor.log.1`. |
+| A truncated `roster.pem` keeps the agent from starting | Not tried again, and unchanged. As for any damaged file of the credentials, the error names it. |

@@ -19,3 +19,7 @@ One sync for each change of user. If the disk is too full for the link, the hand
 ## Tests
 
 `TestAHandOverThatStoppedHalfWayIsUndoneByARollback`.
+
+## Attacked
+
+Somebody else read the fix, and ran its test. Nothing broke.

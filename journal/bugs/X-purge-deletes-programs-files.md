@@ -19,3 +19,7 @@ A purge leaves homes that are not empty.
 ## Tests
 
 `TestThePackageUnderARealSystemd`, in its last step.
+
+## Attacked
+
+Somebody else read the changed step, and saw it fail with the old script.

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `TestAnImageMayGiveItsStopSignalAsANumber`.
+
+## Attacked
+
+Somebody else read the fix, and ran its test. Nothing broke.

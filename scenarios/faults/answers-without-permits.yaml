@@ -22,7 +22,8 @@ faults:
   - {when: {at_s: 5}, do: kill, target: {role: store}}
   - {when: {at_s: 6}, do: kill, target: {role: controller, leader: true}}
   - {when: {at_s: 12}, do: kill, target: {role: host, region: us-east, count: 1}, for_s: 1}
-  - {when: {at_s: 12}, do: kill, target: {role: supervisor, region: ap-south, count: 1}}
   - {when: {at_s: 12}, do: kill, target: {role: program, region: ap-south, count: 1}}
+  # Each fault draws its own hosts, so this one hits all of the region, to be sure of the host that has lost its program.
+  - {when: {at_s: 12}, do: kill, target: {role: supervisor, region: ap-south}}
 readers: {count: 6, per_s: 4}
 writers: {count: 6, per_s: 4}

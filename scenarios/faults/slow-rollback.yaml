@@ -25,7 +25,8 @@ steps:
 faults:
   - {when: {step: 2, after_s: 4}, do: delay, rtt_ms: 2100, target: {role: host, region: eu-west}}
   - {when: {step: 2, after_s: 4}, do: delay, rtt_ms: 2800, target: {role: host, region: ap-south, count: 2}}
-  - {when: {step: 3, after_s: 1}, do: kill, target: {role: supervisor, region: eu-west, count: 1}}
   - {when: {step: 3, after_s: 1}, do: kill, target: {role: program, region: eu-west, count: 1}}
+  # Each fault draws its own hosts, so this one hits all of the region, to be sure of the host that has lost its program.
+  - {when: {step: 3, after_s: 1}, do: kill, target: {role: supervisor, region: eu-west}}
 readers: {count: 6, per_s: 4}
 writers: {count: 6, per_s: 4}

@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/rights"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
@@ -89,15 +91,19 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer unlock()
-	if err := linkData(dir); err != nil {
+	if err := stopFormerPrograms(ctx, dir, config); err != nil {
+		log.Warn("the programs of this host's former data folder may still be running", "error", err)
+	}
+	if err := linkData(os.Getenv(dataLinkEnv), dir); err != nil {
 		log.Warn("a shutdown may not drain this host's programs", "error", err)
 	}
 	services := filepath.Join(dir, servicesDir)
 
 	lacks := contain.Lacks()
 	var ports string
+	var table *portguard.Table
 	if os.Geteuid() == 0 {
-		if table, err := claimOwnPorts(filepath.Join(dir, portsDir), config); err != nil {
+		if table, err = claimOwnPorts(filepath.Join(dir, portsDir), config); err != nil {
 			lacks = append(lacks, "programs can take each other's ports, which delays them, though no client is passed to the wrong one: "+err.Error())
 		} else {
 			defer table.Close()
@@ -153,12 +159,12 @@ func Run(ctx context.Context, config Config) error {
 		Supervisor: func(ctx context.Context, service string, tell func(*api.SupervisorState)) Supervisor {
 			if service == fleet.AgentService && config.Launcher != nil {
 				go upgrades.run(ctx, tell)
-				return followedSupervisor{upgrades, service, programs}
+				return followedSupervisor{upgrades, service, programs, nil}
 			}
 			return followedSupervisor{supervisor.Connect(ctx, filepath.Join(services, service), func(state *api.SupervisorState) {
 				programs.report(service, state)
 				tell(state)
-			}), service, programs}
+			}), service, programs, table}
 		},
 		Bind:     config.Bind,
 		Log:      log,
@@ -206,8 +212,24 @@ func claimOwnPorts(dir string, config Config) (*portguard.Table, error) {
 // dataLinkEnv names a symbolic link that the agent points at its data folder, so that the package's scripts can drain the right one.
 const dataLinkEnv = "FLEETWAVE_DATA_LINK"
 
-func linkData(dir string) error {
-	link := os.Getenv(dataLinkEnv)
+// stopFormerPrograms drains the programs that this host has left running from another data folder. No goal would reach them, and they
+// would keep their ports, or run beside programs that must be alone.
+func stopFormerPrograms(ctx context.Context, dir string, config Config) (err error) {
+	link := supervisor.RunPath(fmt.Sprintf("host %s of %x", config.Identity.Node().Name, config.Identity.FleetFingerprint()))
+	if former, _ := os.Readlink(link); former != "" && former != dir {
+		stopping, stopped := context.WithCancel(ctx)
+		defer stopped()
+		go func() {
+			for config.Progress != nil && wait.Sleep(stopping, time.Second) {
+				config.Progress() // A drain may take longer than a watchdog allows.
+			}
+		}()
+		err = StopPrograms(former)
+	}
+	return errors.Join(err, linkData(link, dir))
+}
+
+func linkData(link, dir string) error {
 	if target, _ := os.Readlink(link); link == "" || target == dir {
 		return nil
 	}
@@ -249,27 +271,36 @@ func UsesFolder(dataDir string) bool {
 // StopPrograms drains and stops the programs that an agent has left running in a data folder, and their supervisors, and
 // frees the memory that held their builds. An agent that is started there afterwards starts them again.
 func StopPrograms(dataDir string) error {
-	if !UsesFolder(dataDir) {
-		return nil
-	}
-	dir, unlock, err := lockData(dataDir)
+	dir, err := filepath.Abs(dataDir)
 	if err != nil {
 		return err
 	}
-	defer unlock()
-	services, err := os.ReadDir(filepath.Join(dir, servicesDir))
-	if err != nil && !os.IsNotExist(err) {
+	used := UsesFolder(dir)
+	if used {
+		_, unlock, err := lockData(dir)
+		if err != nil {
+			return err
+		}
+		defer unlock()
+	}
+	memory := &diskMemory{dir: filepath.Join(dir, servicesDir), log: slog.New(slog.DiscardHandler)}
+	services, err := os.ReadDir(memory.dir)
+	if err != nil && used && !os.IsNotExist(err) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
 	var group errgroup.Group
-	memory := &diskMemory{dir: filepath.Join(dir, servicesDir), log: slog.New(slog.DiscardHandler)}
+	folders := supervisor.FoldersIn(memory.dir) // The data folder may have been emptied.
 	for _, service := range services {
 		group.Go(func() error { memory.noteOrderlyStop(ctx, service.Name()); return nil })
-		group.Go(func() error { return supervisor.Stop(ctx, filepath.Join(dir, servicesDir, service.Name())) })
+		folders = append(folders, filepath.Join(memory.dir, service.Name()))
 	}
-	if err := group.Wait(); err != nil {
+	slices.Sort(folders)
+	for _, folder := range slices.Compact(folders) {
+		group.Go(func() error { return supervisor.Stop(ctx, folder) })
+	}
+	if err := group.Wait(); err != nil || !used {
 		return err
 	}
 	return releaseBuildMemory(dir)

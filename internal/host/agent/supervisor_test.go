@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -56,4 +58,40 @@ func TestASupervisorThatWakesInTimeKeepsItsProgram(t *testing.T) {
 	if r.await(api.Fact_KIND_HEALTHY, v1.Id); r.programPID() != program {
 		t.Fatal("the program was restarted")
 	}
+}
+
+func TestAnAgentWithAnotherDataFolderStopsTheProgramsOfTheFormer(t *testing.T) {
+	for name, leave := range map[string]func(string) error{"kept": func(string) error { return nil }, "removed": os.RemoveAll} {
+		t.Run(name, func(t *testing.T) {
+			next := t.TempDir()
+			r := newRig(t)
+			r.serve("v1")
+			former, program := r.data, r.programPID()
+			t.Cleanup(func() { check(StopPrograms(former)) })
+			r.stopAgent(syscall.SIGTERM)
+			check(leave(former))
+			r.data = next
+			r.startAgent()
+			r.relay.await(t, "a report", func() bool { return r.relay.report != nil })
+			if supervisortest.Alive(program) {
+				t.Error("the program runs on, out of the agent's reach")
+			}
+		})
+	}
+}
+
+func TestAServiceThatLeavesAHostWhileThatIsOffGivesUpItsPorts(t *testing.T) {
+	r := newRig(t)
+	r.serve("v1")
+	claims := func() string {
+		text, _ := os.ReadFile(filepath.Join(r.data, portsDir, "web.ports"))
+		return string(text)
+	}
+	if claims() == "" {
+		t.Skip("this host has no table of ports")
+	}
+	r.powerCut()
+	r.assign(nil, nil)
+	r.startAgent()
+	supervisortest.Eventually(t, "the claim is gone", func() bool { return claims() == "" })
 }

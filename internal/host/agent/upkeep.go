@@ -10,6 +10,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/portguard"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -115,11 +116,15 @@ type followedSupervisor struct {
 	Supervisor
 	service string
 	running *runningBuilds
+	ports   *portguard.Table // may be nil
 }
 
 func (s followedSupervisor) Send(order *api.SupervisorOrder) {
 	if start := order.GetStart(); start != nil {
 		s.running.with(func() { s.running.ordered[s.service] = start.Release.Build })
+	}
+	if order.GetExit() && s.ports != nil {
+		_ = s.ports.Claim(s.service, nil, nil) // After a reboot there may be no supervisor to give them up.
 	}
 	s.Supervisor.Send(order)
 }

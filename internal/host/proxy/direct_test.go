@@ -287,3 +287,20 @@ func TestAClientMayGoOnSendingAfterTheProgramHasFinished(t *testing.T) {
 		program.expect(io.LimitReader(program.in, 1), "x")
 	}
 }
+
+func TestInformationalAnswersAndPipelinedRequestsPassInOrder(t *testing.T) {
+	url, _, _ := serveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		w.WriteHeader(http.StatusEarlyHints)
+		fmt.Fprint(w, r.URL.Path, string(body))
+	})
+	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+	client := newWire(t, conn, err)
+	client.say(head("GET /1") + head("POST /2", "Content-Length: 1") + "a" +
+		head("POST /3", "Transfer-Encoding: chunked") + chunk("b") + chunk("") + head("GET /4"))
+	client.CloseWrite()
+	for _, want := range []string{"/1", "/2a", "/3b", "/4"} {
+		client.answer(http.StatusEarlyHints)
+		client.expect(client.answer(http.StatusOK).Body, want)
+	}
+}

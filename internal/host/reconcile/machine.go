@@ -90,7 +90,7 @@ type Machine struct {
 	lastStarted     string               // the build of the last order to start one
 	orders, awaited uint64               // the number of the last order, and of the last that changes anything
 	lastProgram     uint64               // the highest program id seen or given out
-	supervisorInUse bool                 // a supervisor process may be running, and has not been told to exit
+	supervisorInUse bool                 // a supervisor may be running or have claimed ports, and has not been told to exit
 
 	verifications []*verification
 	verifyTakes   time.Duration // how long the last verification that passed took
@@ -124,6 +124,7 @@ func New(now time.Duration, config Config, memory *api.HostMemory, goal *api.Goa
 	m.assigned = fleet.Assign(goal, config.Host)
 	if goal != nil {
 		m.goal, m.memory = goal, proto.CloneOf(memory)
+		m.supervisorInUse = memory.HasStarted && m.assigned.Release != nil // Its claims on ports outlive a reboot.
 		m.disk.dirty, m.memory.Unsaved = memory.Unsaved, false
 		if !memory.Unsaved {
 			m.disk.saved = m.snapshot()

@@ -51,7 +51,9 @@ func (m *Machine) noteLoss(wanted *api.Program) {
 		return
 	}
 	p := m.programWithID(wanted.Id)
-	if p == nil || p.Phase == api.Program_PHASE_DRAINING && !faulty(p) {
+	// A stop-first candidate that has been adopted goes on, and may yet fail by itself. So its loss is counted apart from its own fault.
+	goesOn := p.GetAdoptedNs() != wanted.AdoptedNs && !faulty(p) && m.isCandidate(p) && exclusive(p.Release, p.Release)
+	if p == nil || p.Phase == api.Program_PHASE_DRAINING && !faulty(p) || goesOn {
 		m.lost = append(m.lost, &api.Program{
 			Id: wanted.Id, Release: m.want, StartedNs: wanted.StartedNs, ReadyNs: wanted.ReadyNs,
 			Fault: api.Program_FAULT_HOST, Ran: true, FaultNs: m.supervisor.AtNs, Why: lostItsSupervisor,
@@ -61,10 +63,14 @@ func (m *Machine) noteLoss(wanted *api.Program) {
 
 const lostItsSupervisor = "was running when its supervisor was killed"
 
+func (m *Machine) isCandidate(p *api.Program) bool {
+	return m.hasCandidate() && runs(p, m.assigned.Release)
+}
+
 // doubtAdoptedCandidate has a candidate that has outlived its supervisor count as failed, with the host's excuse. It is then replaced as
 // it serves, and if it is what kills supervisors, it will do so again.
 func (m *Machine) doubtAdoptedCandidate() {
-	if p := m.serving(); p.GetAdoptedNs() != 0 && !faulty(p) && m.hasCandidate() && runs(p, m.assigned.Release) {
+	if p := m.serving(); p.GetAdoptedNs() != 0 && !faulty(p) && m.isCandidate(p) && !exclusive(p.Release, p.Release) {
 		m.supervisor = proto.CloneOf(m.supervisor)
 		p = m.serving()
 		p.Fault, p.Ran, p.FaultNs, p.Why = api.Program_FAULT_HOST, true, p.AdoptedNs, lostItsSupervisor

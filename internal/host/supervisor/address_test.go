@@ -132,3 +132,27 @@ func TestANamedPortGetsTheClientsAddressByProxyProtocolToo(t *testing.T) {
 		t.Errorf("nginx sees %q", got)
 	}
 }
+
+func TestANameThatCannotBeLookedUpDoesNotHoldUpTheSupervisor(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	p := r.serve(supervisortest.Command("v1"))
+	pid, address := r.supervisorPID(), r.address
+	r.address = "web.example:80"
+	id := r.start(supervisortest.Command("v2"))
+	r.address = address
+	r.stop(id)
+	r.await(id, forgotten)
+	if r.supervisorPID() != pid || !r.fresh(p.Id).GetHealthy() {
+		t.Errorf("the supervisor was %d and is %d, and its program is {%v}", pid, r.supervisorPID(), r.program(p.Id))
+	}
+	r.expect("/", "v1")
+}
+
+func TestAServiceCanListenOnAName(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	_, port, _ := net.SplitHostPort(r.address)
+	r.address = "localhost:" + port
+	r.serve(supervisortest.Command("v1"))
+	r.serve(supervisortest.Command("v2"))
+	r.expect("/", "v2")
+}

@@ -29,12 +29,13 @@ func (s *supervisor) save() {
 	if s.runDir == "" {
 		return
 	}
-	r := &record{Owner: s.owner}
+	r := &record{Dir: s.dir, Owner: s.owner}
 	for address, front := range s.fronts {
 		r.Fronts = append(r.Fronts, frontRecord{Address: address, Named: front.Named(), Socket: front.SocketName()})
 	}
 	if s.serving != nil {
 		r.Serving = s.serving.record()
+		s.serving.process.tether.hold(false) // This comes first, so that the record never names a program that would die.
 	}
 	err := r.write(s.runDir)
 	if err != nil {
@@ -119,10 +120,11 @@ func (s *supervisor) adoptFront(r frontRecord, survivor *contain.Description) {
 	if socket, found := held[r.Socket]; found {
 		if fd, err := socket.duplicate(); err == nil {
 			s.fronts[r.Address] = proxy.Inherit(fd, router)
+			s.fronts[r.Address].KeepListening() // The predecessor may have been closing it.
 			return
 		}
 	}
-	_, _ = s.openFront(r.Address, r.Named)
+	_, _ = s.openFront(r.Address, nil, r.Named)
 }
 
 func (s *supervisor) adoptProgram(r *programRecord) (_ *program, err error) {
@@ -194,14 +196,20 @@ func (r *programRecord) drain(ctx context.Context) {
 	}
 }
 
+// restoreRunFolder makes the run folder again if it has been removed, as systemd does to a user's files in /dev/shm at a logout.
+func (s *supervisor) restoreRunFolder() {
+	if s.runDir == "" || runDirOf(s.dir) != s.runDir {
+		return
+	}
+	if _, err := os.Lstat(filepath.Join(s.runDir, socketName)); os.IsNotExist(err) {
+		_ = os.Mkdir(s.runDir, 0o700)
+		s.offerIn(s.runDir)
+		s.update(s.save)
+	}
+}
+
 // checkFolder notices that the service's folder has been emptied or removed, as the builds that the programs run from then have too.
 func (s *supervisor) checkFolder() {
-	if s.runDir != "" {
-		if _, err := os.Lstat(filepath.Join(s.runDir, socketName)); os.IsNotExist(err) {
-			s.update(s.shutDown) // No agent can be sure to find this supervisor.
-			return
-		}
-	}
 	now := contain.OwnerOf(s.dir)
 	if _, err := os.Stat(s.dir); now == 0 && !os.IsNotExist(err) {
 		return // The disk is failing, which shows nothing.
@@ -222,7 +230,7 @@ func (s *supervisor) checkFolder() {
 	if s.folder = now; now != 0 {
 		s.log.reopen.Store(true)
 		go s.claims.reopen()
-		go s.offerInFolder()
+		go s.offerIn(s.dir)
 	}
 }
 
@@ -234,4 +242,9 @@ func (s *supervisor) replacePrograms() {
 			s.stop(p)
 		}
 	}
+}
+
+// isStateful reports whether the program's settings show that it keeps something which it may have to save.
+func (p *program) isStateful() bool {
+	return p.run.GetData() != "" || p.run.GetReplace() == api.Run_REPLACE_STOP_FIRST
 }

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -149,4 +150,56 @@ func TestAnAgentThatKnowsNoRunFolderFindsTheSupervisor(t *testing.T) {
 		}
 		return err == nil && conn.Close() == nil
 	})
+}
+
+func TestTheProgramAndItsSocketWaitForASupervisorThatCannotStartAtOnce(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	p := r.serve(supervisortest.Command("v1"))
+	pid := r.supervisorPID()
+	_ = syscall.Kill(pid, syscall.SIGSTOP)
+	supervisortest.Eventually(r, "the supervisor is frozen", func() bool { return !running(pid) })
+	waiting := mustDial(r)
+	fmt.Fprint(waiting, "GET / HTTP/1.0\r\n\r\n")
+	_ = os.WriteFile(filepath.Join(r.dir, "die-once"), nil, 0o600)
+	r.killSupervisor()
+	r.awaitAdoption(p)
+	if _, err := http.ReadResponse(bufio.NewReader(waiting), nil); err != nil {
+		t.Errorf("the client that was waiting got %v", err)
+	}
+}
+
+// The program may be what has used up the host, and a rollback must be able to stop it.
+func TestAProgramIsStoppedIfNoSupervisorCanStartBesideIt(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	p := r.serve(supervisortest.Command("v1"))
+	_ = os.WriteFile(filepath.Join(r.dir, "die"), nil, 0o600)
+	r.killSupervisor()
+	supervisortest.Eventually(t, "it is not shown as healthy", func() bool { return !r.program(p.Id).GetHealthy() })
+	r.await(p.Id, forgotten)
+	r.expectGone(int(p.Pid))
+}
+
+// At a logout, systemd removes all that a user has in /dev/shm.
+func TestASupervisorRestoresARunFolderThatHasBeenRemoved(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	p := r.serve(supervisortest.Command("v1"))
+	if err := os.RemoveAll(runDirOf(r.dir)); err != nil {
+		t.Fatal(err)
+	}
+	supervisortest.Eventually(t, "the record is back", func() bool {
+		return readRecord(runDirOf(r.dir)).Serving != nil || !supervisortest.Alive(int(p.Pid))
+	})
+	r.expect("/", "v1")
+	r.killSupervisor()
+	r.awaitAdoption(p)
+}
+
+func TestNoRecordIsWrittenToAPlaceThatAnotherUserHasMade(t *testing.T) {
+	runDir := filepath.Join(t.TempDir(), "service")
+	if errors.Join(os.Mkdir(runDir, 0o777), os.Chown(filepath.Dir(runDir), os.Geteuid()+1, -1)) != nil {
+		t.Skip("this needs root")
+	}
+	if new(record).write(runDir) == nil {
+		t.Error("the record was written")
+	}
 }

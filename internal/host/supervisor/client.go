@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
@@ -30,6 +31,8 @@ const (
 	redialPause     = 20 * time.Millisecond
 	// sweepWait is how long the agent waits for a dead supervisor's processes to end before it reports that they have not.
 	sweepWait = time.Second
+
+	successorPause = 250 * time.Millisecond
 )
 
 var errNoSupervisor = errors.New("no supervisor is running")
@@ -38,9 +41,9 @@ var errNoSupervisor = errors.New("no supervisor is running")
 // is a program to start. While there is none it answers as an empty supervisor would.
 type Client struct {
 	dir     string
-	runDir  string
 	kept    keptSockets
 	onState func(*api.SupervisorState)
+	last    *api.SupervisorState // what onState was last called with
 	orders  chan *api.SupervisorOrder
 	sent    uint64 // the number of the last order taken from the queue
 }
@@ -48,7 +51,7 @@ type Client struct {
 // Connect returns the client of the supervisor in dir. Until the context ends, onState is called with each new state, one call
 // at a time and the first as soon as it is known. The supervisor and its programs outlive the context.
 func Connect(ctx context.Context, dir string, onState func(*api.SupervisorState)) *Client {
-	c := &Client{dir: dir, runDir: runDirOf(dir), onState: onState, orders: make(chan *api.SupervisorOrder, maxQueuedOrders)}
+	c := &Client{dir: dir, onState: onState, orders: make(chan *api.SupervisorOrder, maxQueuedOrders)}
 	go c.run(ctx)
 	return c
 }
@@ -73,24 +76,40 @@ func (c *Client) run(ctx context.Context) {
 
 // replace starts a successor at once if a supervisor that was killed has left a serving program, or sockets with clients. It returns when
 // the connection to that ends, and reports whether there was one.
+//
+// Whatever killed the supervisor, such as a lack of threads, may also keep the next from starting. The program then goes on for as long as it
+// would under a silent supervisor, and no longer: it may be the cause, and no rollback can reach it.
 func (c *Client) replace(ctx context.Context) bool {
-	left := readRecord(c.runDir)
-	survivor := left.survivor(c.dir)
-	if ctx.Err() != nil {
-		return true
-	} else if survivor == nil && (len(left.Fronts) == 0 || len(c.kept.fds) == 0) {
-		return false
+	for tries, began := 0, time.Now(); ctx.Err() == nil; tries++ {
+		tooLong := tries > 1 && time.Since(began) > fleet.SupervisorKillAfter
+		runDir := runDirOf(c.dir)
+		left := readRecord(runDir)
+		survivor := left.survivor(c.dir)
+		if survivor == nil && (tries > 0 || len(left.Fronts) == 0 || len(c.kept.fds) == 0) || tooLong {
+			return false
+		} else if survivor == nil {
+			stopLeftProgram(ctx, runDir) // Its folder has been replaced.
+		}
+		sweeping, cancel := context.WithTimeout(ctx, sweepWait)
+		err := contain.SweepExcept(sweeping, c.dir, left.Owner, survivor)
+		cancel()
+		if err != nil && survivor == nil || ctx.Err() != nil {
+			break
+		}
+		if conn, err := c.spawn(); err == nil && c.exchange(ctx, conn, nil) {
+			return true
+		}
+		if c.last != nil && !c.last.Unresponsive {
+			c.tell(unresponsive(c.last))
+		}
+		wait.Sleep(ctx, successorPause)
 	}
-	if survivor == nil {
-		stopLeftProgram(ctx, c.runDir) // Its folder has been replaced.
-	}
-	sweeping, cancel := context.WithTimeout(ctx, sweepWait)
-	defer cancel()
-	if contain.SweepExcept(sweeping, c.dir, left.Owner, survivor) != nil && survivor == nil || ctx.Err() != nil {
-		return ctx.Err() != nil
-	}
-	conn, err := c.spawn()
-	return err == nil && c.exchange(ctx, conn, nil) || ctx.Err() != nil
+	return ctx.Err() != nil
+}
+
+func (c *Client) tell(state *api.SupervisorState) {
+	c.last = state
+	c.onState(state)
 }
 
 // answerWhileAbsent reports an empty state for as long as no supervisor runs. It starts one when it is ordered to start
@@ -99,7 +118,7 @@ func (c *Client) answerWhileAbsent(ctx context.Context) {
 	var failed []*api.Program
 	left := c.sweep(ctx)
 	for {
-		c.onState(&api.SupervisorState{Done: c.sent, AtNs: int64(clock.Boot()), Programs: slices.Concat(left, failed)})
+		c.tell(&api.SupervisorState{Done: c.sent, AtNs: int64(clock.Boot()), Programs: slices.Concat(left, failed)})
 		var sweepAgain <-chan time.Time
 		if left != nil {
 			sweepAgain = time.After(sweepWait)
@@ -121,7 +140,7 @@ func (c *Client) answerWhileAbsent(ctx context.Context) {
 					return
 				}
 				left = c.sweep(ctx)
-				err = fmt.Errorf("it exited at once; see %s", filepath.Join(cmp.Or(c.runDir, c.dir), crashName))
+				err = fmt.Errorf("it exited at once; see %s", filepath.Join(cmp.Or(runDirOf(c.dir), c.dir), crashName))
 			}
 			failed = []*api.Program{{
 				Id: start.Program, Release: start.Release, Phase: api.Program_PHASE_ENDED, Fault: api.Program_FAULT_HOST,
@@ -135,10 +154,10 @@ func (c *Client) answerWhileAbsent(ctx context.Context) {
 // one draining program that stands for them, so that the agent does not take them to be gone.
 func (c *Client) sweep(ctx context.Context) []*api.Program {
 	c.kept.replace(nil)
-	stopLeftProgram(ctx, c.runDir)
+	stopLeftProgram(ctx, runDirOf(c.dir))
 	ctx, cancel := context.WithTimeout(ctx, sweepWait)
 	defer cancel()
-	if err := sweepLeft(ctx, c.dir, c.runDir); errors.Is(err, context.DeadlineExceeded) {
+	if err := sweepLeft(ctx, c.dir, runDirOf(c.dir)); errors.Is(err, context.DeadlineExceeded) {
 		return []*api.Program{{Release: &api.Release{}, Phase: api.Program_PHASE_DRAINING, Why: err.Error()}}
 	}
 	return nil
@@ -264,7 +283,7 @@ func (c *Client) spawn() (*net.UnixConn, error) {
 		return nil, err
 	}
 	defer dir.Close()
-	runDir, home := c.runDir, dir
+	runDir, home := runDirOf(c.dir), dir
 	if locked, err := lockFolder(runDir); err == nil {
 		defer locked.Close()
 		home = locked
@@ -285,9 +304,10 @@ func (c *Client) spawn() (*net.UnixConn, error) {
 	defer socket.Close()
 	var fronts []*os.File
 	for _, fd := range c.kept.fds {
-		fronts = append(fronts, os.NewFile(uintptr(fd), "front"))
+		if fd, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0); err == nil {
+			fronts = append(fronts, os.NewFile(uintptr(fd), "front"))
+		}
 	}
-	c.kept.fds = nil // The supervisor sends back those that it still needs.
 	defer closeAll(fronts)
 
 	supervisor := &exec.Cmd{

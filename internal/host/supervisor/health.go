@@ -213,7 +213,12 @@ func (s *supervisor) check(ctx context.Context, p *program) (skipped error) {
 		}
 		// An error can quote what the program answered.
 		failure := cmp.Or(context.Cause(ctx), errors.New(p.template.secrets.Hide(err.Error())))
-		if errors.As(err, new(hostError)) || slices.ContainsFunc(hostLacks, func(lack error) bool { return errors.Is(err, lack) }) {
+		if errors.As(err, new(hostError)) {
+			if limit := s.usedUp(p); limit != "" {
+				return fmt.Errorf("it has used up the host's threads (%s): %w", limit, failure)
+			}
+			skipped = notMade{failure}
+		} else if slices.ContainsFunc(hostLacks, func(lack error) bool { return errors.Is(err, lack) }) {
 			skipped = notMade{failure}
 		} else if shortage := s.shortageSince(p, refusals); shortage != nil {
 			skipped = notMade{fmt.Errorf("%w: %w", shortage, failure)}

@@ -40,7 +40,7 @@ func (s *supervisor) alone(p *program) bool {
 	s.mu.Lock()
 	shared := slices.ContainsFunc(s.programs, func(q *program) bool {
 		switch {
-		case q == p || q.front != p.front || q.status.Phase == api.Program_PHASE_ENDED:
+		case q == p || q.front == nil || q.front != p.front && !q.front.Overlaps(p.front) || q.status.Phase == api.Program_PHASE_ENDED:
 			return false
 		case q.draining() && q.status.Pid != 0:
 			leaving = append(leaving, q)
@@ -126,14 +126,9 @@ func (p *program) acceptsAClient(ctx context.Context) error {
 	return nil
 }
 
-// isStateful reports whether the program's settings show that it keeps something which it may have to save.
-func (p *program) isStateful() bool {
-	return p.run.GetData() != "" || p.run.GetReplace() == api.Run_REPLACE_STOP_FIRST
-}
-
 // awaitExitOrServing is for a program that was signalled before it was ready. It returns once that must be killed, lest it go on to serve, or
-// when the context ends. One that has closed its socket can take no client. One that has not is killed unless it may be saving its
-// data, and then as soon as it turns out to be serving.
+// when the context ends. One that has closed its socket can take no client. One that has not is killed as soon as it turns out
+// to be serving.
 func (p *program) awaitExitOrServing(ctx context.Context) {
 	var earlier map[string]openSocket
 	for p.holdsSocket() {
@@ -147,7 +142,7 @@ func (p *program) awaitExitOrServing(ctx context.Context) {
 				return
 			}
 		}
-		if !p.isStateful() || p.notifier.SaidReady() || !wait.Sleep(ctx, idlePoll) {
+		if p.notifier.SaidReady() || !wait.Sleep(ctx, idlePoll) {
 			return
 		}
 	}

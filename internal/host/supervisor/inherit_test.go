@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -116,5 +117,20 @@ func TestAPausedProgramGetsItsStopSignal(t *testing.T) {
 	r.await(p.Id, forgotten)
 	if !strings.Contains(r.log(), "saved") {
 		t.Errorf("the log has:\n%s", r.log())
+	}
+}
+
+func TestAProgramIsNotCheckedWhileItsPredecessorHasAnOverlappingAddress(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	reserved, err := new(claims).reservePort(0) // No other test may use this port, on any address.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reserved.release()
+	r.address = fmt.Sprint("127.0.0.1:", reserved.number)
+	r.serve(supervisortest.Command("v1"))
+	r.address = fmt.Sprint(":", reserved.number)
+	if p := r.startUnswitched(supervisortest.Command("v2")); !p.Unchecked {
+		t.Errorf("the old program may have answered for {%v}", p)
 	}
 }

@@ -125,6 +125,16 @@ func TestAProgramThatOthersHaveLeftTooFewProcessesIsNotBlamed(t *testing.T) {
 	}
 }
 
+func TestAProgramThatLeavesNoThreadsForItsHealthCommandIsUnhealthy(t *testing.T) {
+	r := newLimitedRig(t, nil)
+	r.crowd(300)
+	r.run.Health.Command = []string{"true"}
+	p := r.serve([]string{"sh", "-c", "for i in $(seq 220); do sleep 600 & done; echo leaked; wait"})
+	supervisortest.Eventually(t, "it has its processes", func() bool { return strings.Contains(r.log(), "leaked") })
+	r.touch("die") // A real shortage could hit the supervisor itself.
+	supervisortest.Eventually(t, "it is unhealthy", func() bool { return r.program(p.Id).Fault == api.Program_FAULT_UNHEALTHY })
+}
+
 func TestAReleaseThatCrowdsItselfOutIsBlamed(t *testing.T) {
 	r := newLimitedRig(t, nil)
 	r.crowd(300)

@@ -31,7 +31,8 @@ type program struct {
 	front *proxy.Front // nil if it serves no clients
 	// namedFronts has the front of each named port that has a listen address.
 	namedFronts map[string]*proxy.Front
-	meter       *proxy.Meter // nil unless it is behind the http front
+	resolved    map[string]string // what the listen addresses with a host's name stand for
+	meter       *proxy.Meter      // nil unless it is behind the http front
 
 	wanted   context.Context // ends when the program is told to stop
 	retire   context.CancelFunc
@@ -68,6 +69,7 @@ func newProgram(order *api.StartProgram, now time.Duration) *program {
 		run:         order.GetRelease().GetRun(),
 		permitEnds:  time.Duration(order.GetByNs()),
 		permits:     make(chan time.Duration, 1),
+		resolved:    map[string]string{},
 		namedFronts: map[string]*proxy.Front{},
 		status: &api.Program{
 			Id: order.GetProgram(), Release: order.GetRelease(), Phase: api.Program_PHASE_STARTING, StartedNs: int64(now),
@@ -276,6 +278,16 @@ func (s *supervisor) shortageSince(p *program, refusals int) error {
 		}
 	}
 	return nil
+}
+
+// usedUp names a limit on threads that the program's release has used up by itself, or returns "".
+func (s *supervisor) usedUp(p *program) string {
+	containers := s.containersOfRelease(p)
+	text, _ := os.ReadFile("/proc/sys/kernel/pid_max")
+	if limit, _ := strconv.Atoi(strings.TrimSpace(string(text))); limit > 0 && contain.Threads(containers) >= limit/2 {
+		return "kernel.pid_max"
+	}
+	return contain.UsedUp(containers)
 }
 
 // containersOfRelease returns the containers of the program, and of the others of its release.

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,8 +36,17 @@ func TestMain(m *testing.M) {
 				time.Sleep(supervisortest.Patience) // the signal may take a moment to reach this thread
 			}
 		}
+		net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+			time.Sleep(time.Hour) // No name server answers.
+			return nil, os.ErrDeadlineExceeded
+		}}
 		// A test chooses the runtime by exiting its name in the supervisor's folder.
 		openRuntime = func(dir string) contain.Runtime {
+			if os.Remove(filepath.Join(dir, "die-once")) == nil {
+				panic("out of threads")
+			} else if _, err := os.Stat(filepath.Join(dir, "die")); err == nil {
+				panic("out of threads")
+			}
 			for name, open := range runtimes {
 				if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
 					cgroups, _ := open(dir)

@@ -3,9 +3,11 @@ package supervisor
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
@@ -18,19 +20,41 @@ import (
 const recordName = "record.json"
 
 // runDirOf returns the run folder of a service's folder, or "" if this user has no place for run folders.
-func runDirOf(dir string) string {
+func runDirOf(dir string) string { return RunPath(dir) }
+
+// RunPath returns a path in memory that belongs to a key, and that only this user can reach. It is "" if this user has no such place.
+func RunPath(key string) string {
 	parent := filepath.Join(secretFilesRoot(), fmt.Sprint("fleetwave-supervisors-", os.Geteuid()))
-	_ = os.Mkdir(parent, 0o700)
-	if info, err := os.Lstat(parent); err != nil || !info.IsDir() || int(ownerOf(info)) != os.Geteuid() {
+	if _ = os.Mkdir(parent, 0o700); !isOwnFolder(parent) {
 		return ""
 	}
 	// Agents in different containers may use the same path.
 	network, _ := os.Readlink("/proc/self/ns/net")
-	return filepath.Join(parent, fmt.Sprintf("%.12x", sha256.Sum256([]byte(network+dir))))
+	return filepath.Join(parent, fmt.Sprintf("%.12x", sha256.Sum256([]byte(network+key))))
+}
+
+func isOwnFolder(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.IsDir() && int(ownerOf(info)) == os.Geteuid()
+}
+
+// FoldersIn returns the services' folders within parent that have a supervisor, or what one has left. The folders themselves may be gone.
+func FoldersIn(parent string) (dirs []string) {
+	if runDirOf(parent) == "" {
+		return nil
+	}
+	runDirs, _ := filepath.Glob(filepath.Join(filepath.Dir(runDirOf(parent)), "*"))
+	for _, runDir := range slices.DeleteFunc(runDirs, func(path string) bool { return !isOwnFolder(path) }) {
+		if dir := readRecord(runDir).Dir; filepath.Dir(dir) == parent && runDirOf(dir) == runDir {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
 }
 
 // A record is what a supervisor leaves for its successor, in case it is killed.
 type record struct {
+	Dir     string // the service's folder
 	Owner   contain.Owner
 	Fronts  []frontRecord
 	Serving *programRecord `json:",omitempty"`
@@ -73,6 +97,9 @@ func readRecord(runDir string) *record {
 
 // write needs no sync, since the folder is in memory.
 func (r *record) write(runDir string) error {
+	if !isOwnFolder(filepath.Dir(runDir)) {
+		return errors.New("the run folder has been removed") // Another user may have made it again, and the record has secrets.
+	}
 	text, err := json.Marshal(r)
 	if err != nil {
 		return err

@@ -97,7 +97,7 @@ func serve(dir string) error {
 	removeLeftSecretFiles(dir, secretsDir)
 	if s.runDir != "" {
 		defer os.RemoveAll(s.runDir)
-		go s.offerInFolder()
+		go s.offerIn(s.dir)
 	}
 	go s.stayAwake()
 	go s.acceptAgents(listener.(*net.UnixListener))
@@ -117,14 +117,15 @@ func serve(dir string) error {
 		case <-terminated:
 			s.update(s.shutDown)
 		case <-folderCheck.C:
+			s.restoreRunFolder()
 			s.checkFolder()
 		}
 	}
 }
 
-// offerInFolder listens in the service's folder too, if the disk allows it.
-func (s *supervisor) offerInFolder() {
-	dir, err := os.Open(s.dir)
+// offerIn listens in a further folder, if that can be written to.
+func (s *supervisor) offerIn(path string) {
+	dir, err := os.Open(path)
 	if err != nil {
 		return
 	}
@@ -141,7 +142,7 @@ func (s *supervisor) offerInFolder() {
 // A session is one agent's connection. A new session replaces the previous one.
 type session struct {
 	conn    *net.UnixConn
-	fronts  map[string]*proxy.Front // those whose sockets the agent has been sent; guarded by supervisor.mu
+	fronts  map[string]*proxy.Front // those whose sockets the agent has been sent, or nil at first; guarded by supervisor.mu
 	ended   bool                    // guarded by supervisor.mu
 	done    uint64                  // the number of the last order carried out; guarded by supervisor.mu
 	changed chan struct{}           // wakes writeStates

@@ -17,7 +17,7 @@ const maxFiles = 253
 
 // newSockets returns a batch if the agent's is out of date. The caller holds mu, and closes the files.
 func (s *supervisor) newSockets(agent *session) (batch []*os.File) {
-	if maps.Equal(agent.fronts, s.fronts) {
+	if agent.fronts != nil && maps.Equal(agent.fronts, s.fronts) {
 		return nil
 	}
 	filler, err := os.Open(os.DevNull)

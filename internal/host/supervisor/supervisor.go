@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -113,8 +114,29 @@ func (s *supervisor) start(order *api.StartProgram) {
 	p := newProgram(order, s.now())
 	p.meter = s.meters.of(order.GetRelease())
 	s.programs = append(s.programs, p)
-	err := errors.New("was not started: the supervisor is shutting down")
-	if !s.exiting {
+	names := slices.DeleteFunc(append(slices.Collect(maps.Values(order.PortListens)), order.Listen), func(address string) bool {
+		host, _, _ := net.SplitHostPort(address)
+		return host == "" || net.ParseIP(host) != nil || s.fronts[address] != nil
+	})
+	if len(names) == 0 {
+		s.begin(p, nil)
+		return
+	}
+	go func() { // A name server may take long to answer.
+		err := p.lookUp(names)
+		s.update(func() { s.begin(p, err) })
+	}()
+}
+
+// begin opens the fronts of a new program and runs it, unless there has been an error.
+func (s *supervisor) begin(p *program, err error) {
+	if p.draining() {
+		s.forget(p)
+		return
+	}
+	if s.exiting {
+		err = errors.New("was not started: the supervisor is shutting down")
+	} else if err == nil {
 		err = s.openFronts(p)
 		s.save()
 	}
@@ -126,17 +148,31 @@ func (s *supervisor) start(order *api.StartProgram) {
 	go s.run(p)
 }
 
+// lookUp resolves listen addresses that have a host's name. Like net.Listen, it prefers IPv4.
+func (p *program) lookUp(addresses []string) error {
+	for _, address := range addresses {
+		host, port, _ := net.SplitHostPort(address)
+		found, err := net.DefaultResolver.LookupIPAddr(p.wanted, host)
+		if err != nil {
+			return fmt.Errorf("was not started: cannot listen on %s: %w", address, err)
+		}
+		first := max(slices.IndexFunc(found, func(a net.IPAddr) bool { return a.IP.To4() != nil }), 0)
+		p.resolved[address] = net.JoinHostPort(found[first].String(), port)
+	}
+	return nil
+}
+
 // openFronts makes sure that the program's public addresses are open.
 func (s *supervisor) openFronts(p *program) (err error) {
 	if p.run.GetFront() == api.Run_FRONT_NONE {
 		s.closeFrontsOnFixedPorts(p)
 		return nil
 	}
-	if p.front, err = s.openFront(p.order.GetListen(), false); err != nil {
+	if p.front, err = s.openFront(p.order.GetListen(), p.resolved, false); err != nil {
 		return fmt.Errorf("was not started: %w; free the port, or change run.listen", err)
 	}
 	for name, address := range p.order.GetPortListens() {
-		front, err := s.openFront(address, true)
+		front, err := s.openFront(address, p.resolved, true)
 		if err != nil {
 			return fmt.Errorf("was not started: %w; free the port, or change run.ports.%s.listen", err, name)
 		}
@@ -149,11 +185,11 @@ func (s *supervisor) openFronts(p *program) (err error) {
 	return nil
 }
 
-func (s *supervisor) openFront(address string, named bool) (*proxy.Front, error) {
+func (s *supervisor) openFront(address string, resolved map[string]string, named bool) (*proxy.Front, error) {
 	if s.fronts[address] != nil {
 		return s.fronts[address], nil
 	}
-	front, err := proxy.Listen(address, s.router.For(address, named), slices.Collect(maps.Values(s.fronts))...)
+	front, err := proxy.Listen(cmp.Or(resolved[address], address), s.router.For(address, named), slices.Collect(maps.Values(s.fronts))...)
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func (c *Client) watch(states <-chan *api.SupervisorState, ping chan struct{}) {
 			silence = 0
 			if !equalExceptTime(state, last) {
 				last = state
-				c.onState(last)
+				c.tell(last)
 			}
 		case <-time.After(silenceTick):
 			silence++
@@ -47,7 +47,7 @@ func (c *Client) watch(states <-chan *api.SupervisorState, ping chan struct{}) {
 				wait.Nudge(ping)
 			case silence == unresponsiveAfterTicks && last != nil:
 				last = unresponsive(last)
-				c.onState(last)
+				c.tell(last)
 			case silence >= killAfterTicks:
 				kill(c.dir)
 			}

@@ -58,12 +58,7 @@ const leastRoom = 100
 // CrowdedOut returns the file of a limit on processes, of which others have left the containers less than half, or less than leastRoom.
 // Otherwise it returns "".
 func CrowdedOut(containers []Container) string {
-	own := 0
-	for _, c := range containers {
-		for _, pid := range c.Processes() {
-			own += len(numbersIn(fmt.Sprintf("/proc/%d/task", pid)))
-		}
-	}
+	own := Threads(containers)
 	for _, enclosing := range enclosingCgroups() {
 		limit := enclosing.number("pids.max")
 		if room := limit - enclosing.number("pids.current") + own; limit > 0 && room < max(limit/2, leastRoom) {
@@ -71,4 +66,27 @@ func CrowdedOut(containers []Container) string {
 		}
 	}
 	return ""
+}
+
+// UsedUp returns the file of a limit on processes that leaves less than leastRoom, and of which the containers have taken half or more.
+// Otherwise it returns "".
+func UsedUp(containers []Container) string {
+	own := Threads(containers)
+	for _, enclosing := range enclosingCgroups() {
+		limit := enclosing.number("pids.max")
+		if limit > 0 && limit-enclosing.number("pids.current") < leastRoom && own >= max(limit/2, leastRoom) {
+			return filepath.Join(enclosing.path, "pids.max")
+		}
+	}
+	return ""
+}
+
+// Threads counts the threads of the containers.
+func Threads(containers []Container) (count int) {
+	for _, c := range containers {
+		for _, pid := range c.Processes() {
+			count += len(numbersIn(fmt.Sprintf("/proc/%d/task", pid)))
+		}
+	}
+	return count
 }
