@@ -3871,7 +3871,9 @@ type DescribeResponse struct {
 	WallUnixMs     int64   `protobuf:"varint,7,opt,name=wall_unix_ms,json=wallUnixMs,proto3" json:"wall_unix_ms,omitempty"`
 	Servers        []*Node `protobuf:"bytes,8,rep,name=servers,proto3" json:"servers,omitempty"`
 	// Set by the leader only: the relays and stores that are connected to it.
-	Linked           []string `protobuf:"bytes,9,rep,name=linked,proto3" json:"linked,omitempty"`
+	Linked []string `protobuf:"bytes,9,rep,name=linked,proto3" json:"linked,omitempty"`
+	// Those of them that are stores, and cannot keep builds. See Inventory.failing.
+	FailingStores    []string `protobuf:"bytes,410,rep,name=failing_stores,json=failingStores,proto3" json:"failing_stores,omitempty"`
 	HostCount        uint32   `protobuf:"varint,10,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	PresentHostCount uint32   `protobuf:"varint,11,opt,name=present_host_count,json=presentHostCount,proto3" json:"present_host_count,omitempty"`
 	// The controllers that have a vote, as far as this one knows.
@@ -3978,6 +3980,13 @@ func (x *DescribeResponse) GetServers() []*Node {
 func (x *DescribeResponse) GetLinked() []string {
 	if x != nil {
 		return x.Linked
+	}
+	return nil
+}
+
+func (x *DescribeResponse) GetFailingStores() []string {
+	if x != nil {
+		return x.FailingStores
 	}
 	return nil
 }
@@ -6982,7 +6991,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04what\x18\x03 \x01(\tR\x04what\"\x11\n" +
-	"\x0fDescribeRequest\"\xbe\x06\n" +
+	"\x0fDescribeRequest\"\xe6\x06\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
@@ -6993,7 +7002,8 @@ const file_control_proto_rawDesc = "" +
 	"\fwall_unix_ms\x18\a \x01(\x03R\n" +
 	"wallUnixMs\x12,\n" +
 	"\aservers\x18\b \x03(\v2\x12.fleetwave.v1.NodeR\aservers\x12\x16\n" +
-	"\x06linked\x18\t \x03(\tR\x06linked\x12\x1d\n" +
+	"\x06linked\x18\t \x03(\tR\x06linked\x12&\n" +
+	"\x0efailing_stores\x18\x9a\x03 \x03(\tR\rfailingStores\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\n" +
 	" \x01(\rR\thostCount\x12,\n" +

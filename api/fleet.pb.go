@@ -3234,8 +3234,11 @@ type Build struct {
 	UploadBase string `protobuf:"bytes,15,opt,name=upload_base,json=uploadBase,proto3" json:"upload_base,omitempty"`
 	// Set if the controllers had forgotten the build, as in a restore: when they learnt of it again from a store.
 	Recovered *Stamp `protobuf:"bytes,16,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	// The stores that had the build when they were last heard from, and no longer count because they are out of reach.
-	AbsentStores  []string `protobuf:"bytes,17,rep,name=absent_stores,json=absentStores,proto3" json:"absent_stores,omitempty"`
+	// The stores that had the build when they were last heard from, and no longer count because they are out of reach or have
+	// yet to check it after a restart.
+	AbsentStores []string `protobuf:"bytes,17,rep,name=absent_stores,json=absentStores,proto3" json:"absent_stores,omitempty"`
+	// When the last store that had the build lost it, if none has it now.
+	Lost          *Stamp `protobuf:"bytes,18,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3336,6 +3339,13 @@ func (x *Build) GetRecovered() *Stamp {
 func (x *Build) GetAbsentStores() []string {
 	if x != nil {
 		return x.AbsentStores
+	}
+	return nil
+}
+
+func (x *Build) GetLost() *Stamp {
+	if x != nil {
+		return x.Lost
 	}
 	return nil
 }
@@ -5711,7 +5721,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0fpass_if_missing\x18\t \x01(\bR\rpassIfMissingB\x06\n" +
 	"\x04_maxB\f\n" +
 	"\n" +
-	"_max_ratio\"\xe6\x02\n" +
+	"_max_ratio\"\x8f\x03\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -5726,7 +5736,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\vupload_base\x18\x0f \x01(\tR\n" +
 	"uploadBase\x121\n" +
 	"\trecovered\x18\x10 \x01(\v2\x13.fleetwave.v1.StampR\trecovered\x12#\n" +
-	"\rabsent_stores\x18\x11 \x03(\tR\fabsentStores\"\xa8\x02\n" +
+	"\rabsent_stores\x18\x11 \x03(\tR\fabsentStores\x12'\n" +
+	"\x04lost\x18\x12 \x01(\v2\x13.fleetwave.v1.StampR\x04lost\"\xa8\x02\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +
@@ -6112,67 +6123,68 @@ var file_fleet_proto_depIdxs = []int32{
 	11,  // 47: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
 	11,  // 48: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
 	11,  // 49: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	25,  // 50: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	31,  // 51: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	45,  // 52: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	42,  // 53: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	42,  // 54: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	67,  // 55: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	43,  // 56: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	25,  // 57: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	38,  // 58: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	42,  // 59: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	42,  // 60: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	43,  // 61: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	46,  // 62: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	42,  // 63: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	42,  // 64: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	42,  // 65: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	42,  // 66: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	33,  // 67: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	11,  // 68: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	49,  // 69: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	50,  // 70: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	54,  // 71: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	11,  // 72: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	11,  // 73: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 74: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 75: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	11,  // 76: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	11,  // 77: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	53,  // 78: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	8,   // 79: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	11,  // 80: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	11,  // 81: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	48,  // 82: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	37,  // 83: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	58,  // 84: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	58,  // 85: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	51,  // 86: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	11,  // 87: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	11,  // 88: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	11,  // 89: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	56,  // 90: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	9,   // 91: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	11,  // 92: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	11,  // 93: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	11,  // 94: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	11,  // 95: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	55,  // 96: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	57,  // 97: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	58,  // 98: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	11,  // 99: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	37,  // 100: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	0,   // 101: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	29,  // 102: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	26,  // 103: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	29,  // 104: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	32,  // 105: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	106, // [106:106] is the sub-list for method output_type
-	106, // [106:106] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	11,  // 50: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	25,  // 51: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	31,  // 52: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	45,  // 53: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	42,  // 54: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	42,  // 55: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	67,  // 56: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	43,  // 57: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	25,  // 58: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	38,  // 59: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	42,  // 60: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	42,  // 61: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	43,  // 62: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	46,  // 63: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	42,  // 64: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	42,  // 65: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	42,  // 66: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	42,  // 67: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	33,  // 68: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	11,  // 69: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	49,  // 70: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	50,  // 71: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	54,  // 72: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	11,  // 73: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	11,  // 74: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 75: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 76: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	11,  // 77: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	11,  // 78: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	53,  // 79: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	8,   // 80: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	11,  // 81: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	11,  // 82: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	48,  // 83: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	37,  // 84: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	58,  // 85: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	58,  // 86: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	51,  // 87: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	11,  // 88: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	11,  // 89: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	11,  // 90: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	56,  // 91: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	9,   // 92: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	11,  // 93: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	11,  // 94: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	11,  // 95: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	11,  // 96: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	55,  // 97: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	57,  // 98: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	58,  // 99: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	11,  // 100: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	37,  // 101: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	0,   // 102: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	29,  // 103: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	26,  // 104: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	29,  // 105: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	32,  // 106: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	107, // [107:107] is the sub-list for method output_type
+	107, // [107:107] is the sub-list for method input_type
+	107, // [107:107] is the sub-list for extension type_name
+	107, // [107:107] is the sub-list for extension extendee
+	0,   // [0:107] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }

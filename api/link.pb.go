@@ -1973,7 +1973,11 @@ type Inventory struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Builds []string               `protobuf:"bytes,1,rep,name=builds,proto3" json:"builds,omitempty"`
 	// Those of the builds that the controllers have forgotten, as in a restore. Each has its id, size and service.
-	Forgotten     []*Build `protobuf:"bytes,2,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Forgotten []*Build `protobuf:"bytes,2,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// The builds that the store found when it started, and has yet to hash.
+	Unchecked []string `protobuf:"bytes,3,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// The store's last attempt to keep a build failed, because of its disk or its bucket.
+	Failing       bool `protobuf:"varint,4,opt,name=failing,proto3" json:"failing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2020,6 +2024,20 @@ func (x *Inventory) GetForgotten() []*Build {
 		return x.Forgotten
 	}
 	return nil
+}
+
+func (x *Inventory) GetUnchecked() []string {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
+}
+
+func (x *Inventory) GetFailing() bool {
+	if x != nil {
+		return x.Failing
+	}
+	return false
 }
 
 var File_link_proto protoreflect.FileDescriptor
@@ -2202,10 +2220,12 @@ const file_link_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12)\n" +
 	"\x05stage\x18\x02 \x01(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\tcontender\x18\x03 \x01(\bR\tcontender\x12\x12\n" +
-	"\x04base\x18\x04 \x01(\bR\x04base\"V\n" +
+	"\x04base\x18\x04 \x01(\bR\x04base\"\x8e\x01\n" +
 	"\tInventory\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\x121\n" +
-	"\tforgotten\x18\x02 \x03(\v2\x13.fleetwave.v1.BuildR\tforgottenB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\tforgotten\x18\x02 \x03(\v2\x13.fleetwave.v1.BuildR\tforgotten\x12\x1c\n" +
+	"\tunchecked\x18\x03 \x03(\tR\tunchecked\x12\x18\n" +
+	"\afailing\x18\x04 \x01(\bR\afailingB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once

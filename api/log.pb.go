@@ -69,7 +69,7 @@ func (x SettingsChange_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SettingsChange_State.Descriptor instead.
 func (SettingsChange_State) EnumDescriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16, 0}
+	return file_log_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // One entry of the log. With no kind, it only carries the fleet's clock forward.
@@ -99,6 +99,8 @@ type Command struct {
 	Rules uint32 `protobuf:"varint,8,opt,name=rules,proto3" json:"rules,omitempty"`
 	// With rollback: the operator named no rollout, and the leader has filled in the one that was meant when the order came.
 	RolloutPinned bool `protobuf:"varint,84,opt,name=rollout_pinned,json=rolloutPinned,proto3" json:"rollout_pinned,omitempty"`
+	// With no kind: replaces the snapshot's stores_away.
+	StoresAway *StoresAway `protobuf:"bytes,410,opt,name=stores_away,json=storesAway,proto3" json:"stores_away,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
@@ -265,6 +267,13 @@ func (x *Command) GetRolloutPinned() bool {
 		return x.RolloutPinned
 	}
 	return false
+}
+
+func (x *Command) GetStoresAway() *StoresAway {
+	if x != nil {
+		return x.StoresAway
+	}
+	return nil
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1442,6 +1451,52 @@ func (x *BuildStored) GetAbsentStores() []string {
 	return nil
 }
 
+// The stores that are out of the leader's reach, so that the next leader does not count their absence from the beginning.
+type StoresAway struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By name, on the fleet's clock.
+	SinceMs       map[string]int64 `protobuf:"bytes,1,rep,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoresAway) Reset() {
+	*x = StoresAway{}
+	mi := &file_log_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoresAway) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoresAway) ProtoMessage() {}
+
+func (x *StoresAway) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoresAway.ProtoReflect.Descriptor instead.
+func (*StoresAway) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StoresAway) GetSinceMs() map[string]int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return nil
+}
+
 // The train's choice of a commit.
 type Pick struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1454,7 +1509,7 @@ type Pick struct {
 
 func (x *Pick) Reset() {
 	*x = Pick{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1521,7 @@ func (x *Pick) String() string {
 func (*Pick) ProtoMessage() {}
 
 func (x *Pick) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1534,7 @@ func (x *Pick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pick.ProtoReflect.Descriptor instead.
 func (*Pick) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pick) GetSeq() uint64 {
@@ -1519,7 +1574,7 @@ type OpenWave struct {
 
 func (x *OpenWave) Reset() {
 	*x = OpenWave{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1586,7 @@ func (x *OpenWave) String() string {
 func (*OpenWave) ProtoMessage() {}
 
 func (x *OpenWave) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1599,7 @@ func (x *OpenWave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenWave.ProtoReflect.Descriptor instead.
 func (*OpenWave) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OpenWave) GetRollout() string {
@@ -1594,7 +1649,7 @@ type ReachWave struct {
 
 func (x *ReachWave) Reset() {
 	*x = ReachWave{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1661,7 @@ func (x *ReachWave) String() string {
 func (*ReachWave) ProtoMessage() {}
 
 func (x *ReachWave) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1674,7 @@ func (x *ReachWave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachWave.ProtoReflect.Descriptor instead.
 func (*ReachWave) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReachWave) GetRollout() string {
@@ -1656,7 +1711,7 @@ type Succeed struct {
 
 func (x *Succeed) Reset() {
 	*x = Succeed{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1723,7 @@ func (x *Succeed) String() string {
 func (*Succeed) ProtoMessage() {}
 
 func (x *Succeed) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1736,7 @@ func (x *Succeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succeed.ProtoReflect.Descriptor instead.
 func (*Succeed) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Succeed) GetRollout() string {
@@ -1727,7 +1782,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1794,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1807,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fail) GetRollout() string {
@@ -1802,7 +1857,7 @@ type GroupCanaries struct {
 
 func (x *GroupCanaries) Reset() {
 	*x = GroupCanaries{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1869,7 @@ func (x *GroupCanaries) String() string {
 func (*GroupCanaries) ProtoMessage() {}
 
 func (x *GroupCanaries) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1882,7 @@ func (x *GroupCanaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCanaries.ProtoReflect.Descriptor instead.
 func (*GroupCanaries) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupCanaries) GetGroups() [][]byte {
@@ -1854,7 +1909,7 @@ type StartCanaryRound struct {
 
 func (x *StartCanaryRound) Reset() {
 	*x = StartCanaryRound{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1921,7 @@ func (x *StartCanaryRound) String() string {
 func (*StartCanaryRound) ProtoMessage() {}
 
 func (x *StartCanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1934,7 @@ func (x *StartCanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCanaryRound.ProtoReflect.Descriptor instead.
 func (*StartCanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StartCanaryRound) GetSides() []*StartCanaryRound_Side {
@@ -1902,7 +1957,7 @@ type EndCanaryRound struct {
 
 func (x *EndCanaryRound) Reset() {
 	*x = EndCanaryRound{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1969,7 @@ func (x *EndCanaryRound) String() string {
 func (*EndCanaryRound) ProtoMessage() {}
 
 func (x *EndCanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1982,7 @@ func (x *EndCanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCanaryRound.ProtoReflect.Descriptor instead.
 func (*EndCanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EndCanaryRound) GetRun() string {
@@ -1963,7 +2018,7 @@ type CanaryRound struct {
 
 func (x *CanaryRound) Reset() {
 	*x = CanaryRound{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2030,7 @@ func (x *CanaryRound) String() string {
 func (*CanaryRound) ProtoMessage() {}
 
 func (x *CanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2043,7 @@ func (x *CanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRound.ProtoReflect.Descriptor instead.
 func (*CanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CanaryRound) GetSides() []*CanaryRound_Side {
@@ -2024,7 +2079,7 @@ type CanaryGroup struct {
 
 func (x *CanaryGroup) Reset() {
 	*x = CanaryGroup{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2091,7 @@ func (x *CanaryGroup) String() string {
 func (*CanaryGroup) ProtoMessage() {}
 
 func (x *CanaryGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2104,7 @@ func (x *CanaryGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryGroup.ProtoReflect.Descriptor instead.
 func (*CanaryGroup) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CanaryGroup) GetHosts() []byte {
@@ -2117,7 +2172,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2184,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2197,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SettingsChange) GetRevision() uint32 {
@@ -2250,6 +2305,7 @@ type Snapshot struct {
 	// Names the unbroken run of the log that this state belongs to. It is chosen anew when the fleet is founded, and whenever
 	// entries may have been lost. It is empty if neither has happened since version 0.1.0.
 	History       string      `protobuf:"bytes,30,opt,name=history,proto3" json:"history,omitempty"`
+	StoresAway    *StoresAway `protobuf:"bytes,410,opt,name=stores_away,json=storesAway,proto3" json:"stores_away,omitempty"`
 	KeyRecords    *KeyRecords `protobuf:"bytes,16,opt,name=key_records,json=keyRecords,proto3" json:"key_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2257,7 +2313,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2325,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2338,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Snapshot) GetFormat() uint32 {
@@ -2425,6 +2481,13 @@ func (x *Snapshot) GetHistory() string {
 	return ""
 }
 
+func (x *Snapshot) GetStoresAway() *StoresAway {
+	if x != nil {
+		return x.StoresAway
+	}
+	return nil
+}
+
 func (x *Snapshot) GetKeyRecords() *KeyRecords {
 	if x != nil {
 		return x.KeyRecords
@@ -2506,7 +2569,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2581,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2594,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ServiceRecord) GetSpec() *Service {
@@ -2816,7 +2879,7 @@ type ForgeRecord struct {
 
 func (x *ForgeRecord) Reset() {
 	*x = ForgeRecord{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2891,7 @@ func (x *ForgeRecord) String() string {
 func (*ForgeRecord) ProtoMessage() {}
 
 func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2904,7 @@ func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeRecord.ProtoReflect.Descriptor instead.
 func (*ForgeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForgeRecord) GetSinceIndex() uint64 {
@@ -2888,7 +2951,7 @@ type ForgeReport struct {
 
 func (x *ForgeReport) Reset() {
 	*x = ForgeReport{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2963,7 @@ func (x *ForgeReport) String() string {
 func (*ForgeReport) ProtoMessage() {}
 
 func (x *ForgeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2976,7 @@ func (x *ForgeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeReport.ProtoReflect.Descriptor instead.
 func (*ForgeReport) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForgeReport) GetSinceIndex() uint64 {
@@ -2959,7 +3022,7 @@ type StageRecord struct {
 
 func (x *StageRecord) Reset() {
 	*x = StageRecord{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3034,7 @@ func (x *StageRecord) String() string {
 func (*StageRecord) ProtoMessage() {}
 
 func (x *StageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3047,7 @@ func (x *StageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRecord.ProtoReflect.Descriptor instead.
 func (*StageRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StageRecord) GetHosts() []byte {
@@ -3031,7 +3094,7 @@ type WaitingRelease struct {
 
 func (x *WaitingRelease) Reset() {
 	*x = WaitingRelease{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3106,7 @@ func (x *WaitingRelease) String() string {
 func (*WaitingRelease) ProtoMessage() {}
 
 func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3119,7 @@ func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRelease.ProtoReflect.Descriptor instead.
 func (*WaitingRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WaitingRelease) GetRelease() *Release {
@@ -3105,7 +3168,7 @@ type EnterStage struct {
 
 func (x *EnterStage) Reset() {
 	*x = EnterStage{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3180,7 @@ func (x *EnterStage) String() string {
 func (*EnterStage) ProtoMessage() {}
 
 func (x *EnterStage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3193,7 @@ func (x *EnterStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterStage.ProtoReflect.Descriptor instead.
 func (*EnterStage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EnterStage) GetStage() uint32 {
@@ -3163,7 +3226,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3238,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3251,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Turns) GetWaiting() []byte {
@@ -3245,7 +3308,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3320,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3333,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Recall) GetRollout() string {
@@ -3331,7 +3394,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3343,7 +3406,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3356,7 +3419,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Notice) GetId() string {
@@ -3429,7 +3492,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3504,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3517,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Bar) GetBuild() string {
@@ -3536,7 +3599,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3611,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3624,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -3630,7 +3693,7 @@ type KeyRecords struct {
 
 func (x *KeyRecords) Reset() {
 	*x = KeyRecords{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3705,7 @@ func (x *KeyRecords) String() string {
 func (*KeyRecords) ProtoMessage() {}
 
 func (x *KeyRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3718,7 @@ func (x *KeyRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
 func (*KeyRecords) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *KeyRecords) GetLastSerial() uint64 {
@@ -3698,7 +3761,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3773,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3786,7 @@ func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*StartCanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12, 0}
+	return file_log_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *StartCanaryRound_Side) GetCommit() string {
@@ -3762,7 +3825,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3774,7 +3837,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3787,7 +3850,7 @@ func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*EndCanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13, 0}
+	return file_log_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *EndCanaryRound_Side) GetResult() CanaryRun_Result {
@@ -3847,7 +3910,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3859,7 +3922,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3872,7 +3935,7 @@ func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*CanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14, 0}
+	return file_log_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *CanaryRound_Side) GetRun() *CanaryRun {
@@ -3914,7 +3977,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xb8\x1b\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xf4\x1b\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -3926,7 +3989,9 @@ const file_log_proto_rawDesc = "" +
 	"\tlift_bars\x18R \x03(\tR\bliftBars\x12\x19\n" +
 	"\broll_out\x18Z \x01(\bR\arollOut\x12\x14\n" +
 	"\x05rules\x18\b \x01(\rR\x05rules\x12%\n" +
-	"\x0erollout_pinned\x18T \x01(\bR\rrolloutPinned\x128\n" +
+	"\x0erollout_pinned\x18T \x01(\bR\rrolloutPinned\x12:\n" +
+	"\vstores_away\x18\x9a\x03 \x01(\v2\x18.fleetwave.v1.StoresAwayR\n" +
+	"storesAway\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
 	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x12G\n" +
@@ -4022,7 +4087,13 @@ const file_log_proto_rawDesc = "" +
 	"\vBuildStored\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\tR\x06stores\x12#\n" +
-	"\rabsent_stores\x18\x03 \x03(\tR\fabsentStores\"W\n" +
+	"\rabsent_stores\x18\x03 \x03(\tR\fabsentStores\"\x8a\x01\n" +
+	"\n" +
+	"StoresAway\x12@\n" +
+	"\bsince_ms\x18\x01 \x03(\v2%.fleetwave.v1.StoresAway.SinceMsEntryR\asinceMs\x1a:\n" +
+	"\fSinceMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"W\n" +
 	"\x04Pick\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\abecause\x18\x02 \x01(\tR\abecause\x12#\n" +
@@ -4104,7 +4175,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\xeb\x06\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\xa7\a\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05rules\x18( \x01(\rR\x05rules\x12\x14\n" +
@@ -4127,7 +4198,9 @@ const file_log_proto_rawDesc = "" +
 	"\x06access\x18\x0e \x01(\v2\x14.fleetwave.v1.AccessR\x06access\x12,\n" +
 	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\x12'\n" +
 	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\x12\x18\n" +
-	"\ahistory\x18\x1e \x01(\tR\ahistory\x129\n" +
+	"\ahistory\x18\x1e \x01(\tR\ahistory\x12:\n" +
+	"\vstores_away\x18\x9a\x03 \x01(\v2\x18.fleetwave.v1.StoresAwayR\n" +
+	"storesAway\x129\n" +
 	"\vkey_records\x18\x10 \x01(\v2\x18.fleetwave.v1.KeyRecordsR\n" +
 	"keyRecords\"\xea\f\n" +
 	"\rServiceRecord\x12)\n" +
@@ -4271,7 +4344,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -4280,196 +4353,201 @@ var file_log_proto_goTypes = []any{
 	(*Enrolment)(nil),               // 4: fleetwave.v1.Enrolment
 	(*Token)(nil),                   // 5: fleetwave.v1.Token
 	(*BuildStored)(nil),             // 6: fleetwave.v1.BuildStored
-	(*Pick)(nil),                    // 7: fleetwave.v1.Pick
-	(*OpenWave)(nil),                // 8: fleetwave.v1.OpenWave
-	(*ReachWave)(nil),               // 9: fleetwave.v1.ReachWave
-	(*Succeed)(nil),                 // 10: fleetwave.v1.Succeed
-	(*Fail)(nil),                    // 11: fleetwave.v1.Fail
-	(*GroupCanaries)(nil),           // 12: fleetwave.v1.GroupCanaries
-	(*StartCanaryRound)(nil),        // 13: fleetwave.v1.StartCanaryRound
-	(*EndCanaryRound)(nil),          // 14: fleetwave.v1.EndCanaryRound
-	(*CanaryRound)(nil),             // 15: fleetwave.v1.CanaryRound
-	(*CanaryGroup)(nil),             // 16: fleetwave.v1.CanaryGroup
-	(*SettingsChange)(nil),          // 17: fleetwave.v1.SettingsChange
-	(*Snapshot)(nil),                // 18: fleetwave.v1.Snapshot
-	(*ServiceRecord)(nil),           // 19: fleetwave.v1.ServiceRecord
-	(*ForgeRecord)(nil),             // 20: fleetwave.v1.ForgeRecord
-	(*ForgeReport)(nil),             // 21: fleetwave.v1.ForgeReport
-	(*StageRecord)(nil),             // 22: fleetwave.v1.StageRecord
-	(*WaitingRelease)(nil),          // 23: fleetwave.v1.WaitingRelease
-	(*EnterStage)(nil),              // 24: fleetwave.v1.EnterStage
-	(*Turns)(nil),                   // 25: fleetwave.v1.Turns
-	(*Recall)(nil),                  // 26: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 27: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 28: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 29: fleetwave.v1.OrderReceipt
-	(*KeyRecords)(nil),              // 30: fleetwave.v1.KeyRecords
-	nil,                             // 31: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 32: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 33: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 34: fleetwave.v1.CanaryRound.Side
-	nil,                             // 35: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 36: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 37: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 38: fleetwave.v1.Node
-	(*MemberList)(nil),              // 39: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 40: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 41: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 42: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 43: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 44: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 45: fleetwave.v1.Keys
-	(*Service)(nil),                 // 46: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 47: fleetwave.v1.ServiceOrder
-	(*Secret)(nil),                  // 48: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 49: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 50: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 51: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 52: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 53: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 54: fleetwave.v1.RebuildRequest
-	(*PublishRequest)(nil),          // 55: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 56: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 57: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 58: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 59: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 60: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 61: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 62: fleetwave.v1.Done
-	(Role)(0),                       // 63: fleetwave.v1.Role
-	(*Selector)(nil),                // 64: fleetwave.v1.Selector
-	(Cause)(0),                      // 65: fleetwave.v1.Cause
-	(*Run)(nil),                     // 66: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 67: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 68: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 69: fleetwave.v1.Access
-	(*Goal)(nil),                    // 70: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 71: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 72: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 73: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 74: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 75: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 76: fleetwave.v1.Proposal
-	(*Release)(nil),                 // 77: fleetwave.v1.Release
-	(CanaryRun_Result)(0),           // 78: fleetwave.v1.CanaryRun.Result
+	(*StoresAway)(nil),              // 7: fleetwave.v1.StoresAway
+	(*Pick)(nil),                    // 8: fleetwave.v1.Pick
+	(*OpenWave)(nil),                // 9: fleetwave.v1.OpenWave
+	(*ReachWave)(nil),               // 10: fleetwave.v1.ReachWave
+	(*Succeed)(nil),                 // 11: fleetwave.v1.Succeed
+	(*Fail)(nil),                    // 12: fleetwave.v1.Fail
+	(*GroupCanaries)(nil),           // 13: fleetwave.v1.GroupCanaries
+	(*StartCanaryRound)(nil),        // 14: fleetwave.v1.StartCanaryRound
+	(*EndCanaryRound)(nil),          // 15: fleetwave.v1.EndCanaryRound
+	(*CanaryRound)(nil),             // 16: fleetwave.v1.CanaryRound
+	(*CanaryGroup)(nil),             // 17: fleetwave.v1.CanaryGroup
+	(*SettingsChange)(nil),          // 18: fleetwave.v1.SettingsChange
+	(*Snapshot)(nil),                // 19: fleetwave.v1.Snapshot
+	(*ServiceRecord)(nil),           // 20: fleetwave.v1.ServiceRecord
+	(*ForgeRecord)(nil),             // 21: fleetwave.v1.ForgeRecord
+	(*ForgeReport)(nil),             // 22: fleetwave.v1.ForgeReport
+	(*StageRecord)(nil),             // 23: fleetwave.v1.StageRecord
+	(*WaitingRelease)(nil),          // 24: fleetwave.v1.WaitingRelease
+	(*EnterStage)(nil),              // 25: fleetwave.v1.EnterStage
+	(*Turns)(nil),                   // 26: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 27: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 28: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 29: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 30: fleetwave.v1.OrderReceipt
+	(*KeyRecords)(nil),              // 31: fleetwave.v1.KeyRecords
+	nil,                             // 32: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 33: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 34: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 35: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 36: fleetwave.v1.CanaryRound.Side
+	nil,                             // 37: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 38: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 39: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 40: fleetwave.v1.Node
+	(*MemberList)(nil),              // 41: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 42: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 43: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 44: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 45: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 46: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 47: fleetwave.v1.Keys
+	(*Service)(nil),                 // 48: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 49: fleetwave.v1.ServiceOrder
+	(*Secret)(nil),                  // 50: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 51: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 52: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 53: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 54: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 55: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 56: fleetwave.v1.RebuildRequest
+	(*PublishRequest)(nil),          // 57: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 58: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 59: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 60: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 61: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 62: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 63: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 64: fleetwave.v1.Done
+	(Role)(0),                       // 65: fleetwave.v1.Role
+	(*Selector)(nil),                // 66: fleetwave.v1.Selector
+	(Cause)(0),                      // 67: fleetwave.v1.Cause
+	(*Run)(nil),                     // 68: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 69: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 70: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 71: fleetwave.v1.Access
+	(*Goal)(nil),                    // 72: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 73: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 74: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 75: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 76: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 77: fleetwave.v1.Incident
+	(*Proposal)(nil),                // 78: fleetwave.v1.Proposal
+	(*Release)(nil),                 // 79: fleetwave.v1.Release
+	(CanaryRun_Result)(0),           // 80: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	36,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	36,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	37,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	38,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
-	2,   // 4: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	39,  // 5: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
-	3,   // 6: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	38,  // 7: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	38,  // 8: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	40,  // 9: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
-	5,   // 10: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	41,  // 11: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	42,  // 12: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	43,  // 13: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	44,  // 14: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	45,  // 15: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	46,  // 16: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	47,  // 17: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	47,  // 18: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	47,  // 19: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	48,  // 20: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	49,  // 21: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	50,  // 22: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	6,   // 23: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	51,  // 24: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	52,  // 25: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	53,  // 26: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	7,   // 27: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
-	7,   // 28: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	54,  // 29: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	55,  // 30: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	11,  // 31: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	56,  // 32: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	21,  // 33: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	57,  // 34: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	8,   // 35: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	9,   // 36: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	10,  // 37: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	11,  // 38: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	58,  // 39: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	59,  // 40: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	60,  // 41: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	12,  // 42: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	13,  // 43: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	14,  // 44: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	38,  // 45: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	61,  // 46: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	24,  // 47: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	62,  // 48: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	38,  // 49: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	39,  // 50: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 51: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	38,  // 52: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	63,  // 53: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	36,  // 54: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	64,  // 55: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	36,  // 56: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	31,  // 57: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	65,  // 58: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	32,  // 59: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	33,  // 60: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	13,  // 61: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	34,  // 62: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	36,  // 63: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	36,  // 64: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	66,  // 65: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	67,  // 66: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 67: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	36,  // 68: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	38,  // 69: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 70: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	39,  // 71: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	19,  // 72: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	29,  // 73: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	68,  // 74: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	68,  // 75: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	48,  // 76: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	69,  // 77: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	30,  // 78: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	46,  // 79: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	70,  // 80: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	71,  // 81: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	72,  // 82: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	51,  // 83: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	28,  // 84: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	73,  // 85: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	7,   // 86: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	27,  // 87: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	17,  // 88: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	26,  // 89: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	16,  // 90: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	74,  // 91: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	15,  // 92: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	75,  // 93: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	25,  // 94: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	22,  // 95: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	20,  // 96: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	76,  // 97: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	35,  // 98: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	76,  // 99: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	77,  // 100: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	23,  // 101: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	77,  // 102: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	36,  // 103: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	74,  // 104: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	75,  // 105: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	65,  // 106: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	36,  // 107: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	78,  // 108: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	74,  // 109: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	77,  // 110: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	111, // [111:111] is the sub-list for method output_type
-	111, // [111:111] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	38,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	38,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	39,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	40,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
+	2,   // 5: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
+	41,  // 6: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	3,   // 7: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
+	40,  // 8: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	40,  // 9: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	42,  // 10: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	5,   // 11: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
+	43,  // 12: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	44,  // 13: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	45,  // 14: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	46,  // 15: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	47,  // 16: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	48,  // 17: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	49,  // 18: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	49,  // 19: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	49,  // 20: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	50,  // 21: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	51,  // 22: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	52,  // 23: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	6,   // 24: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	53,  // 25: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	54,  // 26: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	55,  // 27: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	8,   // 28: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
+	8,   // 29: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	56,  // 30: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	57,  // 31: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	12,  // 32: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	58,  // 33: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	22,  // 34: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	59,  // 35: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	9,   // 36: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	10,  // 37: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	11,  // 38: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	12,  // 39: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	60,  // 40: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	61,  // 41: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	62,  // 42: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	13,  // 43: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	14,  // 44: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	15,  // 45: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	40,  // 46: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	63,  // 47: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	25,  // 48: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	64,  // 49: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	40,  // 50: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	41,  // 51: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 52: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	40,  // 53: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	65,  // 54: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	38,  // 55: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	66,  // 56: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	32,  // 57: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	38,  // 58: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	33,  // 59: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	67,  // 60: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	34,  // 61: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	35,  // 62: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	14,  // 63: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	36,  // 64: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	38,  // 65: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	38,  // 66: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	68,  // 67: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	69,  // 68: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 69: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	38,  // 70: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	40,  // 71: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 72: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	41,  // 73: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	20,  // 74: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	30,  // 75: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	70,  // 76: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	70,  // 77: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	50,  // 78: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	71,  // 79: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 80: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	31,  // 81: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	48,  // 82: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	72,  // 83: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	73,  // 84: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	74,  // 85: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	53,  // 86: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	29,  // 87: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	75,  // 88: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 89: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	28,  // 90: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	18,  // 91: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	27,  // 92: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	17,  // 93: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	76,  // 94: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	16,  // 95: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	77,  // 96: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	26,  // 97: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	23,  // 98: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	21,  // 99: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	78,  // 100: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	37,  // 101: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	78,  // 102: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	79,  // 103: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	24,  // 104: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	79,  // 105: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	38,  // 106: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	76,  // 107: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	77,  // 108: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	67,  // 109: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	38,  // 110: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	80,  // 111: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	76,  // 112: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	79,  // 113: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -4542,7 +4620,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

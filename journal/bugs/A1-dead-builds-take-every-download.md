@@ -20,3 +20,7 @@ One new field in the catalogue, which is therefore sent once more for each build
 ## Tests
 
 `swarm.TestBuildsThatNobodyHasDoNotKeepOthersWaiting`.
+
+## Attacked
+
+Somebody else ran the reproduction again, and read the fix against the report. Nothing broke. No new case was run.

@@ -11,13 +11,19 @@ The files' sizes were taken once, before the hashing.
 ## Fix
 
 The files are listed again after the hashing. The build is refused if one was added or removed, or has another size, inode or time of modification.
-The time of the last change of status is not used, because a package manager that links to a file changes it. A writer that is idle for the whole of the hashing
-looks the same as one that has finished.
+The time of the last change of status is not used, because a package manager that links to a file changes it.
+
+`ship` and `publish` also refuse a file that some process has open for writing. Linux tells that to the file's owner and to root, on a local file system.
+A writer that has closed the file, and opens it again later, looks the same as one that has finished.
 
 ## Cost
 
-A second walk of the build's folder, with no reading of files.
+A second walk of the build's folder, and one more opening of each file, with no reading. A file that is kept open for writing on purpose can no longer be shipped.
 
 ## Tests
 
 `artifact.TestCutRefusesWhatChangesWhileItIsHashed`.
+
+## Attacked
+
+A small file is hashed in a millisecond, so a slow or paused download was not noticed. The look for open writers was added for that (`artifact.TestCutRefusesAFileThatIsStillOpenForWriting`).

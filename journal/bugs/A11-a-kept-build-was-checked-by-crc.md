@@ -14,9 +14,13 @@ Every reading that allows a start compares SHA-256 with the manifest. Checksums 
 
 ## Cost
 
-About 0.5 to 1 s of processor time for each gigabyte, on up to eight cores, at each start and each rollback, and some three times that on a processor without SHA instructions.
-This is by reasoning. A prefetched build of 1 GB or more is still read ahead of its wave.
+0.78 s of processor time for each gigabyte, as `BenchmarkHost/verify` measured on one core of a busy machine, where the checksum alone takes 0.03 s. It is spent on up to eight cores, at each start
+and each rollback. By reasoning, it is some three times that on a processor without SHA instructions. A prefetched build of 1 GB or more is still read ahead of its wave.
 
 ## Tests
 
 `cache.TestVerifyFindsAChangeThatKeepsTheChecksums`.
+
+## Attacked
+
+Somebody else ran the reproduction again, read the paths that lead to a start, and measured the cost. Nothing broke.

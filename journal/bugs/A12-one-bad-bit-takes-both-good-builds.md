@@ -25,3 +25,8 @@ All by reasoning. Version 0.1.0 ignores the new files.
 ## Tests
 
 `cache.TestOneBadBitInAHostsChainCostsItNoBuild`. `cache.TestDamageTravelsUpAChainAndIsRepaired` expects one flipped bit to be left for a peer to repair, so it now removes the parity first.
+
+## Attacked
+
+The reproduction was run again, and nothing broke. Two bad blocks in one build were not tried, since the design cannot mend them.
+The change to `TestDamageTravelsUpAChainAndIsRepaired` was read: without the parity it asserts what it did before.

@@ -20,3 +20,7 @@ The check's 100 MB/s on a store, and 10 MB/s on such a host, are now real reads.
 ## Tests
 
 `cache.TestTheBackgroundCheckReadsTheDiskAndNotThePageCache`.
+
+## Attacked
+
+Somebody else ran the reproduction again, and read the fix against the report. Nothing broke. No new case was run.

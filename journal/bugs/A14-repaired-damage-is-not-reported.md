@@ -19,3 +19,7 @@ The build leaves the inventory until it has been read once more, as after any ot
 ## Tests
 
 `store.TestDamageIsReportedEvenIfItIsRepairedBeforeTheScrubEnds`.
+
+## Attacked
+
+Somebody else ran the reproduction again, and read the fix against the report. Nothing broke. No new case was run.

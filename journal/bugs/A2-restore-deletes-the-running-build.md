@@ -13,10 +13,10 @@ memory, and a restore raises the version anyway.
 ## Fix
 
 Only controllers that have known a build can have it deleted. The state names its *history*, anew at the founding and whenever entries
-may have been lost, and the catalogue carries that name. A store keeps the last name and version in `catalogue.json`. If a catalogue has another name or a
+may have been lost, and the catalogue carries that name. A store keeps the last name and version in `fleetwave-catalogue.json`, beside its builds. If a catalogue has another name or a
 lower version, every build that the store had not already seen dropped counts as forgotten. That is saved too, and a store that loses the file keeps more, not less.
 
-A store reports its forgotten builds with their services, which a build's signature now names. The leader takes them back, and keeps
+A store reports its forgotten builds with their services, which it remembers from the catalogue, and which a build's signature now names. The leader takes them back, and keeps
 them for a week, 500 at most for each service. What is never taken back goes after the store has run for 30 days.
 `status` and `doctor` name a stable build that no store has, as the backup's often is.
 
@@ -31,3 +31,9 @@ After any election that may have lost entries, a store that was away keeps what 
 
 `store.TestRetention`, `rollout.TestTheStatusNamesAStableBuildThatNoStoreHas`, `store.TestAStoreKeepsWhatTheControllersLostWhileItWasDown` and `rollout.TestABuildThatWasLostInARestoreIsTakenBackForAWeek`.
 The case "until that leader has caught up" of `TestRetention` expected a build to be deleted for a leader that had never known it. Two cases replace it.
+
+## Attacked
+
+Three things broke and were mended. A store whose bucket folder was not mounted during the restore deleted the builds once it was, because the file was in `--data` (`store.TestARestoreIsNoticedByABucketThatWasNotMounted`).
+A build that 0.1.0 had registered was not taken back, and one of two services only for the first (`store.TestAStoreOffersAForgottenBuildToEveryServiceThatListedIt`).
+A stolen store's 500 invented builds kept the true ones out even after its revocation (`rollout.TestBuildsThatAStolenStoreMadeUpMakeWayOnceItIsRevoked`). The change to `TestRetention` was read: it deletes less, and still shows a deletion.

@@ -26,3 +26,8 @@ A store that is given a new name and keeps its folder does not start until that 
 
 `store.TestABucketBelongsToOneStore`, `store.TestOtherObjectsInABucketAreLeftAlone` and `cache.TestKeepLeavesWhatTheCacheDidNotMake`.
 `cache.TestKeepRemovesTheRest` expected any folder to be deleted, and now plants what a crash leaves of a build. `store.TestS3` now waits for `builds/` to empty, and not the whole bucket.
+
+## Attacked
+
+It held. Four stores claimed one bucket at once, 30 times in a folder and in S3, and it always had one owner (`store.TestOnlyOneOfTwoStoresThatStartTogetherGetsABucket`). A removal that failed in an outage was repeated.
+An object store without conditional writes was not tried. The changes to `TestKeepRemovesTheRest` and `TestS3` were read, and are as strict about builds.

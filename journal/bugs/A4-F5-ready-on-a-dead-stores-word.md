@@ -13,7 +13,7 @@ The leader kept the claims of a store that was not connected until somebody reti
 
 A store that had a build and is out of reach is now a third kind of answer, `absent_stores`. It does not count towards readiness, and it keeps a
 published build from being taken for lost. A build becomes ready only by stores that are connected, and stays ready for 30 s after one has gone.
-A new leader starts that time for every store, so one that it never hears from stops counting too. Builders rebuild only what no connected store has, as before.
+A new leader starts that time for every store, so one that it never hears from stops counting too, and goes on with an absence that the log has recorded. Builders rebuild only what no connected store has, as before.
 
 ## Cost
 
@@ -26,3 +26,9 @@ changes of settings included, as it already did for new builds. Rollbacks do not
 
 The history checker took a read of "not ready" after a start for proof that the start had come too soon. It now allows that read if the build was shown as
 ready before the start, and a store had been out of reach for 20 s or more (`storeLongAway`).
+
+## Attacked
+
+Each new leader began the 30 s again, so leaders that changed often kept a build ready for good. An absence of over 4 s is now noted in an entry that carries the clock (`rollout.TestANewLeaderDoesNotCountAStoresAbsenceFromTheBeginning`).
+`storeLongAway` was too wide: it excused any partition, 20 s, and one store of three regions. It now needs 30 s, reconnecting included, and fewer than two regions left.
+By reading, a store that dies in silence is connected for 4 s more. That cannot be told from one that dies just after the build has become ready.

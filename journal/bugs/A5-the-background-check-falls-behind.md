@@ -19,3 +19,7 @@ None. A round takes as long as reading what the store holds now.
 ## Tests
 
 `store.TestBuildsThatHaveGoneDoNotDelayTheScrub`.
+
+## Attacked
+
+Somebody else ran the reproduction again, and read the fix against the report. Nothing broke. No new case was run.

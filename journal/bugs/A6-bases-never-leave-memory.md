@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `cache.TestRemovedBuildsLeaveMemory`.
+
+## Attacked
+
+Somebody else ran the reproduction again, and read the fix against the report. Nothing broke. No new case was run.

@@ -20,3 +20,7 @@ None while anything is arriving.
 ## Tests
 
 `store.TestAChunkThatWasRefusedOnceIsAskedForAgain`.
+
+## Attacked
+
+Somebody else ran the reproduction again, and read the fix against the report. Nothing broke. No new case was run.

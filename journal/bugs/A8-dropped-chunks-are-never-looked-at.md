@@ -22,3 +22,8 @@ A twentieth of the time at most, for a build that stays damaged. Such a build ma
 ## Tests
 
 `store.TestTheOnlyCopyOfALinkComesBackWhenItsBaseIsRepaired` and `store.TestTheOnlyCopyComesBackAfterFailedReads`.
+
+## Attacked
+
+Hosts did not look again, so reads that failed for a moment after a reboot left a cut-off host without its builds, and `Salvage` could not mend a long chain at all. Now an agent salvages what it
+finds incomplete at its start, and a long chain is replayed (`cache.TestAHostSalvagesWhatFailedToBeReadAfterAReboot`, which does not cover the agent's call). A stalled build on a host costs a twentieth of the time at most.

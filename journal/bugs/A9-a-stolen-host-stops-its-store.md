@@ -21,3 +21,8 @@ A host that says it has spent the cap can still slow its region's store to an ei
 ## Tests
 
 `swarm.TestAHostilePeerCannotStopAStore`.
+
+## Attacked
+
+A host that offered everything and answered correctly, a piece every 3 s, made a store take hours for what the other store gave in 32 s. A store now takes from another store whatever it has left to hosts for 10 to 20 s,
+and needs under a minute (`swarm.TestAPeerThatAnswersSlowlyCannotHoldUpAStore`). Such a piece may cross the WAN twice. The same host still slows a gateway that is its peer just as much, until it is revoked: SECURITY.md has always said that a host can slow its neighbours.

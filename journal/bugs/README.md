@@ -28,3 +28,18 @@ These came from reading the code of version 0.1.0.
 | A service that is deleted while its host is off keeps its ports there | True, and fixed: X-claim |
 | The next supervisor erases the panic of the last | Not tried. Since H3 the file is kept as `supervisor.log.1`. |
 | A truncated `roster.pem` keeps the agent from starting | Not tried again, and unchanged. As for any damaged file of the credentials, the error names it. |
+
+## Suspicions about stores
+
+The checks also listed what they had only read, or seen once. Each was looked at afterwards.
+
+| Suspicion | What came of it |
+|---|---|
+| One failed read of a link's head destroys it | Reproduced and fixed: X-head. |
+| A stolen host can have every link assembled | Reproduced. It can no longer fill the disk: X-room. |
+| An offer reserves room before any byte has come | Reproduced and fixed: X-room. |
+| A store confirms a guess at another team's chunk | Reproduced and fixed: X-guess. |
+| A published build counts as lost from its registration | Reproduced and fixed: X-lost. |
+| `doctor` says ok during an outage of the bucket | True by reading, and fixed: X-bucket. |
+| A failed removal from S3 is not tried again | Tried on versitygw. The fix of A3 had mended it. |
+| An offer of a part that does not exist holds its place for ever | Not tried. The fix of S14 refuses such an offer. |

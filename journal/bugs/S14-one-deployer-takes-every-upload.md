@@ -20,3 +20,7 @@ One team has 64 connections to a store at most, where it had 128. Beyond that it
 ## Tests
 
 `store.TestOneTeamCannotTakeEveryPlaceForUploads`.
+
+## Attacked
+
+Somebody else ran the reproduction again, and read the fix against the report. Nothing broke. No new case was run.

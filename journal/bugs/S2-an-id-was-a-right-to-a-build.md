@@ -24,3 +24,8 @@ The command of 0.1.0, with a limited role, cannot ship the very bytes that anoth
 ## Tests
 
 `controller.TestALimitedRoleMustHaveAnotherServicesBuildToRegisterIt` and `store.TestOnlyThoseWhoMayReadABuildMayUseItAsABase`.
+
+## Attacked
+
+A leader that had heard from no store, as just after a restore, accepted any forgotten id without a proof, and so did one whose stores were still hashing after a restart. It now refuses in both cases
+(`controller.TestALimitedRoleNeedsAProofWhileNoStoreCanSayWhoseABuildIs`, `rollout.TestABuildThatAStoreIsCheckingIsNeitherReadyNorLost`). By reading, an id that only hosts still have is accepted without a proof. X-guess has a related leak.

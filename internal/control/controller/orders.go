@@ -112,9 +112,9 @@ func checkPossession(ctx context.Context, req *api.RegisterBuildRequest) error {
 	if who.GetScope() == nil || artifact.Proves(req.Proof, req.Build) {
 		return nil
 	}
-	var own, foreign bool
+	var own, foreign, storesHeard bool
 	_, err := readUnconfirmed(ctx, func(*term) (*api.Done, uint64, error) {
-		foreign = t.driver.Leader.InSomeStore(req.Build)
+		foreign, storesHeard = t.driver.Leader.InSomeStore(req.Build), t.driver.Leader.AnyStoreConnected()
 		for _, svc := range t.state.Services() {
 			if svc.HasHad(req.Build) {
 				foreign, own = true, own || fleet.RoleFor(who, svc.Name()) >= api.Role_ROLE_DEPLOY
@@ -128,6 +128,10 @@ func checkPossession(ctx context.Context, req *api.RegisterBuildRequest) error {
 	if foreign && !own {
 		return wire.Refusal(connect.CodePermissionDenied, fmt.Errorf("build %s may be another service's, and %s has not proved that it has "+
 			"the build's files: ship them with a current `fleetwave`", fleet.Short(req.Build), who.Name))
+	}
+	if !storesHeard && !own {
+		// After a restore, only the stores know the builds that were shipped since the backup.
+		return wire.Refusal(connect.CodeUnavailable, fmt.Errorf("no store is connected to say whether build %s is another service's", fleet.Short(req.Build)))
 	}
 	return nil
 }

@@ -1,14 +1,17 @@
 package controller
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
@@ -84,4 +87,32 @@ func TestALimitedRoleMustHaveAnotherServicesBuildToRegisterIt(t *testing.T) {
 	}
 	succeeds(nil, register(strings.Repeat("a", 64), nil))
 	succeeds(nil, register(private.ID(), private.Proof()))
+}
+
+func TestALimitedRoleNeedsAProofWhileNoStoreCanSayWhoseABuildIs(t *testing.T) {
+	t.Parallel()
+	ctx, admin := t.Context(), client.New(load(t, devtest.Start(t).Admin()))
+	succeeds := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	succeeds(admin.ApplyService(ctx, &api.ApplyServiceRequest{Service: &api.Service{Name: "search", Run: &api.Run{Command: []string{"./run"}}}}))
+	token, err := admin.CreateToken(ctx, &api.CreateTokenRequest{Role: api.Role_ROLE_DEPLOY, Services: []string{"search"}})
+	succeeds(token, err)
+	id, err := client.Enrol(ctx, "", token.Token, &api.Node{Name: "search-ci"})
+	succeeds(id, err)
+	for _, store := range id.Servers(api.Role_ROLE_STORE) {
+		succeeds(admin.ChangeNode(ctx, &api.ChangeNodeRequest{Name: store.Name, Action: api.ChangeNodeRequest_ACTION_RETIRE, Reason: "to have none"}))
+	}
+	tries := 0
+	waittest.Poller(100*time.Millisecond, time.Minute)(t, "an id without a proof to be refused", func() bool {
+		tries++
+		_, err := client.New(id).RegisterBuild(ctx, &api.RegisterBuildRequest{Service: "search", Build: fmt.Sprintf("%064x", tries)})
+		return err != nil && strings.Contains(err.Error(), "no store is connected")
+	})
+	source, err := artifact.Cut("scope_test.go")
+	succeeds(source, err)
+	succeeds(client.New(id).RegisterBuild(ctx, &api.RegisterBuildRequest{Service: "search", Build: source.Manifest.ID(), Proof: source.Manifest.Proof()}))
 }

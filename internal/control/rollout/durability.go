@@ -56,7 +56,7 @@ func (d *durability) stuck() bool {
 // mayDecide keeps the leader from committing an ending that it then could not show. With no store connected, durability
 // depends on a spare controller, so an entry must have become durable just now.
 func (d *durability) mayDecide() bool {
-	return !d.stuck() && (d.stores.anyConnected() || d.now()-d.advancedAt < 2*storelessTick)
+	return !d.stuck() && (d.stores.AnyStoreConnected() || d.now()-d.advancedAt < 2*storelessTick)
 }
 
 // MayShow reports whether a service's record, as it stands, can be shown to hosts and people.
@@ -119,7 +119,7 @@ func (d *durability) tickEvery() time.Duration {
 			slack := fleet.Millis(r.Policy.DeadlineMs) - fleet.TimeAllowed(r.Policy)
 			every = min(every, slack/ticksPerSlack)
 		}
-		if (svc.Running() != nil || len(svc.Queue()) > 0) && !d.stores.anyConnected() && !d.stuck() {
+		if (svc.Running() != nil || len(svc.Queue()) > 0) && !d.stores.AnyStoreConnected() && !d.stuck() {
 			return storelessTick
 		}
 		// Keep the last entry recent enough for Inevitable and mayPublish. The ending may be that of a rollout which the newest overtook.

@@ -140,3 +140,21 @@ func TestNoBuildIsAwaitedWithoutASuspect(t *testing.T) {
 		t.Errorf("only a builder could make %v", r.Svc().CommitByID("on-top"))
 	}
 }
+
+func TestAPublishedBuildCanBeReplacedOnlyAMinuteAfterItsLoss(t *testing.T) {
+	r, id := newCIRig(t), commits(1, 1)[0]
+	r.Merge(id)
+	r.publish(id)
+	other := r.Register("other")
+	replace := func() error {
+		return r.Do(&api.Command{By: "ci", Kind: &api.Command_Publish{Publish: &api.PublishRequest{Commit: id, Build: other}}}).Err
+	}
+	r.Time += time.Hour
+	r.Must(&api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: r.Svc().CommitByID(id).Results[0].Build}}})
+	if replace() == nil {
+		t.Fatal("it was replaced at once")
+	}
+	if r.Time += 2 * time.Minute; replace() != nil {
+		t.Error("it cannot be replaced")
+	}
+}

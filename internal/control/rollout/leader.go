@@ -70,7 +70,7 @@ type Leader struct {
 func NewLeader(state *state.State, now *api.Stamp, cfg Config) *Leader {
 	t := &term{cfg: cfg, state: state, stamp: now, began: fleet.Millis(now.FleetMs), services: map[string]*service{}}
 	t.reports = newReports(state, t.began)
-	t.stores = newStores()
+	t.stores = newStores(state)
 	t.durability = &durability{term: t, behindSince: t.began}
 	t.intent = &intent{term: t, wantedUntil: map[string]time.Duration{}}
 	t.extension = newExtension(state, cfg.Begin, t.began)
@@ -101,8 +101,8 @@ func (l *Leader) Step(now *api.Stamp) (out Effects) {
 		l.service(svc.Name()).step(&out, svc)
 	}
 	l.intent.step(&out)
-	if l.sinceLastEntry() >= l.durability.tickEvery() {
-		l.ticks.propose(&out, now, &Proposal{Command: &api.Command{}})
+	if away := l.stores.absencesToRecord(l.state, l.now()); away != nil || l.sinceLastEntry() >= l.durability.tickEvery() {
+		l.ticks.propose(&out, now, &Proposal{Command: &api.Command{StoresAway: away}})
 	}
 	return out
 }

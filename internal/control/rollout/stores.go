@@ -7,16 +7,22 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // storeGrace is how long a build stays ready on the last word of a store that is out of reach. It outlasts a failover or a
 // short break in the network, which cannot be told from the loss of the store.
 const storeGrace = 30 * time.Second
 
+// maxForgotten bounds the work that one store can make for the leader. An honest one offers more as those are taken back.
+const maxForgotten = 10_000
+
 // stores holds the inventory of each connected store, and brings the replicated state up to date with them. A build becomes
 // ready only on the word of stores that are connected.
 type stores struct {
 	inventories map[string]map[string]bool // by store, then by build
+	unchecked   map[string]map[string]bool // likewise, what each has yet to hash after a restart
+	failing     map[string]bool            // by store
 	// forgotten has, by store, the builds that it keeps although the controllers have forgotten them.
 	forgotten map[string][]*api.Build
 	away      map[string]*absence // the stores that are not connected
@@ -27,26 +33,38 @@ type stores struct {
 }
 
 type absence struct {
-	countsUntil time.Duration // zero until the next call of checkAbsences
-	overdue     bool
+	since   time.Duration // zero until the next call of checkAbsences
+	overdue bool
 }
 
 type storesVersion struct{ changes, serviceIndex uint64 }
 
-func newStores() *stores {
-	return &stores{
+func newStores(current *state.State) *stores {
+	s := &stores{
+		unchecked: map[string]map[string]bool{}, failing: map[string]bool{},
 		inventories: map[string]map[string]bool{}, forgotten: map[string][]*api.Build{}, away: map[string]*absence{},
 		upToDate: map[string]storesVersion{},
 	}
+	for store, since := range current.StoresAway() {
+		s.away[store] = &absence{since: fleet.Millis(since)}
+	}
+	return s
 }
 
 // Inventory takes a store's list of the builds that it holds whole, verified and synced.
 func (s *stores) Inventory(store string, inventory *api.Inventory) {
-	builds := map[string]bool{}
-	for _, build := range inventory.GetBuilds() {
-		builds[build] = true
+	set := func(list []string) map[string]bool {
+		builds := map[string]bool{}
+		for _, build := range list {
+			builds[build] = true
+		}
+		return builds
 	}
-	s.inventories[store], s.forgotten[store] = builds, inventory.GetForgotten()
+	s.inventories[store], s.unchecked[store] = set(inventory.GetBuilds()), set(inventory.GetUnchecked())
+	s.forgotten[store] = inventory.GetForgotten()[:min(len(inventory.GetForgotten()), maxForgotten)]
+	if delete(s.failing, store); inventory.GetFailing() {
+		s.failing[store] = true
+	}
 	delete(s.away, store)
 	s.changes++
 }
@@ -54,6 +72,8 @@ func (s *stores) Inventory(store string, inventory *api.Inventory) {
 // StoreLost says that a store has disconnected, or has yet to connect to this leader.
 func (s *stores) StoreLost(store string) {
 	delete(s.inventories, store)
+	delete(s.unchecked, store)
+	delete(s.failing, store)
 	delete(s.forgotten, store)
 	if s.away[store] == nil {
 		s.away[store] = &absence{}
@@ -64,16 +84,30 @@ func (s *stores) StoreLost(store string) {
 // checkAbsences notes which stores have been away for longer than storeGrace.
 func (s *stores) checkAbsences(now time.Duration) {
 	for _, a := range s.away {
-		if a.countsUntil == 0 {
-			a.countsUntil = now + storeGrace
-		} else if now > a.countsUntil && !a.overdue {
+		if a.since == 0 {
+			a.since = now
+		} else if now > a.since+storeGrace && !a.overdue {
 			a.overdue = true
 			s.changes++
 		}
 	}
 }
 
-// holders returns the stores that count for a build, and those that had it and are out of reach.
+// absencesToRecord returns the stores that have been away for longer than it takes to connect, or nil if the log says just that.
+func (s *stores) absencesToRecord(current *state.State, now time.Duration) *api.StoresAway {
+	since := map[string]int64{}
+	for store, a := range s.away {
+		if now > a.since+fleet.LinkTimeout && len(current.StoreRegions([]string{store})) > 0 {
+			since[store] = a.since.Milliseconds()
+		}
+	}
+	if maps.Equal(since, current.StoresAway()) {
+		return nil
+	}
+	return &api.StoresAway{SinceMs: since}
+}
+
+// holders returns the stores that count for a build, and those that had it and are out of reach or have yet to check it.
 func (s *stores) holders(b *api.Build) (counted, absent []string) {
 	for store, builds := range s.inventories {
 		if builds[b.Id] {
@@ -84,6 +118,8 @@ func (s *stores) holders(b *api.Build) (counted, absent []string) {
 	mayBecomeReady := b.Ready == nil && len(counted) > 0
 	for _, store := range slices.Concat(b.Stores, b.AbsentStores) {
 		switch a := s.away[store]; {
+		case s.unchecked[store][b.Id] && !s.inventories[store][b.Id]:
+			absent = append(absent, store)
 		case s.inventories[store] != nil:
 		case mayBecomeReady || a != nil && a.overdue || slices.Contains(b.AbsentStores, store):
 			absent = append(absent, store)
@@ -96,12 +132,16 @@ func (s *stores) holders(b *api.Build) (counted, absent []string) {
 	return counted, absent
 }
 
-func (s *stores) anyConnected() bool { return len(s.inventories) > 0 }
+// AnyStoreConnected reports whether any store has said which builds it has.
+func (s *stores) AnyStoreConnected() bool { return len(s.inventories) > 0 }
 
-// InSomeStore reports whether a connected store holds the build.
+// FailingStores names the connected stores that cannot keep builds.
+func (s *stores) FailingStores() []string { return slices.Sorted(maps.Keys(s.failing)) }
+
+// InSomeStore reports whether a connected store holds the build, or is checking it.
 func (s *stores) InSomeStore(build string) bool {
-	for _, builds := range s.inventories {
-		if builds[build] {
+	for store, builds := range s.inventories {
+		if builds[build] || s.unchecked[store][build] {
 			return true
 		}
 	}
@@ -109,7 +149,7 @@ func (s *stores) InSomeStore(build string) bool {
 }
 
 // missing reports whether some stores are connected, and none of them holds the build.
-func (s *stores) missing(build string) bool { return s.anyConnected() && !s.InSomeStore(build) }
+func (s *stores) missing(build string) bool { return s.AnyStoreConnected() && !s.InSomeStore(build) }
 
 // lostBuild returns the stable build of any of the service's stages that no store has, or "".
 // A store that is out of reach is taken to have what it last had.

@@ -86,3 +86,49 @@ func TestTheStatusNamesAStableBuildThatNoStoreHas(t *testing.T) {
 		t.Error("the build is not called lost")
 	}
 }
+
+func TestANewLeaderDoesNotCountAStoresAbsenceFromTheBeginning(t *testing.T) {
+	r := newRig(t, 3, nil)
+	id := r.Publish("v1")
+	holds := &api.Inventory{Builds: []string{id}}
+	leads := func() {
+		r.elect()
+		r.leader.StoreLost("store-b")
+		r.leader.Inventory("store-a", holds)
+		r.runFor(20 * time.Second)
+	}
+	leads()
+	if leads(); r.Svc().Build(id).Ready != nil {
+		t.Fatal("the build is still ready")
+	}
+	r.leader.Inventory("store-b", holds)
+	r.runFor(time.Second)
+	if leads(); r.Svc().Build(id).Ready == nil {
+		t.Error("an absence that has ended counts towards the next")
+	}
+}
+
+func TestABuildThatAStoreIsCheckingIsNeitherReadyNorLost(t *testing.T) {
+	r := newRig(t, 3, nil)
+	v1 := r.ship("v1")
+	r.ending(v1)
+	id := v1.Release.Build
+	r.leader.Inventory("store-a", &api.Inventory{Unchecked: []string{id}})
+	r.leader.Inventory("store-b", &api.Inventory{Unchecked: []string{id}})
+	r.runFor(2 * time.Minute)
+	if b := r.Svc().Build(id); b.Ready != nil || b.Lost != nil || r.leader.Status(r.Svc()).LostBuild != "" || !r.leader.InSomeStore(id) {
+		t.Errorf("the build is %v, and the status calls %q lost", b, r.leader.Status(r.Svc()).LostBuild)
+	}
+}
+
+func TestBuildsThatAStolenStoreMadeUpMakeWayOnceItIsRevoked(t *testing.T) {
+	r, id := newRig(t, 3, nil), statetest.BuildID("running")
+	for i := range 500 {
+		r.Must(&api.Command{Kind: &api.Command_RecoverBuild{RecoverBuild: &api.Build{Id: statetest.BuildID(fmt.Sprint(i))}}})
+	}
+	r.leader.Inventory("store-b", &api.Inventory{Builds: []string{id}, Forgotten: []*api.Build{{Id: id, Service: service}}})
+	r.Must(&api.Command{Kind: &api.Command_ChangeNode{ChangeNode: &api.ChangeNodeRequest{Name: "store-a", Action: api.ChangeNodeRequest_ACTION_REVOKE, Reason: "stolen"}}})
+	if r.runFor(time.Second); r.Svc().Build(id) == nil {
+		t.Error("the honest store's build is not taken back")
+	}
+}

@@ -112,8 +112,7 @@ func (s *State) buildStored(svc *Service, stored *api.BuildStored) error {
 	if b == nil {
 		return reject(NotFound, "build %s is no longer kept", fleet.Short(stored.Build))
 	}
-	b.AbsentStores = stored.AbsentStores
-	s.setStores(b, stored.Stores)
+	s.setStores(b, stored.Stores, stored.AbsentStores)
 	return nil
 }
 
@@ -124,15 +123,28 @@ func (s *State) forgetStore(name string) {
 	}
 	for _, svc := range s.Services() {
 		for _, b := range svc.Builds {
-			b.AbsentStores = without(b.AbsentStores)
-			s.setStores(b, without(b.Stores))
+			s.setStores(b, without(b.Stores), without(b.AbsentStores))
+			if !held(b) {
+				b.Recovered = nil // The store may have been stolen, and have made it up.
+			}
 		}
 		s.refresh(svc)
 	}
 }
 
-func (s *State) setStores(b *api.Build, stores []string) {
-	b.Stores = stores
+// StoresAway returns since when, on the fleet's clock, each of some stores has been out of the leaders' reach.
+func (s *State) StoresAway() map[string]int64 { return s.data.StoresAway.GetSinceMs() }
+
+// held reports whether any store had the build when it was last heard from.
+func held(b *api.Build) bool { return len(b.Stores)+len(b.AbsentStores) > 0 }
+
+func (s *State) setStores(b *api.Build, stores, absent []string) {
+	wasHeld := held(b)
+	if b.Stores, b.AbsentStores = stores, absent; held(b) {
+		b.Lost = nil
+	} else if wasHeld {
+		b.Lost = s.data.Now
+	}
 	switch ready := len(s.StoreRegions(b.Stores)) >= ReadyRegions; {
 	case !ready:
 		b.Ready = nil

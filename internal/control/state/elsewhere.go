@@ -39,7 +39,7 @@ func (s *State) commitToPublish(svc *Service, prefix, build string) (*api.Commit
 	}
 	has := svc.publishedFor(c)
 	b := svc.Build(has)
-	lost := b != nil && len(b.Stores)+len(b.AbsentStores) == 0 && s.now() > fleet.Millis(b.Registered.FleetMs)+lostAfter
+	lost := b != nil && !held(b) && s.now() > fleet.Millis(max(b.Registered.FleetMs, b.Lost.GetFleetMs()))+lostAfter
 	if has != "" && has != build && !lost {
 		return nil, reject(Conflict, "commit %[1]s already has the build %[2]s, and keeps it. If that build has failed, "+
 			"`fleetwave rebuild %[1]s` lets you publish another. If every store has lost it, try again in a minute", fleet.Short(c.Id), fleet.Short(has))

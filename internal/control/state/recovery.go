@@ -68,7 +68,7 @@ func (s *State) mergeLateMemberList(from string, other *api.MemberList) {
 	s.mergeMemberList(other)
 	for _, svc := range s.Services() {
 		for _, b := range svc.Builds {
-			s.setStores(b, b.Stores) // The list may have shut some out.
+			s.setStores(b, b.Stores, b.AbsentStores) // The list may have shut some out.
 		}
 		s.refresh(svc)
 	}

@@ -22,6 +22,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -143,6 +144,7 @@ func (s *State) Apply(index uint64, cmd *api.Command) Result {
 	s.data.Index, s.data.Rules = index, max(s.data.Rules, cmd.Rules)
 	s.advanceClock(cmd.At)
 	if cmd.Kind == nil {
+		s.data.StoresAway = cmp.Or(cmd.StoresAway, s.data.StoresAway)
 		return Result{}
 	}
 	if result, ok := s.Answered(cmd); ok {
@@ -367,7 +369,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 			}
 		}
 		for _, b := range svc.Builds {
-			s.setStores(b, b.Stores) // The recovered member list may have shut some out.
+			s.setStores(b, b.Stores, b.AbsentStores) // The recovered member list may have shut some out.
 		}
 		svc.Goal = nil
 		s.refresh(svc)

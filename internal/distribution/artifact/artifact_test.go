@@ -176,6 +176,17 @@ func TestCutRefusesWhatChangesWhileItIsHashed(t *testing.T) {
 	}
 }
 
+func TestCutRefusesAFileThatIsStillOpenForWriting(t *testing.T) {
+	dir := writeTree(t, map[string][]byte{"server": random(1, 1000)})
+	download, err := os.OpenFile(dir+"/server", os.O_WRONLY|os.O_APPEND, 0)
+	check(t, err)
+	_, err = CutFinished(dir)
+	wantError(t, err, "still open for writing")
+	check(t, download.Close())
+	_, err = CutFinished(dir)
+	check(t, err)
+}
+
 func TestManifestStaysInItsFolder(t *testing.T) {
 	link := func(path, target string) File { return File{Path: path, Kind: Symlink, Target: target} }
 	folder := func(path string) File { return File{Path: path, Kind: Folder} }

@@ -36,6 +36,21 @@ type Source struct {
 // A single file keeps its name inside the build's folder.
 func Cut(path string) (*Source, error) { return cutWithOpener(path, os.Open) }
 
+// CutFinished is Cut for files that another program may still be making. It refuses one that is open for writing, as in a copy or
+// a download that is slow or has paused.
+func CutFinished(path string) (*Source, error) {
+	s, err := Cut(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range s.Manifest.Files {
+		if file := filepath.Join(s.root, f.Path); f.Mode().IsRegular() && staysOpenForWriting(file) {
+			return nil, fmt.Errorf("cannot make a build of %s: %s is still open for writing; ship it again once it is finished", path, f.Path)
+		}
+	}
+	return s, nil
+}
+
 // CutInside is Cut for a path inside a folder that a less trusted process can change. Nothing is ever read from outside
 // the folder, even if a file is replaced by a symlink later. The folder's path must be absolute and contain no
 // symlinks.

@@ -71,6 +71,8 @@ func Undecodable(err error) bool { return errors.Is(err, ErrBadPiece) || errors.
 const (
 	// spareBytes is left free for everything else on the disk, such as the goal that an agent must be able to save.
 	spareBytes = 16 << 20
+	// reserveFor is how long a store keeps room for the rest of a build of which nothing arrives.
+	reserveFor = time.Minute
 	// maxHostWorkers bounds the cores, and the buffers, that one job of hashing or encoding takes on a host.
 	maxHostWorkers = 8
 	// queuedChunks is how many decoded chunks may wait for the disk while all workers decode others.
@@ -168,9 +170,13 @@ func Open(dir string, o Options) (*Cache, error) {
 	for _, e := range entries {
 		d.disk.filePart(filepath.Join(dir, e.Name(), recordName)).mend()
 		// A folder with a bad record is left alone: a program may be running from it, and Begin can use its chunks.
-		if m, signature, err := readRecord(filepath.Join(dir, e.Name(), recordName)); err == nil && m.ID() == e.Name() {
-			d.copies[m.ID()] = newCopy(d, m, signature)
-		}
+		_ = insist(func() error {
+			m, signature, err := readRecord(filepath.Join(dir, e.Name(), recordName))
+			if err == nil && m.ID() == e.Name() {
+				d.copies[m.ID()] = newCopy(d, m, signature)
+			}
+			return err
+		})
 	}
 	for _, c := range d.all() {
 		c.findLink()
@@ -179,6 +185,19 @@ func Open(dir string, o Options) (*Cache, error) {
 	}
 	return d, nil
 }
+
+// insist repeats a read that fails. It is for those which a process makes only once, and without which it gives up a whole build.
+func insist(read func() error) (err error) {
+	for range 3 {
+		if err = read(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// Context ends when the cache is closed.
+func (d *Cache) Context() context.Context { return d.closing }
 
 // Close ends the work that the cache does in the background, so that another can be opened in its folder.
 func (d *Cache) Close() {
@@ -243,11 +262,16 @@ func (d *Cache) admit(m *artifact.Manifest, signature *api.Signed) (*Copy, error
 }
 
 // similarTo returns the other builds that are likely to have some of c's chunks: its base, and those begun lately.
+// A store tells a publisher which chunks it lacks, so it keeps to the same service. Otherwise it would confirm guesses at another's files.
 func (d *Cache) similarTo(c *Copy, base string) (others []*Copy) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, id := range slices.Concat([]string{base}, d.recent) {
-		if other := d.copies[id]; other != nil && other != c && !slices.Contains(others, other) {
+		other := d.copies[id]
+		if other == nil || other == c || slices.Contains(others, other) {
+			continue
+		}
+		if !d.options.Seed || id == base || ServiceOf(other.signature) == ServiceOf(c.signature) {
 			others = append(others, other)
 		}
 	}
@@ -266,14 +290,15 @@ func (d *Cache) makeRoom(c *Copy) error {
 	return err
 }
 
-// checkSpace fails unless need bytes fit beside the missing chunks of the other builds that have been begun.
+// checkSpace fails unless need bytes fit beside the missing chunks of the other builds that have been begun. On a store,
+// one that has stopped arriving does not count: it may have been abandoned, or never meant to come.
 func (d *Cache) checkSpace(need int64, own *Copy) error {
 	free, err := d.disk.free(d.dir)
 	if err != nil || need == 0 {
 		return err
 	}
 	for _, c := range d.all() {
-		if c != own && c.begun.Load() {
+		if c != own && c.begun.Load() && (!d.options.Seed || time.Since(*c.grew.Load()) < reserveFor) {
 			free -= c.missingBytes()
 		}
 	}

@@ -17,6 +17,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
@@ -412,4 +413,41 @@ func TestVerifyReportsDamageThatIsRepairedMeanwhile(t *testing.T) {
 	}
 	wantError(t, c.Verify(t.Context()), ErrMissing)
 	check(t, c.Verify(t.Context()))
+}
+
+func TestAStoreDoesNotShowWhetherAnotherServiceHasAChunk(t *testing.T) {
+	d, secret := open(t, t.TempDir(), Options{Seed: true}), random(1, 2*chunk)
+	begin := func(service string, s *artifact.Source) *Copy {
+		body, err := proto.Marshal(&api.BuildSignature{Build: s.Manifest.ID(), Service: service})
+		check(t, err)
+		c, err := d.Begin(s.Manifest, &api.Signed{Body: body}, "")
+		check(t, err)
+		return c
+	}
+	private := program(t, secret)
+	check(t, put(begin("shop", private), private, 0))
+	if begin("thief", program(t, secret[:chunk])).Has(0) {
+		t.Error("the store confirms another service's guess")
+	}
+	if !begin("shop", program(t, secret[:chunk+1])).Has(0) {
+		t.Error("the service's own next build does not get the chunk")
+	}
+}
+
+func TestABuildThatHasStoppedArrivingGivesUpItsRoom(t *testing.T) {
+	dir, abandoned, next := t.TempDir(), program(t, random(1, 8*chunk)), program(t, random(2, 8*chunk))
+	synctest.Test(t, func(t *testing.T) {
+		d := open(t, dir, Options{Seed: true})
+		withRoom(d, spareBytes+12*chunk)
+		c, err := d.Begin(abandoned.Manifest, signature, "")
+		check(t, err)
+		time.Sleep(time.Hour)
+		check(t, put(c, abandoned, 0))
+		_, err = d.Begin(next.Manifest, signature, "")
+		wantError(t, err, ErrNoSpace)
+		time.Sleep(time.Hour)
+		_, err = d.Begin(abandoned.Manifest, signature, "") // Offering it again is not enough.
+		check(t, err)
+		mustFetch(t, d, next)
+	})
 }

@@ -102,7 +102,7 @@ func (c *Copy) findLink() {
 		d.disk.filePart(path).mend()
 	}
 	head := make([]byte, headBytes(c.manifest))
-	_ = d.disk.read(path, head, 0) // What cannot be read is fetched again.
+	_ = insist(func() error { return d.disk.read(path, head, 0) }) // What cannot be read is fetched again.
 	base := d.peek(string(head[:baseIDBytes]))
 	for below := base; below != nil; below = below.base() {
 		if below == c {
@@ -110,7 +110,14 @@ func (c *Copy) findLink() {
 		}
 	}
 	if base == nil && c.files.tree.exists() {
-		_ = d.disk.remove(path)
+		// The link has ended. Its file goes later, since a disk that has been frozen must not keep an agent from starting.
+		time.AfterFunc(pieceCacheLife, func() {
+			c.placing.RLock()
+			defer c.placing.RUnlock()
+			if d.closing.Err() == nil && !c.isClosed() && c.link.Load() == nil {
+				_ = d.disk.remove(path)
+			}
+		})
 		return
 	}
 	l := c.newLink(base)

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 	"weak"
@@ -461,5 +462,90 @@ func TestRemovedBuildsLeaveMemory(t *testing.T) {
 			})
 			runtime.KeepAlive(d)
 		})
+	}
+}
+
+// failsOnce fails the first read of a file.
+func failsOnce(path string) func(Step, string) error {
+	var failed atomic.Bool
+	return func(step Step, at string) error {
+		if step == StepRead && at == path && !failed.Swap(true) {
+			return syscall.EIO
+		}
+		return nil
+	}
+}
+
+func TestALinkOutlivesFailedReadsOfItsHead(t *testing.T) {
+	builds, dir := relinks(t, 2, 16), t.TempDir()
+	path := linkPath(fetchChain(t, open(t, dir, Options{Seed: true}), builds))
+	wantChunks(t, get(t, open(t, dir, Options{Seed: true, BeforeStep: failsOnce(path)}), builds[1]))
+
+	t.Log("a head that cannot be read at all is left for the next start")
+	c := get(t, open(t, dir, Options{Seed: true, BeforeStep: func(step Step, at string) error {
+		if step == StepRead && at == path {
+			return syscall.EIO
+		}
+		return nil
+	}}), builds[1])
+	c.Salvage()
+	wantChunks(t, get(t, open(t, dir, Options{Seed: true}), builds[1]))
+}
+
+func TestOpenWritesNothing(t *testing.T) {
+	builds, dir := relinks(t, 3, 16), t.TempDir()
+	fetchChain(t, open(t, dir, Options{Seed: true}), builds) // This leaves a link that has ended, and one that has not.
+	open(t, dir, Options{BeforeStep: func(step Step, path string) error {
+		if step != StepRead {
+			t.Errorf("it would %s %s", step, path)
+		}
+		return nil
+	}})
+}
+
+func TestAHostSalvagesWhatFailedToBeReadAfterAReboot(t *testing.T) {
+	builds := relinks(t, 6, 16)
+	for name, options := range map[string]func(testing.TB) Options{"in memory": withMemory, "on disk": func(testing.TB) Options { return Options{} }} {
+		t.Run(name, func(t *testing.T) {
+			d := open(t, t.TempDir(), options(t))
+			fetchChain(t, d, builds)
+			var failing atomic.Bool
+			rebooted := options(t)
+			rebooted.BeforeStep = func(step Step, _ string) error {
+				if step == StepRead && failing.Load() {
+					return syscall.EIO
+				}
+				return nil
+			}
+			d = open(t, d.dir, rebooted)
+			failing.Store(true)
+			fallback, stable := get(t, d, builds[4]), get(t, d, builds[5])
+			failing.Store(false)
+			for _, c := range []*Copy{stable, fallback} {
+				c.Salvage()
+				check(t, c.Verify(t.Context()))
+			}
+		})
+	}
+}
+
+func TestPeersCannotFillAStoreByNamingBases(t *testing.T) {
+	builds := relinks(t, 2, 16)
+	d := open(t, t.TempDir(), Options{Seed: true})
+	c := fetchChain(t, d, builds)
+	withRoom(d, spareBytes+2*c.manifest.Size())
+	d.awaitIndex(c.id())
+	d.background.Wait()
+	wantLinks(t, c, 1)
+	withRoom(d, 1<<40)
+	d.awaitIndex(c.id())
+	d.background.Wait()
+	wantLinks(t, c, 0)
+}
+
+func withRoom(d *Cache, bytes int64) {
+	d.disk.statfs = func(_ string, s *syscall.Statfs_t) error {
+		*s = syscall.Statfs_t{Bsize: 1, Frsize: 1, Bavail: uint64(bytes), Bfree: uint64(bytes), Blocks: 1 << 40}
+		return nil
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
@@ -33,6 +35,7 @@ type Copy struct {
 	scanned, filesScanned sync.Once
 
 	begun    atomic.Bool               // Begin has been called, so disk space is reserved for the missing chunks
+	grew     atomic.Pointer[time.Time] // when it was added, or last gained a chunk
 	evicted  atomic.Bool               // its files have been taken out of memory to make room
 	unwanted atomic.Pointer[time.Time] // since when it has been kept only because another build rests on it
 	runnable atomic.Pointer[assembly]  // the files that last passed Verify
@@ -40,6 +43,7 @@ type Copy struct {
 
 func newCopy(d *Cache, m *artifact.Manifest, signature *api.Signed) *Copy {
 	c := &Copy{cache: d, manifest: m, signature: signature}
+	c.grew.Store(new(time.Now()))
 	c.files = c.newAssembly(d.dir)
 	c.encoder = encoder{copy: c, pieces: pieceCache{disk: d.disk, path: filepath.Join(c.files.tree.dir, piecesName), manifest: m}}
 	return c
@@ -50,6 +54,13 @@ func (c *Copy) Manifest() *artifact.Manifest { return c.manifest }
 
 // Signature returns the signed api.BuildSignature that came with the manifest.
 func (c *Copy) Signature() *api.Signed { return c.signature }
+
+// ServiceOf returns the service that a build's signature names, or "". It does not check the signature.
+func ServiceOf(signed *api.Signed) string {
+	signature := new(api.BuildSignature)
+	_ = proto.Unmarshal(signed.GetBody(), signature)
+	return signature.Service
+}
 
 // Dir returns the folder of the build's files. Call Verify first: that may have to make them, and decides where.
 func (c *Copy) Dir() string {
@@ -137,14 +148,19 @@ func (c *Copy) scan() {
 			return
 		}
 		if !l.scanned.Load() {
-			c.reserveMemory()
-			_ = c.replay(l.scanned.Load, func(i int, plain []byte) error { c.cacheInMemory(i, plain); return nil })
-			l.scanned.Store(true)
+			c.scanLink(l)
 		}
 		if c.files.tree.exists() {
 			_ = c.assembleOnDisk() // The earlier process had begun this.
 		}
 	})
+}
+
+// scanLink finds which chunks c's link holds, and those below it that have not been scanned.
+func (c *Copy) scanLink(l *link) {
+	c.reserveMemory()
+	_ = c.replay(l.scanned.Load, func(i int, plain []byte) error { c.cacheInMemory(i, plain); return nil })
+	l.scanned.Store(true)
 }
 
 // scanFiles is the part of scan that does not involve the base.
@@ -209,6 +225,7 @@ func (c *Copy) store(i int, plain []byte, from origin) error {
 	if l := c.link.Load(); len(from.piece) > 0 && len(from.piece) < len(plain) && (l == nil || !l.canRepeat(from)) {
 		c.encoder.pieces.put(pieceKey{i, from.base.id()}, from.piece)
 	}
+	c.grew.Store(new(time.Now()))
 	c.cacheInMemory(i, plain)
 	err := c.place(i, plain, from)
 	if errors.Is(err, ErrNoSpace) {

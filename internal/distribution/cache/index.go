@@ -77,12 +77,19 @@ func (d *Cache) startIndex(base *Copy) *indexJob {
 	return job
 }
 
+// worthAssembling reports whether a link may be assembled in order to be indexed. A peer can name any build as its base, so
+// one that the controllers have not named must leave room for several more builds.
+func (c *Copy) worthAssembling() bool {
+	const spareBuilds = 8
+	return c.Links() == 0 || c.cache.isFutureBase(c) || c.cache.checkSpace((1+spareBuilds)*c.manifest.Size(), c) == nil
+}
+
 func (x *indexes) build(job *indexJob) {
 	defer close(job.done)
 	base := job.base
 	base.scan()
 	var index *artifact.Index
-	if base.missingBytes() == 0 && base.assembleOnDisk() == nil {
+	if base.missingBytes() == 0 && base.worthAssembling() && base.assembleOnDisk() == nil {
 		x.building.Lock()
 		// A delta made from a damaged base would decode wrongly on every host, and they would blame this store.
 		index, _ = artifact.NewIndex(base.asBase(base.readChecked), base.cache.workers)

@@ -97,7 +97,8 @@ func (l *link) layOut(lost func(first, end int)) (changed bool, err error) {
 	found := make([]byte, len(head))
 	info, err := os.Lstat(l.path)
 	if err == nil && info.Mode().IsRegular() && info.Size() >= end {
-		if l.tree.disk.read(l.path, found, 0) == nil && bytes.Equal(found, head) {
+		// An empty head is one that could not be read. The file's may be sound, and is left for the next process.
+		if bytes.Count(head, []byte{0}) == len(head) || l.tree.disk.read(l.path, found, 0) == nil && bytes.Equal(found, head) {
 			return changed, nil
 		}
 	} else {
@@ -293,7 +294,11 @@ func (l *link) each(workers int, readBase readFunc, use func(i int, plain []byte
 
 func (l *link) scan(workers int, readBase readFunc, use func(i int, plain []byte) error) error {
 	err := l.manifest.EachChunk(workers, func(i int, buf []byte) error {
-		if plain := l.find(i, buf, readBase); plain != nil {
+		if l.Has(i) { // An earlier scan found it.
+			if plain, err := l.readChunk(i, buf, readBase); err == nil {
+				return use(i, plain)
+			}
+		} else if plain := l.find(i, buf, readBase); plain != nil {
 			return use(i, plain)
 		}
 		return nil

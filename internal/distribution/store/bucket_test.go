@@ -4,9 +4,15 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,5 +101,48 @@ func TestS3(t *testing.T) {
 	await(t, "the bucket to empty", func() bool {
 		objects, _, err := bucket.ListPage(ctx, blob.FirstPageToken, 1, &blob.ListOptions{Prefix: buildsPrefix})
 		return err == nil && len(objects) == 0
+	})
+}
+
+func TestAStoreSaysThatItsBucketIsDownAndCatchesUpAfterwards(t *testing.T) {
+	direct, err := url.Parse(startS3(t))
+	must(t, err)
+	server, err := url.Parse(direct.Query().Get("endpoint"))
+	must(t, err)
+	var down atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if down.Load() {
+			w.WriteHeader(http.StatusForbidden)
+		} else {
+			httputil.NewSingleHostReverseProxy(server).ServeHTTP(w, req)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	down.Store(true)
+	r, kept, gone := newRig(t), newBuild(t, random(1000)), newBuild(t, random(1000))
+	east := r.store("east", scrubOften, func(s *rigStore) {
+		s.cfg.Bucket, s.testOptions.grace = strings.Replace(direct.String(), server.String(), proxy.URL, 1), time.Second
+	})
+	awaitFailing := func(want bool) {
+		await(t, fmt.Sprint("failing to be ", want), func() bool { return east.inventory().Failing == want })
+	}
+	awaitFailing(true)
+	down.Store(false)
+	awaitFailing(false)
+	r.publish(kept)
+	r.publish(gone)
+
+	down.Store(true)
+	r.list(kept.id)
+	awaitFailing(true)
+	await(t, "a removal to fail", func() bool { return east.logged("cannot remove a build from the bucket") })
+	down.Store(false)
+	awaitFailing(false)
+	bucket, err := blob.OpenBucket(t.Context(), direct.String())
+	must(t, err)
+	defer bucket.Close()
+	await(t, "the removal to be repeated", func() bool {
+		found, err := bucket.Exists(t.Context(), key(gone.id, "0"))
+		return err == nil && !found
 	})
 }

@@ -3,12 +3,14 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"os"
 	"reflect"
 	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -17,7 +19,7 @@ import (
 // of the builds that the controllers have forgotten. See retention.
 
 const (
-	seenName = "catalogue.json"
+	seenName = "fleetwave-catalogue.json"
 	// saveSeenGap keeps a busy fleet from having the file synced for every commit.
 	saveSeenGap = time.Second
 )
@@ -37,6 +39,10 @@ func (s *store) saveSeen(ctx context.Context, path string) {
 		s.mu.Lock()
 		now := s.retention.toSave()
 		s.mu.Unlock()
+		// The file stays small, because most builds have one service, which their signature names.
+		maps.DeleteFunc(now.Services, func(build string, services []string) bool {
+			return slices.Equal(services, []string{cache.ServiceOf(s.cache.Signature(build))})
+		})
 		if !reflect.DeepEqual(now, saved) {
 			data, _ := json.Marshal(now)
 			if err := atomicfile.WriteFile(path, data, 0o644); err != nil {
@@ -58,15 +64,22 @@ func (s *store) saveSeen(ctx context.Context, path string) {
 // forgotten describes those of the stored builds, given in order, that the controllers have forgotten and can take back.
 func (s *store) forgotten(stored []string) (builds []*api.Build) {
 	s.mu.Lock()
-	forgotten := s.retention.toSave().Forgotten
+	known := s.retention.toSave()
 	s.mu.Unlock()
-	for _, build := range forgotten {
+	for _, build := range known.Forgotten {
 		if _, ok := slices.BinarySearch(stored, build); !ok {
 			continue
 		}
-		signature := new(api.BuildSignature)
-		if c, ok := s.cache.Get(build); ok && s.id.Recall(c.Signature(), signature) == nil && signature.Service != "" {
-			builds = append(builds, &api.Build{Id: build, SizeBytes: c.Manifest().Size(), Service: signature.Service})
+		c, ok := s.cache.Get(build)
+		if !ok {
+			continue
+		}
+		services, signature := known.Services[build], new(api.BuildSignature)
+		if services == nil && s.id.Recall(c.Signature(), signature) == nil && signature.Service != "" {
+			services = []string{signature.Service}
+		}
+		for _, service := range services {
+			builds = append(builds, &api.Build{Id: build, SizeBytes: c.Manifest().Size(), Service: service})
 		}
 	}
 	return builds

@@ -5,13 +5,18 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 // inventory is the builds that are whole, verified and synced in the bucket.
 type inventory struct {
-	mu      sync.Mutex
-	builds  map[string]bool
+	mu     sync.Mutex
+	builds map[string]bool
+	// unchecked has the builds that an earlier process left, until they have been hashed.
+	unchecked map[string]bool
+	// failing has the builds that the disk or the bucket has refused since one was last stored. "" stands for the bucket itself.
+	failing map[string]bool
 	changed wait.Signal
 }
 
@@ -21,14 +26,27 @@ func (v *inventory) add(build string) {
 	if v.builds == nil {
 		v.builds = map[string]bool{}
 	}
-	v.builds[build] = true
+	v.builds[build], v.failing = true, nil
+	delete(v.unchecked, build)
+	v.changed.Fire()
+}
+
+func (v *inventory) fail(build string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.failing == nil {
+		v.failing = map[string]bool{}
+	}
+	v.failing[build] = true
 	v.changed.Fire()
 }
 
 func (v *inventory) remove(build string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.builds[build] {
+	if v.builds[build] || v.unchecked[build] || v.failing[build] {
+		delete(v.failing, build)
+		delete(v.unchecked, build)
 		delete(v.builds, build)
 		v.changed.Fire()
 	}
@@ -41,8 +59,10 @@ func (v *inventory) has(build string) (bool, <-chan struct{}) {
 	return v.builds[build], v.changed.Next()
 }
 
-func (v *inventory) list() ([]string, <-chan struct{}) {
+func (v *inventory) list() (*api.Inventory, <-chan struct{}) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return slices.Sorted(maps.Keys(v.builds)), v.changed.Next()
+	return &api.Inventory{
+		Builds: slices.Sorted(maps.Keys(v.builds)), Unchecked: slices.Sorted(maps.Keys(v.unchecked)), Failing: len(v.failing) > 0,
+	}, v.changed.Next()
 }

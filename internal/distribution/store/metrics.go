@@ -12,14 +12,14 @@ func (s *store) measure(p *metrics.Scrape) {
 	s.mu.Lock()
 	for _, stages := range s.wanted {
 		for _, stage := range stages {
-			if !slices.Contains(whole, stage.Build) {
+			if !slices.Contains(whole.Builds, stage.Build) {
 				lacking++
 			}
 		}
 	}
 	s.mu.Unlock()
 	const builds = "Builds that are whole here, and those that it is fetching or repairing."
-	p.Gauge("store_builds", builds, float64(len(whole)), "state", "whole")
+	p.Gauge("store_builds", builds, float64(len(whole.Builds)), "state", "whole")
 	p.Gauge("store_builds", builds, float64(lacking), "state", "lacking")
 	p.Counter("store_damaged_total", "Times that a stored build was found damaged.", s.damaged.Load())
 	p.Counter("store_failures_total", "Attempts on the disk or the bucket that failed.", s.failures.Load())

@@ -6,12 +6,15 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"gocloud.dev/blob"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -79,6 +82,32 @@ func TestOtherObjectsInABucketAreLeftAlone(t *testing.T) {
 	for _, name := range others {
 		if found, err := bucket.Exists(t.Context(), name); !found {
 			t.Errorf("%s is gone (%v)", name, err)
+		}
+	}
+}
+
+func TestOnlyOneOfTwoStoresThatStartTogetherGetsABucket(t *testing.T) {
+	r := newRig(t)
+	for _, name := range []string{t.TempDir(), startS3(t)} {
+		var owners atomic.Int32
+		var starting sync.WaitGroup
+		for _, region := range []string{"east", "west", "north", "south"} {
+			id := r.member(region, api.Role_ROLE_STORE, region)
+			folder, remote, err := openBackend(t.Context(), name, t.TempDir())
+			must(t, err)
+			starting.Go(func() {
+				_, err := openFolder(id, folder, cache.Options{})
+				if remote != nil {
+					defer remote.bucket.Close()
+					err = remote.claim(t.Context(), id)
+				}
+				if err == nil {
+					owners.Add(1)
+				}
+			})
+		}
+		if starting.Wait(); owners.Load() != 1 {
+			t.Errorf("%s has %d owners", name, owners.Load())
 		}
 	}
 }

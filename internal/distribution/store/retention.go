@@ -22,7 +22,7 @@ type retention struct {
 	grace     time.Duration
 	term      uint64 // of the leader that sent catalogue
 	catalogue *api.Catalogue
-	seen      seen // its Forgotten is as an earlier process left it
+	seen      seen // its Forgotten and Services are as an earlier process left them
 	broken    bool // the controllers have lost their log since that process ended
 	// The store has been in unbroken contact with this leader from contactSince until lastContact.
 	contactSince, lastContact time.Duration
@@ -39,10 +39,13 @@ type seen struct {
 	History   string   `json:"history"`
 	Version   uint64   `json:"version"`
 	Forgotten []string `json:"forgotten"`
+	// Services has, by build, the services that last listed it.
+	Services map[string][]string `json:"services"`
 }
 
 // A need says why a build is kept.
 type need struct {
+	services  []string      // those that last listed it
 	dropped   bool          // it was in a catalogue, and a later one of the same history has left it out
 	forgotten bool          // the controllers may never have known it
 	listed    bool          // it is in the catalogue
@@ -64,7 +67,8 @@ func (r *retention) need(build string, now time.Duration) *need {
 // found notes a build that was in the bucket when the store started.
 func (r *retention) found(build string, now time.Duration) {
 	if r.builds[build] == nil {
-		r.need(build, now).forgotten = r.broken || slices.Contains(r.seen.Forgotten, build)
+		n := r.need(build, now)
+		n.services, n.forgotten = r.seen.Services[build], r.broken || slices.Contains(r.seen.Forgotten, build)
 	}
 }
 
@@ -96,7 +100,10 @@ func (r *retention) onMessage(term uint64, c *api.Catalogue, now time.Duration) 
 	}
 	for _, entry := range c.Builds {
 		n := r.need(entry.GetStage().GetBuild(), now)
-		n.listed, n.forgotten = true, false
+		if !n.listed {
+			n.services = nil
+		}
+		n.listed, n.forgotten, n.services = true, false, append(n.services, entry.Service)
 	}
 	return true
 }
@@ -125,10 +132,13 @@ func (r *retention) kept() []string { return slices.Sorted(maps.Keys(r.builds)) 
 
 // toSave returns what the next process must know. Every build in the bucket must have been found first.
 func (r *retention) toSave() seen {
-	s := seen{History: r.seen.History, Version: r.seen.Version}
+	s := seen{History: r.seen.History, Version: r.seen.Version, Services: map[string][]string{}}
 	for build, n := range r.builds {
 		if n.forgotten {
 			s.Forgotten = append(s.Forgotten, build)
+		}
+		if len(n.services) > 0 {
+			s.Services[build] = n.services
 		}
 	}
 	slices.Sort(s.Forgotten)

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -141,6 +143,57 @@ func TestAStoreKeepsWhatTheControllersLostWhileItWasDown(t *testing.T) {
 				east.awaitStored(running)
 				east.stop()
 			}
+		})
+	}
+}
+
+func TestARestoreIsNoticedByABucketThatWasNotMounted(t *testing.T) {
+	r, running, bucket := newRig(t), newBuild(t, random(1000)), filepath.Join(t.TempDir(), "mount")
+	east := r.store("east", func(s *rigStore) { s.cfg.Bucket, s.testOptions.grace = bucket, time.Second })
+	outlasts := func() {
+		passing := newBuild(t, random(1000))
+		r.publish(passing)
+		east.awaitStored(passing)
+		r.list()
+		await(t, "a later build to be removed", func() bool { return !east.lists(passing.id) })
+	}
+	r.publish(running)
+	east.stop()
+	must(t, os.Rename(bucket, bucket+".away"))
+	r.mu.Lock()
+	r.catalogue = restored(catalogue(1000))
+	r.mu.Unlock()
+	east.start()
+	outlasts()
+	east.stop()
+	must(t, errors.Join(os.RemoveAll(bucket), os.Rename(bucket+".away", bucket)))
+	east.start()
+	outlasts()
+	if _, err := os.Stat(east.path(running)); err != nil {
+		t.Error(err)
+	}
+}
+
+// The rig's signatures name no service, like those of version 0.1.0.
+func TestAStoreOffersAForgottenBuildToEveryServiceThatListedIt(t *testing.T) {
+	r, running := newRig(t), newBuild(t, random(1000))
+	east := r.store("east")
+	r.publish(running)
+	both := catalogue(9, running.id, running.id)
+	both.Builds[1].Service = "shop"
+	r.mu.Lock()
+	r.catalogue = both
+	r.mu.Unlock()
+	await(t, "the catalogue to be noted", func() bool { return loadSeen(filepath.Join(east.cfg.DataDir, seenName)).Version == 9 })
+	r.mu.Lock()
+	r.catalogue = restored(catalogue(0))
+	r.mu.Unlock()
+	for range 2 {
+		east.stop()
+		east.start()
+		await(t, "the build to be offered", func() bool {
+			offered := east.inventory().Forgotten
+			return len(offered) == 2 && offered[0].Service == "search" && offered[1].Service == "shop" && offered[1].Id == running.id
 		})
 	}
 }

@@ -39,6 +39,7 @@ type rig struct {
 	baseOf      map[string]string // by build
 	nextBase    string            // the build that the catalogue marks as a base
 	inventories map[string][]string
+	last        map[string]*api.Inventory
 	withdrawals map[string]int // how often each store's inventory has shrunk
 	links       map[string]int // how many links of each store are still being read
 	changed     wait.Signal
@@ -72,6 +73,7 @@ func newRig(t testing.TB) *rig {
 	r := &rig{
 		t: t, fleet: identitytest.NewFleet(t), catalogue: &api.Catalogue{},
 		inventories: map[string][]string{}, withdrawals: map[string]int{}, links: map[string]int{}, baseOf: map[string]string{},
+		last: map[string]*api.Inventory{},
 	}
 	id := r.member("controller", api.Role_ROLE_CONTROLLER, "east")
 	server := listen(t, id)
@@ -134,7 +136,7 @@ func (r *rig) lead(conn *wire.Conn) {
 			if len(m.Inventory.Builds) < len(r.inventories[name]) {
 				r.withdrawals[name]++
 			}
-			r.inventories[name] = m.Inventory.Builds
+			r.inventories[name], r.last[name] = m.Inventory.Builds, m.Inventory
 		}
 		r.mu.Unlock()
 	}
@@ -253,6 +255,12 @@ func (s *rigStore) lists(build string) bool {
 	s.rig.mu.Lock()
 	defer s.rig.mu.Unlock()
 	return slices.Contains(s.rig.inventories[s.cfg.Identity.Node().Name], build)
+}
+
+func (s *rigStore) inventory() *api.Inventory {
+	s.rig.mu.Lock()
+	defer s.rig.mu.Unlock()
+	return s.rig.last[s.cfg.Identity.Node().Name]
 }
 
 func (s *rigStore) withdrawals() int {

@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -100,11 +101,10 @@ type testOptions struct {
 
 func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions testOptions) error {
 	defer server.Close()
-	seenPath := filepath.Join(cfg.DataDir, seenName)
 	s := &store{
 		id: cfg.Identity, log: cmp.Or(cfg.Log, slog.Default()),
 		leftover: map[string]bool{}, scanSlots: make(chan struct{}, maxScans), workers: map[string]*worker{},
-		scrubs: scrubPacer{gap: testOptions.scrubGap, line: make(chan struct{}, 1)}, retention: retention{grace: testOptions.grace, seen: loadSeen(seenPath)},
+		scrubs: scrubPacer{gap: testOptions.scrubGap, line: make(chan struct{}, 1)}, retention: retention{grace: testOptions.grace},
 	}
 	folder, remote, err := openBackend(ctx, cfg.Bucket, cfg.DataDir)
 	if err != nil {
@@ -122,6 +122,9 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 	for _, build := range s.cache.List() {
 		s.leftover[build] = true
 	}
+	s.inventory.unchecked = maps.Clone(s.leftover)
+	seenPath := filepath.Join(folder, seenName) // It speaks of these builds, so it must come and go with them.
+	s.retention.seen = loadSeen(seenPath)
 	logs, err := openLogs(filepath.Join(cfg.DataDir, "logs"))
 	if err != nil {
 		return fmt.Errorf("opening the build logs: %w", err)
@@ -189,8 +192,8 @@ func (s *store) follow(ctx context.Context, session *uplink.Session) error {
 	s.running.Go(func() {
 		for sent := (*api.Inventory)(nil); ; {
 			catalogued := s.catalogued.Next()
-			builds, changed := s.inventory.list()
-			if inventory := (&api.Inventory{Builds: builds, Forgotten: s.forgotten(builds)}); !proto.Equal(inventory, sent) {
+			inventory, changed := s.inventory.list()
+			if inventory.Forgotten = s.forgotten(inventory.Builds); !proto.Equal(inventory, sent) {
 				if session.Send(&api.ToLeader{Inventory: inventory}) != nil {
 					return
 				}
@@ -282,9 +285,11 @@ func (s *store) openRemote(ctx context.Context) error {
 		}
 		if err == nil {
 			s.adopt(ctx, builds)
+			s.inventory.remove("")
 			close(s.remote.claimed)
 			return nil
 		}
+		s.inventory.fail("")
 		if errors.Is(err, errNotOurs) || !s.waitToRetry(ctx, "cannot open the bucket", err) {
 			return cmp.Or(ctx.Err(), err)
 		}

@@ -439,3 +439,27 @@ func BenchmarkUpload(b *testing.B) {
 		r.publish(fresh)
 	}
 }
+
+func TestARestartedStoreNamesTheBuildsThatItHasYetToCheck(t *testing.T) {
+	r, sound, damaged := newRig(t), newBuild(t, random(1000)), newBuild(t, random(1000))
+	east := r.store("east")
+	r.publish(sound)
+	r.publish(damaged)
+	east.stop()
+	flip(t, east.path(damaged), 5)
+	slowDisk := make(chan struct{})
+	east.onDisk(func(step cache.Step) error {
+		if step == cache.StepRead {
+			<-slowDisk
+		}
+		return nil
+	})
+	east.start()
+	unchecked := func() int { return len(east.inventory().Unchecked) }
+	if n := unchecked(); n != 2 {
+		t.Errorf("it names %d builds", n)
+	}
+	close(slowDisk)
+	east.awaitStored(sound)
+	await(t, "both to be checked", func() bool { return unchecked() == 0 })
+}

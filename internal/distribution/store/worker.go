@@ -90,9 +90,12 @@ func (s *store) stopWorker(build string) {
 // machines: uploads and the swarm bring the chunks.
 func (s *store) maintain(ctx context.Context, build string) {
 	log := s.log.With("build", fleet.Short(build))
+	defer s.inventory.remove(build)
 	c := s.awaitCopy(ctx, build)
 	if c == nil {
 		return
+	} else if !c.IsWhole() {
+		s.inventory.remove(build) // It has been checked.
 	}
 	var changed wait.Signal
 	defer c.Watch(func(int) { changed.Fire() })()
@@ -102,6 +105,9 @@ func (s *store) maintain(ctx context.Context, build string) {
 	}
 	for ctx.Err() == nil {
 		if err := s.awaitStored(ctx, c, remoteCopy); err != nil {
+			if ctx.Err() == nil && !errors.Is(err, cache.ErrMissing) {
+				s.inventory.fail(build)
+			}
 			s.waitToRetry(ctx, "cannot store a build", err, "build", fleet.Short(build))
 			continue
 		}
@@ -153,7 +159,7 @@ func (s *store) open(build string) *cache.Copy {
 func (s *store) awaitStored(ctx context.Context, c *cache.Copy, remoteCopy *mirror) error {
 	salvaging, stop := context.WithCancel(ctx)
 	defer stop()
-	s.running.Go(func() { salvage(salvaging, c) })
+	s.running.Go(func() { c.SalvageWhenStalled(salvaging) })
 	if remoteCopy != nil {
 		if err := remoteCopy.complete(ctx); err != nil {
 			return err
@@ -175,21 +181,6 @@ func (s *store) awaitStored(ctx context.Context, c *cache.Copy, remoteCopy *mirr
 		}
 	}
 	return nil
-}
-
-// salvage looks on the store's own disk for the chunks that are missing, whenever none has come for a while.
-func salvage(ctx context.Context, c *cache.Copy) {
-	const restFactor = 20 // A large file that has been overwritten takes long to hash, and does not get better.
-	for pause := retryAfter; ; {
-		held := c.HeldBytes()
-		if !wait.Sleep(ctx, pause) {
-			return
-		}
-		if began := time.Now(); c.HeldBytes() <= held {
-			c.Salvage()
-			pause = max(retryAfter, restFactor*time.Since(began))
-		}
-	}
 }
 
 // awaitDamage scrubs the build periodically, and returns when a scrub or any other read finds damage, even if that has

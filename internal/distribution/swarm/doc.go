@@ -22,7 +22,8 @@
 // Inside a rack, hosts announce what they have and request the rarest piece first, as in BitTorrent. Across a border,
 // each piece should pass only once. So the importers of a stripe take turns: the first may request a piece as soon as
 // it sees it outside, and each later one only after a further delay, if nobody has claimed it. A region's store, if
-// it has one, takes its turn before the gateways, except at the start of a download.
+// it has one, takes its turn before the gateways, except at the start of a download. It waits for the hosts of its
+// region for a limited time only, since no build is ready without it.
 //
 // A download that gets no piece by these rules for a while is starving, and may break them. One that gets no piece at
 // all for several seconds is stalled, and connects to the stores directly.

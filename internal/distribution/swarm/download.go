@@ -16,6 +16,8 @@ const (
 	// every host in its region.
 	stalledAfter       = 4 * time.Second
 	stallJitterPerHost = 100 * time.Millisecond
+	// storePatience is how long, at least, a store waits for a piece from the hosts of its region.
+	storePatience = 10 * time.Second
 	// maxClaims bounds the claims remembered for one peer. Ignoring a claim costs at most a duplicate piece.
 	maxClaims = 2 * MaxRequests
 	// maxDownloads leaves peers room for as many watches again, of downloads whose end they have yet to hear of.
@@ -59,6 +61,10 @@ type download struct {
 	retriedAt          Time // when refused pieces were last put back among those on offer
 	pausedUntil        Time // if not zero, when to try again after a disk error
 	stuck              bool // nothing more can be requested in the current step
+
+	// A store leaves pieces to the hosts of its region, to spare the WAN, but not for long. See ageLeftPieces.
+	leftToHosts, leftBefore, overdue pieceSet
+	agedAt                           Time
 }
 
 // A source is one peer as seen by one download.
@@ -268,6 +274,18 @@ func (d *download) retryRefused(now Time) {
 	}
 }
 
+// ageLeftPieces makes overdue the pieces that a store has left to hosts for storePatience, so that it takes them from another store.
+// A host that offers everything and answers slowly would otherwise decide how long every build takes to become ready.
+func (d *download) ageLeftPieces(now Time) {
+	if now < d.agedAt+storePatience {
+		return
+	}
+	for word, left := range d.leftBefore {
+		d.overdue.add(Span{uint32(word), left})
+	}
+	d.agedAt, d.leftBefore, d.leftToHosts = now, d.leftToHosts, nil
+}
+
 // changed updates the download after this node has gained or lost a piece.
 func (d *download) changed(now Time, gained bool) {
 	if gained {
@@ -323,6 +341,7 @@ func (n *Node) review(now Time) {
 			n.gaveWay[d.id], mustReplan = now, true
 		}
 		d.retryRefused(now)
+		d.ageLeftPieces(now)
 		d.refresh()
 		d.invalidateTurns()
 		n.updateProgress(now, d)

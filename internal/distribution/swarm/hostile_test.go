@@ -131,3 +131,38 @@ func TestAHostilePeerCannotStopAStore(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatAnswersSlowlyCannotHoldUpAStore(t *testing.T) {
+	const pieces, everything = 6400, ^uint64(0)
+	for _, gap := range []Time{20 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second, 10 * time.Second} {
+		n, now := NewNode(&api.Node{Name: "east", Role: api.Role_ROLE_STORE, Region: "east"}), time.Second
+		n.Want(now, "search", []*api.Stage{{Build: someBuild}})
+		n.Described(now, someBuild, pieces, 1<<20)
+		n.Opened(now, someBuild, "", nil)
+		offering := func(node *api.Node) *Peer {
+			p := n.Connected(now, node)
+			for word := range uint32(pieces / 64) {
+				n.Receive(now, p, Message{Kind: Have, Slot: 1, Span: Span{word, everything}})
+			}
+			return p
+		}
+		west := offering(&api.Node{Name: "west", Role: api.Role_ROLE_STORE, Region: "west"})
+		slow := offering(&api.Node{Name: "slow", Role: api.Role_ROLE_HOST, Region: "east"})
+		answer := func(p *Peer) {
+			if len(p.requests) > 0 {
+				n.Holds(now, someBuild, int(p.requests[0].piece), true)
+				n.Answered(now, p, p.requests[0].number, Stored, 1<<20)
+			}
+		}
+		// The other store alone would take 32 s.
+		for ; n.builds[someBuild].lacks > 0; now += 5 * time.Millisecond {
+			if now > 90*time.Second {
+				t.Fatalf("with an answer every %v, %d pieces are still missing", gap, n.builds[someBuild].lacks)
+			}
+			if answer(west); now%gap == 0 {
+				answer(slow)
+			}
+			n.Step(now)
+		}
+	}
+}

@@ -50,6 +50,7 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 		}
 		// common[i] holds the pieces that more than i other peers of the source's tier have.
 		var common [4]uint64
+		candidates := offer
 		for _, s := range d.sources {
 			if s.peer.tier > tier || offer == 0 {
 				break
@@ -68,6 +69,10 @@ func (n *Node) pick(now Time, d *download, from *source, limit int) (best Span, 
 				common[1] |= common[0] & has
 				common[0] |= has
 			}
+		}
+		if from.peer.trunk {
+			d.leftToHosts.add(Span{w, candidates &^ offer})
+			offer |= candidates & d.overdue.word(w)
 		}
 		score := 0
 		if line != nil {

@@ -37,9 +37,13 @@ func newSwarmPayload(node *transfer.Node, d *cache.Cache, programs *runningBuild
 	for _, build := range d.List() {
 		p.unscanned.Store(build, sync.OnceFunc(func() {
 			go func() {
-				d.Get(build)
+				c, ok := d.Get(build)
 				p.unscanned.Delete(build)
-				wait.Nudge(p.changed)
+				if wait.Nudge(p.changed); ok && !c.IsWhole() {
+					// A read may have failed only for a moment, and there may be no network to make up for it.
+					c.SalvageWhenStalled(d.Context())
+					wait.Nudge(p.changed)
+				}
 			}()
 		}))
 	}

@@ -96,10 +96,12 @@ func TestABuildThatWasReadyMayBeUnreadyOnlyAfterAStoresRestart(t *testing.T) {
 	}
 	restart := func() *story { return newStory().fault(8, 9, scenario.Kill, scenario.Store, "store-0") }
 	judgeAll(t, map[string]telling{
-		"ready before the start":     {reads(reads(restart(), 1, stamp(1)), 10, nil), ""},
-		"ready only after it":        {reads(reads(restart(), 3, stamp(3)), 10, nil), "P7.*was not ready"},
-		"a store that is long away":  {reads(reads(newStory().fault(8, 50, scenario.Isolate, scenario.Store, "store-0"), 1, stamp(1)), 45, nil), ""},
-		"one that has just left":     {reads(reads(newStory().fault(8, 50, scenario.Isolate, scenario.Store, "store-0"), 1, stamp(1)), 15, nil), "P7.*was not ready"},
-		"with no restart of a store": {reads(reads(newStory(), 1, stamp(1)), 10, nil), "P7.*was not ready"},
+		"ready before the start":             {reads(reads(restart(), 1, stamp(1)), 10, nil), ""},
+		"ready only after it":                {reads(reads(restart(), 3, stamp(3)), 10, nil), "P7.*was not ready"},
+		"a store that is long away":          {reads(reads(newStory().fault(8, 50, scenario.Isolate, scenario.Store, "store-0"), 1, stamp(1)), 45, nil), ""},
+		"one that left 25 s ago":             {reads(reads(newStory().fault(8, 50, scenario.Isolate, scenario.Store, "store-0"), 1, stamp(1)), 33, nil), "P7.*was not ready"},
+		"a partition that cuts off no store": {reads(reads(newStory().fault(8, 50, scenario.Partition, ""), 1, stamp(1)), 45, nil), "P7.*was not ready"},
+		"one that has just left":             {reads(reads(newStory().fault(8, 50, scenario.Isolate, scenario.Store, "store-0"), 1, stamp(1)), 15, nil), "P7.*was not ready"},
+		"with no restart of a store":         {reads(reads(newStory(), 1, stamp(1)), 10, nil), "P7.*was not ready"},
 	})
 }

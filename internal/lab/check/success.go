@@ -240,15 +240,37 @@ func (r *record) storeLeftSinceReady(build string, started moment, read *call) b
 	return false
 }
 
-// storeLongAway reports whether a store may have been out of the leader's reach, shortly before a read, for so long that its copies
-// have stopped counting. That takes 30 s, of which reconnecting may take some.
+// storeLongAway reports whether, at a read, so many stores may have been out of the leader's reach for 30 s that the rest are
+// not in two regions. A store is given some time to connect again after a fault.
 func (r *record) storeLongAway(read *call) bool {
-	const reconnect = 10 * second
-	return slices.ContainsFunc(r.faults, func(f *fault) bool {
-		onStore := len(f.Nodes) > 0 && r.nodes[f.Nodes[0]].Role == scenario.Store
-		cutsOff := onStore && f.is(silences) || f.Spec.Do == scenario.Partition
-		return cutsOff && f.during(read.invoked-reconnect, read.returned) && min(f.gone, read.returned)-f.began >= 30*second-reconnect
-	})
+	const grace, reconnect = 30 * second, 10 * second
+	cutsOff := func(f *fault, store string) bool {
+		for _, n := range r.nodes {
+			if n.Role == scenario.Controller && f.separates(n.Region, r.nodes[store].Region) {
+				return true
+			}
+		}
+		return f.is(silences) && f.on(store)
+	}
+	regions := map[string]bool{}
+	for name, n := range r.nodes {
+		if n.Role != scenario.Store {
+			continue
+		}
+		since := read.returned
+		for extended := true; extended; { // One fault may follow on from another.
+			extended = false
+			for _, f := range r.faults {
+				if f.began < since && f.gone >= min(since, read.invoked)-reconnect && cutsOff(f, name) {
+					since, extended = f.began, true
+				}
+			}
+		}
+		if read.returned-since < grace {
+			regions[n.Region] = true
+		}
+	}
+	return len(regions) < 2
 }
 
 // lastStart is when a host last started a rollout's build before some moment, or 0.

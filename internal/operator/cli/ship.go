@@ -185,7 +185,7 @@ func (a *app) fetchBase(ctx context.Context, service, folder string) []*artifact
 }
 
 func cut(path string) (*artifact.Source, error) {
-	source, err := artifact.Cut(path)
+	source, err := artifact.CutFinished(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: PATH is the file or folder that your build left", err)
 	}

@@ -180,6 +180,18 @@ func (s *Survey) sizeProblems() []Problem {
 }
 
 func (s *Survey) storeProblems() []Problem {
+	problems := s.storesDown()
+	for _, store := range s.Leader.FailingStores {
+		problems = append(problems, Problem{
+			Kind: Node, Subject: store, Title: "Store " + store + " cannot keep builds",
+			Detail: sentences("Its disk or its bucket is failing", "New builds wait, unless stores of two other regions take them"),
+			Next:   "look in its log for the error",
+		})
+	}
+	return problems
+}
+
+func (s *Survey) storesDown() []Problem {
 	regions := s.Regions(api.Role_ROLE_STORE)
 	working := "Stores are working in " + count(len(regions), "region")
 	if len(regions) >= state.ReadyRegions {

@@ -56,6 +56,8 @@ func TestEachCauseIsOneProblem(t *testing.T) {
 			[]string{"2 hosts are silent: h1, h2"}},
 		"a silent service comes before a node": {survey("s1"), []*api.ServiceStatus{silent("a", 2, "h1", "h2")},
 			[]string{"a may be down: every host is silent", "Store s1 does not answer"}},
+		"a store's bucket is down": {func() *Survey { s := survey(); s.Leader.FailingStores = []string{"s1"}; return s }(), nil,
+			[]string{"Store s1 cannot keep builds"}},
 		"the relay explains the silence": {survey("r1"), []*api.ServiceStatus{silent("a", 2, "h1", "h2")},
 			[]string{"Relay r1 does not answer"}},
 		"services share builders": {survey(), []*api.ServiceStatus{
