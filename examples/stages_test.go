@@ -81,7 +81,7 @@ func TestACommitGoesThroughThreeStagesAndABadOneLeavesThemAll(t *testing.T) {
 	later := merge("v3", hostIn["us-east"].Name)
 	await(atLastGate, output("where", later))
 	mustMatch(t, fleet.Do(t, "where", later), `in first +live\n +in europe +live\n +in everywhere +at gate`)
-	mustMatch(t, fleet.Do(t, "status", "stages"), `Stage everywhere +1 host on .*(\n +at its gate .* waiting for an approval){2}`)
+	await(`Stage everywhere +1 host on .*(\n +at its gate .* waiting for an approval){2}`, output("status", "stages")) // A relay's copy lags.
 	mustMatch(t, versions(), `^v3 v3 v1 $`)
 	await(`"held_builds": *\[(\s*"\w+",?){3}\s*]`, output("hosts", "--json", "--label", "region=us-east"))
 

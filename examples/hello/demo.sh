@@ -27,6 +27,9 @@ expect() {
 	local host answer
 	printf '\nAsking the program on every host:\n'
 	for host in $(fleetwave hosts | awk 'NR > 1 && /^[^ ]/ { print $1 }'); do
+		if [[ $host = us-east-1 || $host = eu-west-1 ]]; then # A rollout does not wait for the canaries.
+			for _ in {1..300}; do [ "$(ask "$host" 2>/dev/null)" = "$1 from $host" ] && break || sleep 0.1; done
+		fi
 		answer=$(ask "$host")
 		echo "  $answer"
 		[ "$answer" = "$1 from $host" ]
