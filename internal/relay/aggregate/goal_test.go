@@ -1,10 +1,13 @@
 package aggregate
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -61,6 +64,22 @@ func TestAnEarlyWavesGoalGoesOnlyToThoseWhoNeedIt(t *testing.T) {
 	more.Epoch, more.Reissued, more.Assignments[0].Follows = 13, 12, "other"
 	more.Assignments[0].Hosts = nil
 	b.want("a reissue that the relay missed", show(more), "[[web@13] [web@13] [web@13]]")
+}
+
+func TestGoalsThatDoNotFitInOneMessageGoInSeveral(t *testing.T) {
+	b := newBench(t)
+	var goals []*api.Signed
+	for i := range 10 {
+		run := &api.Run{Env: map[string]string{"LARGE": strings.Repeat("v", 1<<20)}}
+		goals = append(goals, sign(&api.Goal{Service: fmt.Sprint("web", i), Epoch: 1, Stable: &api.Release{Run: run}}))
+	}
+	b.lead(1, goals...)
+	h, sent := b.join(1, "us"), 0
+	for m := b.ToHost(b.now, h); m != nil; m = b.ToHost(b.now, h) {
+		sent += len(m.Goals)
+		b.want("a host can read it", proto.Size(m) <= fleet.MaxRelayToHostBytes, true)
+	}
+	b.want("goals sent", sent, len(goals))
 }
 
 func TestARepeatKeepsAReportFreshOrBringsItBack(t *testing.T) {

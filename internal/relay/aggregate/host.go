@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -197,6 +199,9 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 	}
 	for _, p := range h.parts {
 		if s := p.service; h.needsGoal(p) {
+			if size := proto.Size(m); size > 0 && size+proto.Size(s.signed) > fleet.MaxRelayToHostBytes/2 {
+				break // The rest go in the next message.
+			}
 			m.Goals = append(m.Goals, s.signed)
 			p.sentEpoch, p.sentAssignment = s.goal.Epoch, s.shares.Of(h.node.Number)
 		}
