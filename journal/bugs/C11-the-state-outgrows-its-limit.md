@@ -32,3 +32,9 @@ Every 32nd command of a service measures that service's history. There are three
 `consensus.TestABackupThatCouldNotBeRestoredIsNotTaken`; `diagnosis.TestAStateOfHalfTheLimitIsAProblem`.
 
 The first reproduction multiplied the size of one service by 100 or 1,000. That cannot see a shared budget, as it says itself, so the first of these tests replaces it.
+
+## Attacked
+
+The budget took commits that a gate must know, which brought T7 back. It now keeps them (`TestTheBudgetTakesNoCommitThatAGateMustKnow`).
+The first reproduction is wrong for a shared budget, but its replacement had shipped no commits, and lacked the case of 1,000 small services. It now has both.
+With commits it has been run only at its reduced size.

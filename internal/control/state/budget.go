@@ -61,6 +61,6 @@ func (svc *Service) forgetOldestQuarter() bool {
 	before := records()
 	svc.forgetOldRollouts(max(len(svc.Rollouts)*3/4, minKeptRollouts))
 	svc.condenseOldBars(max(len(svc.Bars)*3/4, minKeptBars))
-	svc.Commits = newest(svc.Commits, len(svc.Queue())+max(len(svc.shippedCommits())*3/4, minKeptShippedCommits))
+	svc.forgetOldCommits(max(len(svc.shippedCommits())*3/4, minKeptShippedCommits))
 	return records() < before
 }

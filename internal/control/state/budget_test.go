@@ -6,55 +6,74 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/consensus"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
 
-var fullSize = flag.Bool("full-size", false, "test the state's size with the real budget, and 100 services of 2,000 rollouts")
+var fullSize = flag.Bool("full-size", false, "test the state's size with the real budget, and up to 1,000 services of 2,000 commits")
+
+// shipCommit merges a commit, and takes it through the first stage.
+func shipCommit(l *Log, word string) {
+	commit := BuildID(word)[:40]
+	l.Merge(commit)
+	l.Built(commit)
+	id := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: l.Svc().CommitByID(commit).Seq}}}).Rollout
+	l.Must(open(id, 0))
+	l.Must(succeed(id, 1))
+}
 
 func TestTheHistoryOfAllServicesStaysWithinItsBudget(t *testing.T) {
-	services, rollouts, limit := 100, 2000, consensus.MaxStateBytes/2
-	if !*fullSize {
-		services, rollouts, limit = 5, 400, 4<<20
-		state.SetHistoryBudget(t, 3<<20)
-	}
-	l := New(t, 1, nil)
-	run := &api.Run{Command: []string{"./server"}, Env: map[string]string{}}
-	for i := range 40 {
-		run.Env[fmt.Sprint("SOME_SETTING_", i)] = strings.Repeat("v", 50)
-	}
-	for i := range services {
-		name := fmt.Sprint("service-", i)
-		must := func(cmd *api.Command) string {
-			cmd.At, cmd.Service = l.Stamp(), name
-			state.MarkDrained(cmd, l.Revokes(cmd))
-			result := l.Apply(l.Index()+1, cmd)
-			if result.Err != nil {
-				t.Fatal(result.Err)
+	for _, c := range []struct{ variables, services int }{{40, 100}, {0, 1000}} {
+		services, commits, limit := c.services, 2000, consensus.MaxStateBytes/2
+		if !*fullSize {
+			services, commits, limit = c.services/75+2, 200, 3<<19
+			state.SetHistoryBudget(t, 1<<20)
+		}
+		l := New(t, 1, nil)
+		spec := &api.Service{Source: l.Svc().Spec.Source, Run: &api.Run{Command: []string{"./server"}, Env: map[string]string{}}}
+		for i := range c.variables {
+			spec.Run.Env[fmt.Sprint("SOME_SETTING_", i)] = strings.Repeat("v", 50)
+		}
+		for i := range services - 1 {
+			l.OtherService, spec = fmt.Sprint("service-", i), proto.CloneOf(spec)
+			spec.Name = l.OtherService
+			l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+			for j := range commits {
+				shipCommit(l, fmt.Sprint(j))
 			}
-			return result.Rollout
 		}
-		must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: &api.Service{Name: name, Run: run}}})
-		for j := range rollouts {
-			word := fmt.Sprint(j)
-			must(&api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: &api.RegisterBuildRequest{Build: BuildID(word), SizeBytes: 1}}})
-			must(&api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: BuildID(word), Stores: []string{"store-a", "store-b"}}}})
-			id := must(Start(word))
-			must(open(id, 0))
-			must(succeed(id, 1))
+		snapshot, _ := l.Snapshot()
+		t.Logf("with %d services of %d variables, the state has %d bytes", services, c.variables, len(snapshot))
+		if len(snapshot) > limit {
+			t.Errorf("it should have at most %d", limit)
+		}
+		for _, svc := range l.Services()[1:] {
+			if len(svc.Rollouts) < 50 || svc.Stable().Commit != BuildID(fmt.Sprint(commits - 1))[:40] {
+				t.Errorf("%s keeps %d rollouts, and runs %v", svc.Name(), len(svc.Rollouts), svc.Stable())
+			}
 		}
 	}
-	snapshot, _ := l.Snapshot()
-	t.Logf("the state has %d bytes", len(snapshot))
-	if len(snapshot) > limit {
-		t.Errorf("it should have at most %d", limit)
+}
+
+func TestTheBudgetTakesNoCommitThatAGateMustKnow(t *testing.T) {
+	state.SetHistoryBudget(t, 1)
+	l := New(t, 1, nil)
+	shipCommit(l, "base")
+	l.Enrol(api.Role_ROLE_HOST, &api.Node{Name: "later", Region: "a"})
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Stages = []*api.RolloutStage{
+		{Name: "first", Hosts: &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"h1"}}}}}, {Name: "rest"},
 	}
-	for _, svc := range l.Services()[1:] {
-		if len(svc.Rollouts) < 50 || svc.Stable().Build != BuildID(fmt.Sprint(rollouts-1)) {
-			t.Errorf("%s keeps %d rollouts, and runs %v", svc.Name(), len(svc.Rollouts), svc.Stable())
-		}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	for i := range 200 {
+		shipCommit(l, fmt.Sprint(i))
+	}
+	if svc := l.Svc(); svc.CommitByID(BuildID("0")[:40]) == nil || len(svc.Rollouts) > 100 {
+		t.Errorf("%d commits and %d rollouts are kept", len(svc.Commits), len(svc.Rollouts))
 	}
 }
 

@@ -45,7 +45,7 @@ const (
 // forgetOldRecords applies the retention policy to all but builds. It never takes a commit or a change that has not shipped.
 func (svc *Service) forgetOldRecords() {
 	svc.forgetOldRollouts(keptRollouts)
-	svc.Commits = newest(svc.Commits, max(len(svc.Queue())+keptShippedCommits, svc.commitsOnTheirWay()))
+	svc.forgetOldCommits(keptShippedCommits)
 	svc.condenseOldBars(keptBars)
 	oldestGood := at(svc.Good(), len(svc.Good())-1)
 	for _, change := range slices.Clone(svc.Changes) {
@@ -62,6 +62,10 @@ func (svc *Service) forgetOldRecords() {
 			return sameSubject(c, change) && (old || cameBack(c))
 		}), svc.Changes[i:])
 	}
+}
+
+func (svc *Service) forgetOldCommits(keepShipped int) {
+	svc.Commits = newest(svc.Commits, max(len(svc.Queue())+keepShipped, svc.commitsOnTheirWay()))
 }
 
 // commitsOnTheirWay counts the commits from the last stage's on, if a release is waiting at a gate. The gates must know if one of

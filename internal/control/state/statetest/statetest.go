@@ -2,6 +2,7 @@
 package statetest
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -22,6 +23,8 @@ type Log struct {
 	Time time.Duration
 	// WallOffset is how wrong the wall clock is.
 	WallOffset time.Duration
+	// OtherService, if set, takes the place of ServiceName.
+	OtherService string
 }
 
 // New returns a fleet with stores in two regions and one service. Its hosts are h1, h2 and so on, dealt round three
@@ -59,11 +62,16 @@ func (l *Log) Stamp() *api.Stamp {
 }
 
 // Svc is the service.
-func (l *Log) Svc() *state.Service { return l.Services()[0] }
+func (l *Log) Svc() *state.Service {
+	if svc, err := l.Service(l.OtherService); l.OtherService != "" && err == nil {
+		return svc
+	}
+	return l.Services()[0]
+}
 
 // Do applies a command about the service, as a leader that has waited for the permits would.
 func (l *Log) Do(cmd *api.Command) state.Result {
-	cmd.At, cmd.Service = l.Stamp(), ServiceName
+	cmd.At, cmd.Service = l.Stamp(), cmp.Or(l.OtherService, ServiceName)
 	state.MarkDrained(cmd, l.Revokes(cmd))
 	return l.Apply(l.Index()+1, cmd)
 }
