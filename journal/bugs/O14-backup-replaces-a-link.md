@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `cmd/fleetwave/testdata/backup.txtar`.
+
+## Attacked
+
+The fix and its test were read, and its reproduction run. Nothing broke. The report's variant, `drain` of a misspelt folder, is X-drain.
