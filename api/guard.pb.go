@@ -38,8 +38,10 @@ type GuardCall struct {
 	// Each end says which member list it has, and sends it if the other's is older.
 	MemberListVersion uint64  `protobuf:"varint,6,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"`
 	MemberList        *Signed `protobuf:"bytes,7,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With a probe, asks a controller not to stand for election for a few seconds, since the leader is making way for another.
+	Abstain       bool `protobuf:"varint,8,opt,name=abstain,proto3" json:"abstain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GuardCall) Reset() {
@@ -119,6 +121,13 @@ func (x *GuardCall) GetMemberList() *Signed {
 		return x.MemberList
 	}
 	return nil
+}
+
+func (x *GuardCall) GetAbstain() bool {
+	if x != nil {
+		return x.Abstain
+	}
+	return false
 }
 
 type GuardReply struct {
@@ -475,7 +484,7 @@ var File_guard_proto protoreflect.FileDescriptor
 
 const file_guard_proto_rawDesc = "" +
 	"\n" +
-	"\vguard.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\xec\x01\n" +
+	"\vguard.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\x86\x02\n" +
 	"\tGuardCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x14\n" +
@@ -484,7 +493,8 @@ const file_guard_proto_rawDesc = "" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12.\n" +
 	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\x125\n" +
 	"\vmember_list\x18\a \x01(\v2\x14.fleetwave.v1.SignedR\n" +
-	"memberList\"\x98\x02\n" +
+	"memberList\x12\x18\n" +
+	"\aabstain\x18\b \x01(\bR\aabstain\"\x98\x02\n" +
 	"\n" +
 	"GuardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +

@@ -67,6 +67,12 @@ func startFleet(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(err)
 	config := dev.Config{Dir: ts.MkAbs("fleet"), Program: program, Log: slog.New(slog.DiscardHandler)}
 	config.Env = []string{clock.OffsetFileEnv + "=" + ts.Getenv(clock.OffsetFileEnv)}
+	// The controllers keep their boot records here.
+	memory, err := os.MkdirTemp("/dev/shm", "fleetwave-test-")
+	ts.Check(err)
+	ts.Defer(func() { os.RemoveAll(memory) })
+	ts.Setenv("MEMORY", memory)
+	config.Env = append(config.Env, "RUNTIME_DIRECTORY="+memory)
 	flags := flag.NewFlagSet("fleet", flag.ContinueOnError)
 	flags.IntVar(&config.HostsPerRegion, "hosts", 1, "")
 	flags.IntVar(&config.Builders, "builders", 1, "")

@@ -31,3 +31,9 @@ A fleet is founded up to 3 s later, and never later than its keys are old. Each 
 ## Tests
 
 `restore-day-one.txtar` and `restore-before-the-stores.txtar`, in `cmd/fleetwave/testdata`.
+
+## Attacked
+
+It held with read-only identity folders. It broke in two ways for a fleet founded by mistake. After a few dozen orders its member list had the higher version,
+and it served the old fleet. And once restarted with the old list, it overwrote the stores' marks. Versions no longer count here, and a leader marks no store that its log
+cannot know (`State.Foreign`). `founded-by-mistake.txtar` has both.

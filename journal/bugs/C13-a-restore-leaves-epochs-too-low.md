@@ -23,3 +23,7 @@ One more election after such a restore. A leader that meets a later mark asks th
 ## Tests
 
 `consensus.TestARestoreThatCouldNotAskTheStoresEndsUpBeyondTheirEra`.
+
+## Attacked
+
+The reproduction was run again, and hosts obeyed after a restore with read-only folders from `fleet create`. Nothing broke.

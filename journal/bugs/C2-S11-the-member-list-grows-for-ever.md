@@ -36,3 +36,9 @@ had been lost. A command that is too large all the same is logged.
 `state.TestTheMemberListStaysSmallAndForgetsNoRevocation`, which also restores a backup from before all the revocations, and takes `-departures 1000000`;
 `state.TestATermCanBeginWithTheLongestListOfKeys`; `identity.TestACertificateIsRevokedByItsKeysSerial`; and, on real processes,
 `cmd/fleetwave/testdata/restore-many-revocations.txtar`.
+
+## Attacked
+
+The first reproduction could no longer reach its fault, because a restarted process vouched for itself from `/dev/shm`. Every user can write there, so that folder is no longer
+used. Where `/run` is in memory it still cannot, so `restore-many-revocations.txtar` now goes on to a restart on the stores' word. Revocations by 0.1.0 and after an upgrade
+outlasted a restore of a backup from 0.1.0. The changes to `identity_test.go` were read: they only follow a renaming.

@@ -20,3 +20,7 @@ None. Marks are smaller, and 0.1.0 reads them.
 ## Tests
 
 `witness.TestAMarkAndAFenceFitAfterTheLastRotation`.
+
+## Attacked
+
+`doctor` still called a store fine that could not save its mark. It now gives the store's reason (`mark-not-saved.txtar`), from the new field `DescribeResponse.refused_marks`.

@@ -25,3 +25,8 @@ that enrols sends every node a new member list.
 ## Tests
 
 `cmd/fleetwave/testdata/spare-key.txtar`. `rehearsal.txtar` goes through the emergency procedures together, on a fleet that is 400 days old.
+
+## Attacked
+
+Read for holes, and none found: a lapsed certificate's signature is checked first, its key must be on record and not revoked, and a session's key never is on record.
+Both reproductions were run again.

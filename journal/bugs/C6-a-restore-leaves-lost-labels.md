@@ -23,3 +23,7 @@ After a jump each relay lays out its swarms once more, and the leader copies eac
 ## Tests
 
 `cmd/fleetwave/testdata/restore-labels.txtar`.
+
+## Attacked
+
+The reproduction was run again. A service that was created after the backup runs on, and stops when its file is applied again. CONTROLLERS.md now says so.

@@ -21,9 +21,14 @@ Builders and operators need no such rule, since any controller passes their call
 ## Cost
 
 By reasoning: one small call a second to each follower, and one election for each handover. Raft's own transfer of leadership is not used, because it
-skips the pre-vote that fencing relies on. So with five controllers another stranded one may win first, and hand over in its turn. `Standing` has one more
+skips the pre-vote that fencing relies on. So another stranded controller may win first, and hand over in its turn. `Standing` has one more
 field. A follower of version 0.1.0 reports no links, and so is never the reason for a handover.
 
 ## Tests
 
 `controller/handover_test.go`.
+
+## Attacked
+
+With five controllers another stranded one won most elections, each after a longer wait. The leader now asks the other followers to stand back for 2.4 s
+(`GuardCall.abstain`, `consensus.TestTheFollowerThatALeaderMakesWayForLeadsNext`). If the chosen one cannot win, the election takes that much longer.

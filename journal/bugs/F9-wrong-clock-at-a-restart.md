@@ -35,3 +35,9 @@ After a reboot the new leader finds a running rollout, and a wall clock that is 
 2. The clock is wrong, and seconds have passed.
 
 It sees the same in both. To go on would change an ending in the first, so it rolls back in both, bars nothing, and says that this is as far as a bare majority could tell.
+
+## Attacked
+
+A process that was killed between a write and the update of its record could not vouch for itself. The record now names the write in progress too
+(`TestAProcessThatIsKilledDuringAWriteCanVouchForItself`). It is no longer kept in `/dev/shm`, where another user could take its name first.
+The two histories were read. They prove that the rollout cannot safely go on. It could be left without an ending until the absent controller is back, but that breaks P1 instead.

@@ -30,3 +30,8 @@ By reasoning: a rollout that lives through two restarts on the stores' word is c
 The stores vouch, and all are lost again in the two seconds before the new leader's first command is durable. That leader cannot tell
 whether its clock is right or fast. If it is fast, a successor with a right clock and without its entries would let the rollout succeed.
 So it waits for the deadline by the fleet's clock: a changed ending is worse than a late one.
+
+## Attacked
+
+The two histories were read, and hold: the leader sees the same in both, and one of the two promises must give way. The lab's elections were compared with the boot guard,
+which likewise needs every store and no open intent.

@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +23,10 @@ type bootRecord struct {
 	file recordFile // nil if there is nowhere to keep it
 	// whole means that the disk has all that this controller has promised. The record is empty while that is not known.
 	whole bool
+	// comingTerm and comingLast are what the writes in progress will make them, or zero. A process can be killed with such a write
+	// done or not, and has told nobody of it, so the disk may agree with either.
+	comingTerm uint64
+	comingLast position
 }
 
 type recordFile interface {
@@ -32,15 +37,13 @@ type recordFile interface {
 }
 
 // RuntimeDir returns the folder in which a controller should keep what must not outlive its machine. It is the one that systemd
-// gives the service, if there is one.
+// gives the service, if there is one, and never one to which every user can write.
 func RuntimeDir() string {
-	if dir := os.Getenv("RUNTIME_DIRECTORY"); dir != "" {
-		return dir
+	usual := "/run"
+	if os.Geteuid() != 0 {
+		usual = cmp.Or(os.Getenv("XDG_RUNTIME_DIR"), usual)
 	}
-	if os.Geteuid() == 0 && inMemory("/run") {
-		return "/run"
-	}
-	return "/dev/shm"
+	return cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), usual)
 }
 
 func inMemory(dir string) bool {
@@ -70,19 +73,30 @@ func openRecordFile(cfg Config) (recordFile, error) {
 	return file, nil
 }
 
+// A description is the content of a record.
+type description struct {
+	Terms [2]uint64
+	Lasts [2][2]uint64 // each is a term and an index
+}
+
+// describe needs the record's lock.
 func (d *disk) describe() []byte {
-	last := d.last()
-	description, _ := binary.Append(nil, binary.BigEndian, []uint64{d.term.Load(), last.term, last.index})
-	return description
+	term, last := d.term.Load(), d.last()
+	coming := cmp.Or(d.record.comingLast, last)
+	data, _ := binary.Append(nil, binary.BigEndian, description{
+		Terms: [2]uint64{term, cmp.Or(d.record.comingTerm, term)},
+		Lasts: [2][2]uint64{{last.term, last.index}, {coming.term, coming.index}},
+	})
+	return data
 }
 
 // useRecord compares the disk with its record, before anything has been written to either.
 func (d *disk) useRecord(file recordFile) {
-	want := d.describe()
-	found := make([]byte, len(want))
-	_, err := file.ReadAt(found, 0)
+	var found description
+	err := binary.Read(io.NewSectionReader(file, 0, int64(binary.Size(found))), binary.BigEndian, &found)
+	last := d.last()
 	d.record.file = file
-	d.setWhole(err == nil && bytes.Equal(found, want))
+	d.setWhole(err == nil && slices.Contains(found.Terms[:], d.term.Load()) && slices.Contains(found.Lasts[:], [2]uint64{last.term, last.index}))
 }
 
 func (d *disk) isWhole() bool {
@@ -92,8 +106,12 @@ func (d *disk) isWhole() bool {
 }
 
 func (d *disk) setWhole(whole bool) {
+	d.changeRecord(func(r *bootRecord) { r.whole = whole && r.file != nil })
+}
+
+func (d *disk) changeRecord(change func(*bootRecord)) {
 	d.record.mu.Lock()
-	d.record.whole = whole && d.record.file != nil
+	change(&d.record)
 	d.record.mu.Unlock()
 	d.updateRecord()
 }

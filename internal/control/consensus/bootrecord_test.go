@@ -1,11 +1,14 @@
 package consensus
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/hashicorp/raft"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
@@ -90,6 +93,51 @@ func TestARecordDoesNotVouchForAnOldDisk(t *testing.T) {
 			t.Errorf("the word was %s", f)
 		}
 	})
+}
+
+// killedAfterWriting is storage whose process dies as soon as a write has reached the disk.
+type killedAfterWriting struct {
+	storage
+	die func()
+}
+
+func (s killedAfterWriting) StoreLogs(entries []*raft.Log) error {
+	defer s.die()
+	return s.storage.StoreLogs(entries)
+}
+
+func (s killedAfterWriting) Set(key, value []byte) error {
+	defer s.die()
+	return s.storage.Set(key, value)
+}
+
+func TestAProcessThatIsKilledDuringAWriteCanVouchForItself(t *testing.T) {
+	t.Parallel()
+	files, record := &simDisk{power: t.Context()}, new(simRecord)
+	vouches := func(i image) bool {
+		next := must(checkDisk(&simDisk{image: i}, slog.New(slog.DiscardHandler)))
+		next.useRecord(&simRecord{data: record.data})
+		return next.isWhole()
+	}
+	var before image
+	d := must(checkDisk(killedAfterWriting{files, func() {
+		if !vouches(before) || !vouches(files.read()) || len(before.entries) > 0 && vouches(image{}) {
+			t.Errorf("vouches without the write: %v; with it: %v; for an empty disk: %v", vouches(before), vouches(files.read()), vouches(image{}))
+		}
+	}}, slog.New(slog.DiscardHandler)))
+	d.useRecord(record)
+	d.setWhole(true)
+	for _, write := range []func() error{
+		func() error { return d.raiseTerm(t.Context(), 1) },
+		func() error { return d.append(t.Context(), &raft.Log{Term: 1, Index: 1}, &raft.Log{Term: 1, Index: 2}) },
+		func() error { return d.raiseTerm(t.Context(), 2) },
+		func() error { return d.append(t.Context(), &raft.Log{Term: 2, Index: 3}) },
+	} {
+		before = files.read()
+		if must(0, write()); vouches(before) {
+			t.Error("the record vouches for a disk that lacks a finished write")
+		}
+	}
 }
 
 func TestARecordIsKeptOnlyInMemoryAndOnlyInAFileOfItsOwn(t *testing.T) {

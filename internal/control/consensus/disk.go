@@ -159,10 +159,13 @@ func (d *disk) setNumber(ctx context.Context, key []byte, number uint64) error {
 	if isTerm && number == d.term.Load() {
 		return nil
 	}
+	if isTerm {
+		d.changeRecord(func(r *bootRecord) { r.comingTerm = number })
+		defer d.changeRecord(func(r *bootRecord) { r.comingTerm = 0 })
+	}
 	err := d.set(ctx, key, binary.BigEndian.AppendUint64(nil, number))
 	if isTerm && err == nil {
 		d.term.Store(number)
-		d.updateRecord()
 	}
 	return err
 }
@@ -195,6 +198,9 @@ func (d *disk) append(ctx context.Context, entries ...*raft.Log) error {
 		summed[i] = new(*e)
 		summed[i].Extensions = binary.BigEndian.AppendUint32(slices.Clip(e.Extensions), entrySum(e))
 	}
+	last := entries[len(entries)-1]
+	d.changeRecord(func(r *bootRecord) { r.comingLast = position{last.Term, last.Index} })
+	defer d.changeRecord(func(r *bootRecord) { r.comingLast = position{} })
 	return d.write(ctx, func() error { return d.storage.StoreLogs(summed) })
 }
 

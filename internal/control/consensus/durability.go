@@ -2,12 +2,17 @@ package consensus
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 	"github.com/fleetwave/fleetwave/internal/transport/witness"
 )
@@ -26,6 +31,7 @@ type durability struct {
 	committed, durable uint64            // the highest such indexes; durable <= committed
 	held               map[string]uint64 // by follower: the highest index that it is known to hold
 	marked             map[string]uint64 // by store: the highest index that it has marked in this term
+	refused            map[string]string // by store: why it has not taken the last mark, if it has said
 	// majorityList is a member list that a majority is known to have. Only marks in its stores count, because those are
 	// the stores that a booting controller is sure to ask.
 	majorityList *api.MemberList
@@ -133,6 +139,22 @@ func (t *Term) notDurable() string {
 	return "decisions are held back until a store, or one controller more than a majority, has a record of them"
 }
 
+func (t *Term) refusedMarks() map[string]string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return maps.Clone(t.refused)
+}
+
+func (t *Term) noteRefusal(store string, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if refusal, ok := errors.AsType[guardcall.Refusal](err); ok {
+		t.refused[store] = fmt.Sprintf("%.*s", fleet.MaxTroubleBytes, string(refusal))
+	} else {
+		delete(t.refused, store)
+	}
+}
+
 // waive treats committed entries as durable from now on. It does nothing, and returns false, unless some have been held
 // back.
 func (t *Term) waive() bool {
@@ -169,12 +191,18 @@ func (t *Term) keepWitnesses() {
 }
 
 func (t *Term) keepMarked(ctx context.Context, store string, witnesses []string) {
+	defer t.noteRefusal(store, nil)
 	var nonce []byte
+	ours := t.r.foreign == nil
 	for ctx.Err() == nil {
 		committed, _, changed := t.progress()
-		if committed > 0 {
+		if committed > 0 && !ours { // Only now has the FSM applied the entries of earlier terms.
+			ours = !t.r.foreign(store)
+		}
+		if committed > 0 && ours {
 			mark := t.r.sign(&api.Mark{Term: t.Number, Index: committed, Witnesses: witnesses})
-			reply, _ := t.r.link(store, wire.Guard).Call(ctx, &api.GuardCall{Probe: true, Mark: mark, Nonce: nonce})
+			reply, err := t.r.link(store, wire.Guard).Call(ctx, &api.GuardCall{Probe: true, Mark: mark, Nonce: nonce})
+			t.noteRefusal(store, err)
 			state, err := witness.Verify(t.r.id, reply.GetTestimony())
 			switch {
 			case err != nil:

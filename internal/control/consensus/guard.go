@@ -164,6 +164,9 @@ func (n *Node) answer(ctx context.Context, call *api.GuardCall) (*api.GuardReply
 			return nil, fmt.Errorf("raising the term: %w", err)
 		}
 	}
+	if r := n.replica.Load(); r != nil && call.Abstain {
+		r.abstain(headStart)
+	}
 	return &api.GuardReply{Standing: n.standing()}, nil
 }
 

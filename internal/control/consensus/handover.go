@@ -10,8 +10,12 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
-// abstainFor is how long a leader that has made way refrains from standing for election.
-const abstainFor = 5 * time.Second
+const (
+	// abstainFor is how long a leader that has made way refrains from standing for election.
+	abstainFor = 5 * time.Second
+	// headStart is how long the other followers do. The chosen one stands within three timeouts, but may lack the very last entry.
+	headStart = 4 * heartbeatTimeout
+)
 
 // FollowersLinks returns the Config.Links of each other voter that answers, and that could take over as leader.
 func (t *Term) FollowersLinks(ctx context.Context) map[string][]string {
@@ -38,7 +42,7 @@ func (t *Term) FollowersLinks(ctx context.Context) map[string][]string {
 	return links
 }
 
-// MakeWay ends the term once a follower has the whole log, and leaves the next election to the others.
+// MakeWay ends the term once a follower has the whole log, and leaves the next election to that one.
 func (t *Term) MakeWay(ctx context.Context, follower string) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*confirmTimeout)
 	defer cancel()
@@ -49,10 +53,27 @@ func (t *Term) MakeWay(ctx context.Context, follower string) error {
 	if err != nil {
 		return fmt.Errorf("waiting for %s to have the whole log: %w", follower, err)
 	}
+	t.askToAbstain(ctx, follower)
 	return t.stepDown(ctx)
 }
 
+// askToAbstain asks the followers to leave the next election to one of them. One that does not hear may win it all the same.
+func (t *Term) askToAbstain(ctx context.Context, except string) {
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	voters, _ := t.r.members()
+	for _, name := range voters {
+		if name != t.r.name && name != except {
+			asking.Go(func() { _, _ = t.r.link(name, wire.Guard).Call(ctx, &api.GuardCall{Probe: true, Abstain: true}) })
+		}
+	}
+	asking.Wait()
+}
+
+func (r *replica) abstain(d time.Duration) { r.abstainsUntil.Store(new(time.Now().Add(d))) }
+
 func (t *Term) stepDown(ctx context.Context) error {
-	t.r.abstainsUntil.Store(new(time.Now().Add(abstainFor)))
+	t.r.abstain(abstainFor)
 	return t.r.raiseTerm(ctx, t.Number+1)
 }

@@ -37,6 +37,9 @@ type Config struct {
 	Log *slog.Logger
 	// Links, if set, names the relays and stores that are connected to this controller. See Term.FollowersLinks.
 	Links func() []string
+	// Foreign, if set, reports whether a store of the member list belongs to another log, as when this one was founded by mistake.
+	// A leader leaves such a store's mark alone, since that is what tells the controllers to wait for the other log.
+	Foreign func(store string) bool
 }
 
 // A Node is one controller's member of the Raft cluster.
@@ -68,6 +71,8 @@ type resources struct {
 	disk *disk
 	tuning
 	terms chan *Term
+	// foreign is Config.Foreign.
+	foreign func(store string) bool
 
 	mu    sync.Mutex
 	links map[linkKey]*guardcall.Client
@@ -126,7 +131,7 @@ func newNode(cfg Config, d *disk, dial guardcall.Dialer, tune tuning) (*Node, er
 	}
 	n := &Node{dial: dial, fsm: m, connected: cfg.Links, overrides: make(chan override), lifecycle: wait.NewMutex()}
 	n.resources = &resources{name: cfg.Identity.Node().Name, id: cfg.Identity, log: cfg.Log, disk: d, tuning: tune,
-		terms: make(chan *Term), links: map[linkKey]*guardcall.Client{}}
+		terms: make(chan *Term), foreign: cfg.Foreign, links: map[linkKey]*guardcall.Client{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.configuration.Store(d.configuration())
 	n.waiting.Store(new("asking the other controllers what this one may have forgotten"))
@@ -199,6 +204,8 @@ type Status struct {
 	// back.
 	Waiting, NotDurable string
 	Voters, Learners    []string
+	// RefusedMarks has the reason of each store that has answered the leader's last mark with an error.
+	RefusedMarks map[string]string
 }
 
 // Status never waits for a peer or for a write.
@@ -215,7 +222,7 @@ func (n *Node) Status() Status {
 			s.Waiting = fmt.Sprintf("catching up to %v", r.catchUpTo)
 		}
 		if t := r.term.Load(); t != nil {
-			s.NotDurable = t.notDurable()
+			s.NotDurable, s.RefusedMarks = t.notDurable(), t.refusedMarks()
 		}
 	}
 	if err := n.disk.writeError(); err != nil {

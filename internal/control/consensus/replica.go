@@ -46,7 +46,7 @@ type replica struct {
 	catchUpTo position
 	caughtUp  atomic.Bool // the log has reached catchUpTo at some time during this run
 
-	abstainsUntil atomic.Pointer[time.Time] // until when it does not stand for election: see stepDown
+	abstainsUntil atomic.Pointer[time.Time] // until when it does not stand for election: see MakeWay
 
 	inbox     chan raft.RPC
 	appending wait.Mutex // held from checking a leader's entries until Raft has handled them

@@ -77,7 +77,7 @@ type round struct {
 func (r *replica) lead(number uint64) {
 	t := &Term{Number: number, r: r, slots: make(chan struct{}, maxProposals), changing: wait.NewMutex(),
 		proposals:  map[uint64]chan outcome{},
-		durability: durability{held: map[string]uint64{}, marked: map[string]uint64{}, changed: make(chan struct{})}}
+		durability: durability{held: map[string]uint64{}, marked: map[string]uint64{}, refused: map[string]string{}, changed: make(chan struct{})}}
 	inherited := r.disk.openIntent()
 	t.intent = intent{settling: wait.NewMutex(), inherited: inherited, flagsEntries: inherited}
 	t.ctx, t.end = context.WithCancelCause(r.ctx)

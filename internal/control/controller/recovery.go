@@ -39,6 +39,13 @@ func (c *controller) readOffer(from *api.Node, signed *api.Signed) *offer {
 
 func (o *offer) predates(s *state.State) bool { return o != nil && s.BeganAfter(o.from, o.list) }
 
+// foreign is consensus.Config.Foreign.
+func (m *machine) foreign(store string) bool {
+	m.Lock()
+	defer m.Unlock()
+	return m.current().Foreign(store)
+}
+
 // weigh returns once this controller has led a term whose state has all that the offer has, or the context has ended.
 func (c *controller) weigh(ctx context.Context, o *offer) {
 	for {
@@ -68,7 +75,7 @@ func (t *term) takeOffer(ctx context.Context, o *offer) bool {
 		predates, newer, lacks = o.predates(t.state), fleet.Outranks(o.list, t.state.MemberList()), t.state.Lacks(o.list)
 		return true
 	})
-	if err == nil && !newer && !lacks {
+	if err == nil && !predates && !newer && !lacks {
 		return true
 	}
 	// The list may only be a later leader's. It is not, if a majority follows this one after the list was offered.

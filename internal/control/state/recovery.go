@@ -90,10 +90,13 @@ func (s *State) Lacks(other *api.MemberList) bool {
 			!roaring64.AndNot(revokedSerials(other), s.revoked.serials).IsEmpty())
 }
 
-// BeganAfter reports whether a server and its member list show that the fleet ran before this log did. That is so if the log has
-// never lost entries, and yet has no record of a server that the fleet has listed.
+// Foreign reports whether a server, if the fleet has listed it, must belong to a log that ran before this one. That is so if this
+// log has never lost entries, and yet has no record of it.
+func (s *State) Foreign(server string) bool { return s.data.JumpedTo == 0 && s.byName[server] == nil }
+
+// BeganAfter reports whether a server and its member list show that the fleet ran before this log did. The list's version does not
+// tell, since the two logs have counted theirs apart.
 func (s *State) BeganAfter(server *api.Node, list *api.MemberList) bool {
 	isIt := func(n *api.Node) bool { return bytes.Equal(n.PublicKey, server.PublicKey) }
-	return s.data.JumpedTo == 0 && s.byName[server.Name] == nil && slices.ContainsFunc(list.GetServers(), isIt) &&
-		fleet.Outranks(list, s.data.MemberList)
+	return s.Foreign(server.Name) && slices.ContainsFunc(list.GetServers(), isIt)
 }

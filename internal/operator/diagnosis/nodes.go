@@ -99,7 +99,7 @@ func (s *Survey) problems() []Problem {
 	if s.Leader == nil {
 		return []Problem{s.noLeader()}
 	}
-	return slices.Concat(s.controllerProblems(), s.sizeProblems(), s.storeProblems(), s.relayProblems())
+	return slices.Concat(s.controllerProblems(), s.sizeProblems(), s.storeProblems(), s.markProblems(), s.relayProblems())
 }
 
 // votes returns how many controllers vote now, how many could, and how many make a majority.
@@ -177,6 +177,17 @@ func (s *Survey) sizeProblems() []Problem {
 		Detail: sentences("Above that no backup can be taken, and a controller with a new disk cannot catch up"),
 		Next:   "delete services, or make their settings smaller",
 	}}
+}
+
+func (s *Survey) markProblems() (problems []Problem) {
+	for _, store := range slices.Sorted(maps.Keys(s.Leader.RefusedMarks)) {
+		problems = append(problems, Problem{
+			Kind: Node, Subject: store, Title: "Store " + store + " cannot save the log's mark",
+			Detail: sentences(fmt.Sprintf("It says: %q", s.Leader.RefusedMarks[store]), "A bare majority of controllers cannot rely on it"),
+			Next:   "check the disk that has its data folder",
+		})
+	}
+	return problems
 }
 
 func (s *Survey) storeProblems() []Problem {

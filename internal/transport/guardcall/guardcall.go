@@ -51,6 +51,11 @@ type Dialer func(ctx context.Context, to *api.Node, protocol string) (Conn, erro
 
 var errNotConnected = errors.New("not connected")
 
+// A Refusal is the error with which the other end has answered a call.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
 // A Client keeps a connection to one server, and makes calls on it. While there is none, calls fail at once.
 type Client struct {
 	To *api.Node
@@ -119,7 +124,7 @@ func (f *PendingCall) Wait(ctx context.Context) (*api.GuardReply, error) {
 	select {
 	case reply := <-f.reply:
 		if reply.Error != "" {
-			return nil, errors.New(reply.Error)
+			return nil, Refusal(reply.Error)
 		}
 		return reply, nil
 	case <-f.session.ctx.Done():
@@ -190,7 +195,7 @@ func (s *session) send(id uint64, call *api.GuardCall) error {
 			return err
 		}
 	}
-	frame := &api.GuardCall{Id: id, Raft: body, Probe: call.Probe, Mark: call.Mark, Nonce: call.Nonce}
+	frame := &api.GuardCall{Id: id, Raft: body, Probe: call.Probe, Mark: call.Mark, Nonce: call.Nonce, Abstain: call.Abstain}
 	frame.MemberListVersion, frame.MemberList = s.gossip.outgoing()
 	return s.conn.Send(frame)
 }
