@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 )
 
@@ -234,6 +236,10 @@ func CheckService(s *api.Service) error {
 	}
 
 	problems = append(problems, checkStages(s.GetStages()))
+	// A goal has the settings about four times for each stage, and must fit in one message to a host.
+	maxRunBytes := MaxRelayToHostBytes * 7 / 8 / (4 * max(1, len(s.GetStages())))
+	need(proto.Size(run) <= maxRunBytes, "the run section has %d bytes, and with this many stages it may have %d: "+
+		"put large values in the build", proto.Size(run), maxRunBytes)
 
 	need(len(s.GetNotify()) <= maxNotified, "notify may have %d entries at most", maxNotified)
 	for _, receiver := range s.GetNotify() {

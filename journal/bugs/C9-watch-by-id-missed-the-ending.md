@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `cmd/fleetwave/testdata/bare-majority.txtar`.
+
+## Attacked
+
+The test was seen to fail with the fix taken out, and the reproduction was run again. Nothing broke.

@@ -30,5 +30,5 @@ field. A follower of version 0.1.0 reports no links, and so is never the reason 
 
 ## Attacked
 
-With five controllers another stranded one won most elections, each after a longer wait. The leader now asks the other followers to stand back for 2.4 s
+The test was seen to fail with the fix taken out. With five controllers another stranded one won most elections, each after a longer wait. The leader now asks the other followers to stand back for 2.4 s
 (`GuardCall.abstain`, `consensus.TestTheFollowerThatALeaderMakesWayForLeadsNext`). If the chosen one cannot win, the election takes that much longer.

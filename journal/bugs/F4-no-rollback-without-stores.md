@@ -39,3 +39,9 @@ its service in both. We considered that, and rejected it: every such restart wou
 
 If such a rollback is still not durable at the deadline, it is shown then. Should it be lost afterwards, the rollout stays rolled back, but its
 cause becomes the deadline, and its build is not barred.
+
+## Attacked
+
+The two histories were read. They prove that the order cannot be confirmed. They do not prove that the cause must change: the order's ending could stay provisional until a
+later entry confirms it under an intent, and give way to the repeatable one at the deadline. That has not been built, so that part is an open bug.
+Nor has the leader learnt to drop a silent store from the witnesses: one such store still keeps a bare majority from restarting after a reboot.

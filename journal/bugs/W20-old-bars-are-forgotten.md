@@ -21,3 +21,7 @@ The fleet still remembers only the last 10,000 keys of orders. API.md says so, a
 ## Tests
 
 `state.TestABarOutlastsAnyNumberOfLaterOnes`.
+
+## Attacked
+
+The test was read, and the history's budget checked against it: that condenses bars, and drops none.

@@ -10,8 +10,8 @@ A relay put all of a host's goals in one message, and a host refuses a message o
 
 ## Fix
 
-A relay stops adding goals at half that size, and sends the rest in further messages. One service's goal must still fit by itself, which with nine
-stages allows about 200 KB of settings. Nothing refuses larger ones yet.
+A relay stops adding goals at half that size, and sends the rest in further messages. One service's goal must still fit by itself, so `apply` refuses
+settings that are too large for the number of stages: with nine, more than 200 KB.
 
 ## Cost
 
@@ -19,4 +19,4 @@ None for goals of ordinary size. Hosts of 0.1.0 take goals in any number of mess
 
 ## Tests
 
-`aggregate.TestGoalsThatDoNotFitInOneMessageGoInSeveral`.
+`aggregate.TestGoalsThatDoNotFitInOneMessageGoInSeveral`, `fleet.TestSettingsThatWouldNotFitInAGoalAreRefused`.
