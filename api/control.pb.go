@@ -3486,7 +3486,9 @@ type CreateTokenRequest struct {
 	// If set, the role view or deploy is for these services only.
 	Services []string `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
 	// The hosts that it enrols may retire themselves.
-	MayLeave      bool `protobuf:"varint,160,opt,name=may_leave,json=mayLeave,proto3" json:"may_leave,omitempty"`
+	MayLeave bool `protobuf:"varint,160,opt,name=may_leave,json=mayLeave,proto3" json:"may_leave,omitempty"`
+	// The most hosts that it may have in the fleet at a time. The default is 198, not counting those that enrol before the fleet's first success.
+	MaxHosts      uint32 `protobuf:"varint,6,opt,name=max_hosts,json=maxHosts,proto3" json:"max_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3568,6 +3570,13 @@ func (x *CreateTokenRequest) GetMayLeave() bool {
 		return x.MayLeave
 	}
 	return false
+}
+
+func (x *CreateTokenRequest) GetMaxHosts() uint32 {
+	if x != nil {
+		return x.MaxHosts
+	}
+	return 0
 }
 
 type CreateTokenResponse struct {
@@ -6977,7 +6986,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_LABEL\x10\x05\x12\x16\n" +
 	"\x12ACTION_ALLOW_LEAVE\x10\x06\"'\n" +
 	"\x13RevokeTokensRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\xe3\x01\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\x80\x02\n" +
 	"\x12CreateTokenRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x15\n" +
@@ -6985,7 +6994,8 @@ const file_control_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12.\n" +
 	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\x12\x1a\n" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x1c\n" +
-	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\"S\n" +
+	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\x12\x1b\n" +
+	"\tmax_hosts\x18\x06 \x01(\rR\bmaxHosts\"S\n" +
 	"\x13CreateTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"R\n" +

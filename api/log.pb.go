@@ -1288,10 +1288,16 @@ type Token struct {
 	TtlMs   int64                  `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	Created *Stamp                 `protobuf:"bytes,5,opt,name=created,proto3" json:"created,omitempty"`
 	// A token for one name is good for the first key that uses it, and no other.
-	UsedBy        []byte    `protobuf:"bytes,6,opt,name=used_by,json=usedBy,proto3" json:"used_by,omitempty"`
-	Labels        *Selector `protobuf:"bytes,90,opt,name=labels,proto3" json:"labels,omitempty"`
-	Services      []string  `protobuf:"bytes,7,rep,name=services,proto3" json:"services,omitempty"`
-	MayLeave      bool      `protobuf:"varint,160,opt,name=may_leave,json=mayLeave,proto3" json:"may_leave,omitempty"`
+	UsedBy   []byte    `protobuf:"bytes,6,opt,name=used_by,json=usedBy,proto3" json:"used_by,omitempty"`
+	Labels   *Selector `protobuf:"bytes,90,opt,name=labels,proto3" json:"labels,omitempty"`
+	Services []string  `protobuf:"bytes,7,rep,name=services,proto3" json:"services,omitempty"`
+	MayLeave bool      `protobuf:"varint,160,opt,name=may_leave,json=mayLeave,proto3" json:"may_leave,omitempty"`
+	// The most hosts that it may have in the fleet at a time. Version 0.1.0 set none, and its tokens keep that version's rules.
+	MaxHosts uint32 `protobuf:"varint,8,opt,name=max_hosts,json=maxHosts,proto3" json:"max_hosts,omitempty"`
+	// Hosts that enrol before any service has a stable release do not count towards max_hosts.
+	FoundingIsFree bool `protobuf:"varint,9,opt,name=founding_is_free,json=foundingIsFree,proto3" json:"founding_is_free,omitempty"`
+	// The set of hosts that count towards max_hosts unless they have been retired.
+	Hosts         []byte `protobuf:"bytes,10,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1387,6 +1393,27 @@ func (x *Token) GetMayLeave() bool {
 		return x.MayLeave
 	}
 	return false
+}
+
+func (x *Token) GetMaxHosts() uint32 {
+	if x != nil {
+		return x.MaxHosts
+	}
+	return 0
+}
+
+func (x *Token) GetFoundingIsFree() bool {
+	if x != nil {
+		return x.FoundingIsFree
+	}
+	return false
+}
+
+func (x *Token) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
 }
 
 // The stores that hold a build now.
@@ -4073,7 +4100,7 @@ const file_log_proto_rawDesc = "" +
 	"\tEnrolment\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12&\n" +
-	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"\xa0\x02\n" +
+	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"\xfd\x02\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x12\n" +
@@ -4083,7 +4110,11 @@ const file_log_proto_rawDesc = "" +
 	"\aused_by\x18\x06 \x01(\fR\x06usedBy\x12.\n" +
 	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\x12\x1a\n" +
 	"\bservices\x18\a \x03(\tR\bservices\x12\x1c\n" +
-	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\"`\n" +
+	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\x12\x1b\n" +
+	"\tmax_hosts\x18\b \x01(\rR\bmaxHosts\x12(\n" +
+	"\x10founding_is_free\x18\t \x01(\bR\x0efoundingIsFree\x12\x14\n" +
+	"\x05hosts\x18\n" +
+	" \x01(\fR\x05hosts\"`\n" +
 	"\vBuildStored\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\tR\x06stores\x12#\n" +

@@ -204,8 +204,11 @@ func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (
 
 	record := &api.Token{
 		Hash: tokenHash(token.Secret), Role: req.Role, Name: req.Name, Labels: req.Labels, Services: req.Services,
-		MayLeave: req.MayLeave,
-		TtlMs:    cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
+		MayLeave: req.MayLeave, MaxHosts: req.MaxHosts,
+		TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
+	}
+	if req.Role == api.Role_ROLE_HOST && req.MaxHosts == 0 {
+		record.MaxHosts, record.FoundingIsFree = state.DefaultMaxHosts, true
 	}
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_CreateToken{CreateToken: record}}
 	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.CreateTokenResponse, uint64, error) {

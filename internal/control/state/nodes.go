@@ -55,12 +55,15 @@ func (s *State) createToken(by string, t *api.Token) error {
 	if t.MayLeave && t.Role != api.Role_ROLE_HOST {
 		return reject(Invalid, "only hosts can be allowed to leave")
 	}
+	if t.MaxHosts > 0 && t.Role != api.Role_ROLE_HOST {
+		return reject(Invalid, "only a token for hosts can be given a number of hosts")
+	}
 	if t.TtlMs <= 0 || t.TtlMs > MaxTokenLife.Milliseconds() {
 		return reject(Invalid, "a token must expire, after %v at most", MaxTokenLife)
 	}
 	s.data.Tokens = slices.DeleteFunc(s.data.Tokens, s.expired)
 	if len(s.data.Tokens) >= maxTokens {
-		return reject(Conflict, "%d tokens are in force already: one token can enrol any number of hosts", maxTokens)
+		return reject(Conflict, "%d tokens are in force already: with --hosts, one token can enrol any number of hosts", maxTokens)
 	}
 	t = proto.CloneOf(t)
 	t.Created = s.data.Now
@@ -68,6 +71,9 @@ func (s *State) createToken(by string, t *api.Token) error {
 	s.record(by, "created a %s token good for %v%s%s%s", fleet.RoleName(t.Role), fleet.Millis(t.TtlMs),
 		suffix(", for ", t.Name), suffix(", limited to ", fleet.DescribeSelector(t.Labels)),
 		suffix(", limited to the services ", strings.Join(t.Services, ", ")))
+	if t.MaxHosts > 0 && !t.FoundingIsFree {
+		s.record(by, "allowed that token %d hosts", t.MaxHosts)
+	}
 	if t.MayLeave {
 		s.record(by, "allowed the hosts that enrol with that token to leave")
 	}
@@ -96,9 +102,14 @@ func (s *State) enrolAll(enrolments []*api.Enrolment) []Enrolled {
 			results[i].Err = err
 			continue
 		}
+		isNew := s.byName[n.Name] == nil
 		results[i].Node = s.enrol(n)
-		if token, _ := s.Token(e.TokenHash); token.Name != "" {
+		token, _ := s.Token(e.TokenHash)
+		if token.Name != "" {
 			token.UsedBy = n.PublicKey
+		}
+		if isNew {
+			s.countAgainst(token, n)
 		}
 	}
 	return results
@@ -149,6 +160,11 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 	case s.nextNumber() > fleet.MaxHostNumber:
 		return nil, reject(Conflict, "the fleet has used all %d host numbers", fleet.MaxHostNumber)
 	}
+	if token.MaxHosts > 0 && !bytes.Equal(old.GetPublicKey(), n.PublicKey) {
+		if err := cmp.Or(s.checkRoomOn(token), s.checkChosenLabels(token, n)); err != nil {
+			return nil, err
+		}
+	}
 	return n, nil
 }
 
@@ -170,6 +186,7 @@ func (s *State) enrol(n *api.Node) *api.Node {
 				r.HostNumberLimit = n.Number + min(max(n.Number/8, minNumberStep), maxNumberStep)
 			})
 		}
+		s.recordRoutine(n.Name, "enrolled as host in %s", n.Region)
 	default:
 		n.KeySerial = s.nextKeySerial()
 		s.record(n.Name, "enrolled as %s", fleet.RoleName(n.Role))

@@ -128,17 +128,25 @@ func (s *State) SecretsFor(caller *api.Node, service string, ids []string) (secr
 	host := s.Node(caller.GetName())
 	svc, _ := s.Service(service)
 	known := host.GetRole() == api.Role_ROLE_HOST && bytes.Equal(host.PublicKey, caller.PublicKey) && !s.Revoked(host.PublicKey)
-	if svc == nil || !known || !fleet.Member(svc.Goal, host) {
+	if svc == nil || !known {
 		return nil
 	}
-	var allowed []*api.SecretRef
-	for _, run := range svc.liveSettings() {
-		allowed = append(allowed, fleet.SecretsOn(run, host)...)
-	}
+	allowed := svc.secretsOn(host)
 	for _, secret := range s.data.Secrets {
 		if secret.Service == service && slices.Contains(ids, secret.Id) && slices.ContainsFunc(allowed, refersTo(secret.Id)) {
 			secrets = append(secrets, secret)
 		}
 	}
 	return secrets
+}
+
+// secretsOn returns the secrets that a host with these labels may have.
+func (svc *Service) secretsOn(host *api.Node) (refs []*api.SecretRef) {
+	if !fleet.Member(svc.Goal, host) {
+		return nil
+	}
+	for _, run := range svc.liveSettings() {
+		refs = append(refs, fleet.SecretsOn(run, host)...)
+	}
+	return refs
 }

@@ -3,13 +3,18 @@ package breakin
 import (
 	"crypto/x509"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
@@ -103,6 +108,91 @@ func TestAnOperatorsRequestsAreSmall(t *testing.T) {
 			if connect.CodeOf(err) != connect.CodeResourceExhausted {
 				t.Errorf("%s answered %.100v", boss.Name, err)
 			}
+		}
+	}
+}
+
+func labelled(pairs ...string) *api.Selector {
+	s := &api.Selector{Labels: map[string]*api.Values{}}
+	for pair := range slices.Chunk(pairs, 2) {
+		s.Labels[pair[0]] = &api.Values{AnyOf: pair[1:]}
+	}
+	return s
+}
+
+// makeUp tries to enrol so many hosts at once, and returns those that it got.
+func (f *target) makeUp(token, prefix string, count int) (made []*identity.Identity) {
+	ids := make([]*identity.Identity, count)
+	var thief errgroup.Group
+	thief.SetLimit(16)
+	for i := range ids {
+		thief.Go(func() (err error) {
+			ids[i], err = client.Enrol(f.t.Context(), "", token, &api.Node{Name: fmt.Sprint(prefix, i), Region: "r", Address: "127.0.0.1:1"})
+			if connect.CodeOf(err) == connect.CodePermissionDenied {
+				return nil
+			}
+			return err
+		})
+	}
+	must(0, thief.Wait())(f.t)
+	return slices.DeleteFunc(ids, func(id *identity.Identity) bool { return id == nil })
+}
+
+func TestAStolenTokenCannotMakeUpEnoughHostsToOutvoteARealOne(t *testing.T) {
+	f := newTarget(t)
+	f.ship("v1")
+	if made := len(f.makeUp(f.token(host, ""), "ghost", 210)); made == 0 || fleet.MayBeMissing(made+1) > 0 {
+		t.Errorf("one token has made up %d hosts", made)
+	}
+	if audit := f.Do(t, "audit"); !strings.Contains(audit, "enrolled as host") || !strings.Contains(audit, "the last of its token's") {
+		t.Errorf("the audit record does not show it:\n%s", audit)
+	}
+}
+
+func TestATokenHasItsNumberOfHostsAtATime(t *testing.T) {
+	f := newTarget(t)
+	if made := len(f.makeUp(f.token(host, ""), "founder", 210)); made != 210 {
+		t.Errorf("a new fleet got only %d hosts from one token", made)
+	}
+	token := strings.TrimSpace(f.Do(t, "token", "create", "--role", "host", "--hosts", "2", "--may-leave"))
+	first := f.makeUp(token, "first", 5)
+	if len(first) != 2 {
+		t.Fatalf("a token for two hosts has enrolled %d", len(first))
+	}
+	f.Do(t, "hosts", "retire", first[0].Node().Name, "--reason", "scaled in")
+	if made := len(f.makeUp(token, "second", 5)); made != 1 {
+		t.Errorf("%d hosts have taken the place of one", made)
+	}
+}
+
+func TestATokenWithLabelsGetsNoSecretByWhatItLeavesOpen(t *testing.T) {
+	f := newTarget(t)
+	for name, settings := range map[string]string{
+		"payments": "hosts: {region: paris}\nrun: {command: ./run, env: {DB: {secret: db}}}",
+		"keys":     "hosts: {rack: safe}\nrun: {command: ./run, env: {DB: {secret: db}}}",
+		"ledger":   "hosts: {name: chosen}\nrun: {command: ./run, env: {DB: {secret: db}}}",
+		"web":      "hosts: {tier: web}\nrun: {command: ./run, env: {DB: {secret: db}}}",
+	} {
+		must(f.admin.SetSecret(t.Context(), &api.SetSecretRequest{Service: name, Name: "db", Value: []byte("hunter2")}))(t)
+		file := filepath.Join(t.TempDir(), "service.yaml")
+		must(0, os.WriteFile(file, []byte("name: "+name+"\n"+settings+"\n"), 0o644))(t)
+		f.Do(t, "apply", file)
+	}
+	for _, c := range []struct {
+		labels             *api.Selector
+		name, region, rack string
+		allowed            bool
+	}{
+		{labelled("tier", "web"), "a", "paris", "", false},
+		{labelled("tier", "web", "region", "rome"), "b", "rome", "safe", false},
+		{labelled("tier", "web"), "chosen", "rome", "", false},
+		{labelled("tier", "web"), "c", "rome", "open", true},
+		{labelled("tier", "web", "region", "paris"), "d", "paris", "", true},
+	} {
+		token := must(f.admin.CreateToken(t.Context(), &api.CreateTokenRequest{Role: host, Labels: c.labels}))(t).Token
+		node := &api.Node{Name: c.name, Region: c.region, Rack: c.rack, Address: "127.0.0.1:1", Labels: map[string]string{"tier": "web"}}
+		if _, err := client.Enrol(t.Context(), "", token, node); (err == nil) != c.allowed {
+			t.Errorf("a token for %s, enrolling %v: %v", fleet.DescribeSelector(c.labels), node, err)
 		}
 	}
 }

@@ -210,6 +210,9 @@ func (b *Bed) startServers(ctx context.Context) error {
 		if role == scenario.Controller {
 			continue
 		}
+		if apiRole == api.Role_ROLE_HOST {
+			request.MaxHosts = 1 << 20 // A scenario may start any number of them late.
+		}
 		err := Retry(ctx, bootTimeout, "the controllers to give a token", func() error {
 			response, err := b.API.CreateToken(ctx, request)
 			b.tokens[role] = response.GetToken()

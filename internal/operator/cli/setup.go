@@ -55,6 +55,7 @@ func (a *app) tokenCommand() *cobra.Command {
 		ttl              time.Duration
 		labels, services []string
 		mayLeave         bool
+		maxHosts         uint32
 	)
 	create := a.order("create", "Print a token with which nodes or operators can join",
 		func(ctx context.Context, key string, _ []string) error {
@@ -65,7 +66,9 @@ func (a *app) tokenCommand() *cobra.Command {
 			if err != nil {
 				return usageError("%w", err)
 			}
-			request := &api.CreateTokenRequest{Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name, Services: services, MayLeave: mayLeave}
+			request := &api.CreateTokenRequest{
+				Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name, Services: services, MayLeave: mayLeave, MaxHosts: maxHosts,
+			}
 			if len(labels) > 0 {
 				if request.Labels, err = parseSelector(labels); err != nil {
 					return err
@@ -84,6 +87,8 @@ func (a *app) tokenCommand() *cobra.Command {
 	create.Flags().StringSliceVar(&services, "service", nil, "limit the role view or deploy to this `service`; may be repeated")
 	create.Flags().StringArrayVar(&labels, "label", nil,
 		"enrol only nodes with this label, as `KEY=VALUE[,VALUE]`, and with no labels but those given; may be repeated")
+	create.Flags().Uint32Var(&maxHosts, "hosts", 0,
+		"let it have this `number` of hosts in the fleet at a time (default 198, besides those that enrol before the fleet's first success)")
 	create.Flags().BoolVar(&mayLeave, "may-leave", false, "let the hosts that it enrols retire themselves, with fleetwave leave")
 	create.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(
 		[]string{"host", "relay", "store", "builder", "view", "deploy", "admin"}, cobra.ShellCompDirectiveNoFileComp))

@@ -1,0 +1,27 @@
+# S9. A stolen token for hosts forged a success, and got the secrets of another region
+
+## How it showed
+
+With one token a thief made up 600 hosts beside 3 real ones, and a program that exits at once "succeeded on 600 of 603 hosts". A token for `tier=web` chose the region `eu-west`, and got its secret.
+
+## Cause
+
+A token enrolled any number of hosts, with no record. One with labels left the region, the rack and the name to the host, and secrets go by those too.
+
+## Fix
+
+- A token has a number of hosts. The default is 198, the most with which a success cannot do without a single real host. Hosts that have left or been retired give their places back, so an autoscaling group needs only its largest size.
+- The default does not count hosts that enrol before the fleet's first success, so a new fleet can still be set up with one token. `--hosts` always counts.
+- A token with labels refuses a host that would get any secret through a key which the token does not name.
+- Each host's enrolment is in the audit record, among the routine entries.
+
+No program can do more about a host that a token was meant to allow. An admin who adds a machine with a token, and a thief who makes one up with the same token, send the same bytes. So a large `--hosts` is a large trust, and
+a service file that later selects such a host gives it the secret. Making the allowance of 0.5% hold for each token's hosts was rejected: one dead host from a token of its own would stop every rollout.
+
+## Cost
+
+To add more than 198 hosts to a working fleet with one token, give `--hosts`. A token with `--label` may have to name the region. Four new fields. Tokens of 0.1.0 keep that version's rules, for 30 days at most.
+
+## Tests
+
+`breakin.TestAStolenTokenCannotMakeUpEnoughHostsToOutvoteARealOne`, `breakin.TestATokenHasItsNumberOfHostsAtATime` and `breakin.TestATokenWithLabelsGetsNoSecretByWhatItLeavesOpen`.
