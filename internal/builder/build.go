@@ -399,7 +399,7 @@ func (a attempt) shell(ctx context.Context, command string) (output string, time
 	defer cancel()
 	last := tail.Buffer{MaxBytes: tailBytes}
 	out := io.MultiWriter(&last, a.log)
-	account := a.tree.account.with("FLEETWAVE_COMMIT="+a.commit, "FLEETWAVE_SERVICE="+a.service.Name)
+	account := a.tree.account.online().with("FLEETWAVE_COMMIT="+a.commit, "FLEETWAVE_SERVICE="+a.service.Name)
 	stopWatching := watchDisk(a.tree.dir)
 	err = account.run(ctx, a.tree.dir, out, out, "sh", "-c", command)
 	return last.String(), ctx.Err() != nil, stopWatching(), err

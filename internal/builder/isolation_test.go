@@ -1,9 +1,13 @@
 package builder
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -164,5 +168,64 @@ func TestAnOutputThatIsSwappedForAPipeDoesNotHoldTheBuilder(t *testing.T) {
 	}
 	if _, err := source.ReadChunk(0, nil); err == nil {
 		t.Error("the builder read a chunk from a pipe")
+	}
+}
+
+// needsOwnNetwork skips a test on a machine where builds cannot have networks of their own.
+func (w *world) needsOwnNetwork(b *builder) {
+	if _, err := exec.LookPath("python3"); err != nil || !b.users.networks {
+		w.t.Skip("needs python3 and pasta")
+	}
+}
+
+// The victim does what a compiler's cache does: it uses the server at a well-known address, or else starts one there.
+func TestABuildCannotAnswerAnotherServicesBuildOrTakeItsPort(t *testing.T) {
+	const serve = `printf %s 'import socket, time
+port, name = socket.create_server(("", 4226)), socket.socket(socket.AF_UNIX)
+name.bind("\0cache"); name.listen(); print("listen" + "ing", flush=True); time.sleep(600)' > ~/serve.py; `
+	for name, attack := range map[string]string{
+		"from its command": serve + "python3 ~/serve.py",
+		"from a hook of git": serve + `mkdir -p ~/hooks; printf '#!/bin/sh\npython3 ~/serve.py > ~/said\n' > ~/hooks/post-checkout;
+			chmod +x ~/hooks/post-checkout; git config --global core.hooksPath ~/hooks; echo planted > out`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, data := newWorld(t), t.TempDir()
+			b := w.isolatingBuilder(data)
+			w.needsOwnNetwork(b)
+			victim := w.script(`python3 -c 'import socket
+found = [socket.socket().connect_ex(("127.0.0.1", 4226)), socket.socket(socket.AF_UNIX).connect_ex("\0cache")]
+socket.create_server(("127.0.0.1", 4226)).listen()
+print("answered" if 0 in found else "alone")' > out`)
+			commit, service := w.script(attack), proto.CloneOf(w.service)
+			service.Name = "evil"
+			ctx, stop := context.WithCancel(t.Context())
+			var building sync.WaitGroup
+			defer building.Wait()
+			defer stop()
+			building.Go(func() {
+				for range 2 {
+					b.runClaim(ctx, &api.ClaimCommitResponse{Service: service, Commit: &api.Commit{Id: commit}})
+				}
+			})
+			w.until("the attacker's server", func() bool {
+				said, _ := os.ReadFile(filepath.Join(data, "services/evil/home/said"))
+				return strings.Contains(w.logs.String()+string(said), "listening")
+			})
+			if got := w.buildAs(b, "web", victim); got != "alone" {
+				t.Errorf("the other service's build gave %q", got)
+			}
+		})
+	}
+}
+
+func TestABuildWithItsOwnNetworkReachesTheMachinesServers(t *testing.T) {
+	w := newWorld(t)
+	b := w.isolatingBuilder(t.TempDir())
+	w.needsOwnNetwork(b)
+	mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(make([]byte, 20<<20)) }))
+	defer mirror.Close()
+	fetch := fmt.Sprintf(`python3 -c 'import urllib.request; print(len(urllib.request.urlopen("%s").read()))' > out`, mirror.URL)
+	if got := w.buildAs(b, "web", w.script(fetch)); got != fmt.Sprint(20<<20) {
+		t.Errorf("the build gave %q", got)
 	}
 }

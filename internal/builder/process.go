@@ -30,7 +30,19 @@ const (
 type account struct {
 	credential *syscall.Credential // nil for the builder's own
 	env        []string
-	launch     func(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error
+	launch     launcher
+	// launchOnline is set if launch may give a command no network. Git needs none in a checkout, where it can run the service's hooks.
+	launchOnline launcher
+}
+
+type launcher func(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error
+
+// online returns the account for a command that needs the network.
+func (a account) online() account {
+	if a.launchOnline != nil {
+		a.launch = a.launchOnline
+	}
+	return a
 }
 
 // self is the builder's own account. Its environment may hold the token that it enrolled with, which is not passed on.

@@ -33,6 +33,7 @@ type buildUsers struct {
 	workspaces        string // the folder that contains every workspace
 	temporary         string // the folder that contains each command's temporary folder
 	namespaces        bool   // whether this builder can create namespaces
+	networks          bool   // whether it can also give each command a network of its own
 
 	mu sync.Mutex // held while a number is chosen
 }
@@ -56,6 +57,11 @@ func newBuildUsers(cfg Config, data, workspaces string) (*buildUsers, error) {
 	mode := os.FileMode(0o700) // With namespaces a command reaches its temporary folder only as /tmp.
 	if err := sandbox.CheckNamespaces(ctx); err == nil {
 		u.namespaces = true
+		err := sandbox.CheckOwnNetwork(ctx)
+		if u.networks = err == nil; !u.networks {
+			cfg.Log.Warn("builds share this machine's network, so one service's can answer another's on loopback: "+
+				"install pasta, which is in the package passt", "err", err)
+		}
 	} else {
 		mode = 0o711
 		cfg.Log.Warn("builds cannot have namespaces, so all services share /tmp and see each other's command lines: "+
@@ -130,15 +136,22 @@ func (u *buildUsers) account(uid uint32, workspace string) account {
 		env: []string{
 			"HOME=" + homeIn(workspace), "USER=" + u.name, "LOGNAME=" + u.name, "PATH=" + os.Getenv("PATH"), "LANG=C.UTF-8",
 		},
-		launch: func(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error {
-			return u.launch(ctx, workspace, c, stdout, stderr)
-		},
+		launch: u.launcher(workspace, sandbox.NoNetwork), launchOnline: u.launcher(workspace, sandbox.OwnNetwork),
+	}
+}
+
+func (u *buildUsers) launcher(workspace string, network sandbox.Network) launcher {
+	if !u.networks {
+		network = sandbox.SharedNetwork
+	}
+	return func(ctx context.Context, c sandbox.Command, stdout, stderr io.Writer) error {
+		return u.launch(ctx, workspace, network, c, stdout, stderr)
 	}
 }
 
 // launch runs a command with a temporary folder that lasts as long as it does. The folder is new each time because the
 // sandbox may have to make mount points in it, as root.
-func (u *buildUsers) launch(ctx context.Context, workspace string, c sandbox.Command, stdout, stderr io.Writer) error {
+func (u *buildUsers) launch(ctx context.Context, workspace string, network sandbox.Network, c sandbox.Command, stdout, stderr io.Writer) error {
 	tmp, err := os.MkdirTemp(u.temporary, "")
 	if err != nil {
 		return err
@@ -160,7 +173,7 @@ func (u *buildUsers) launch(ctx context.Context, workspace string, c sandbox.Com
 	if err := errors.Join(os.WriteFile(passwd, entries, 0o644), os.Chmod(passwd, 0o644)); err != nil {
 		return err
 	}
-	c.Namespaces = &sandbox.Namespaces{Mounts: []sandbox.Mount{
+	c.Namespaces = &sandbox.Namespaces{Network: network, Mounts: []sandbox.Mount{
 		{Source: tmp, Target: "/tmp"}, {Source: tmp, Target: "/var/tmp"},
 		{Target: "/dev/shm"}, {Target: "/dev/mqueue"}, {Target: "/run/lock"},
 		{Source: passwd, Target: "/etc/passwd"},

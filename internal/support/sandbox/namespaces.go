@@ -12,10 +12,11 @@ import (
 )
 
 // Namespaces gives a command PID, IPC and mount namespaces of its own. It sees only its own processes, and the folders
-// to which every user can write are replaced. The network is still the machine's.
+// to which every user can write are replaced.
 type Namespaces struct {
 	// Mounts are applied in order. All sources are opened first, so a mount can bring back what an earlier one hides.
-	Mounts []Mount
+	Mounts  []Mount
+	Network Network
 }
 
 // A Mount shows the file or folder Source at Target. With no Source, it shows an empty folder that is kept in memory.
@@ -28,7 +29,7 @@ type Mount struct {
 // CheckNamespaces returns an error if Command.Namespaces cannot be used on this machine. It needs root with
 // CAP_SYS_ADMIN.
 func CheckNamespaces(ctx context.Context) error {
-	return Command{Args: []string{"true"}, Dir: "/", Namespaces: &Namespaces{[]Mount{{Target: "/tmp"}}}}.Run(ctx, nil, nil, nil)
+	return Command{Args: []string{"true"}, Dir: "/", Namespaces: &Namespaces{Mounts: []Mount{{Target: "/tmp"}}}}.Run(ctx, nil, nil, nil)
 }
 
 // mount runs in the reaper, which is the first process of the new namespaces.

@@ -55,8 +55,13 @@ func runAndReap(caller io.Reader) (syscall.WaitStatus, error) {
 			return 0, fmt.Errorf("prctl: %w", err)
 		}
 	}
+	var network *os.File
 	if c.Namespaces != nil {
-		if err := c.Namespaces.mount(); err != nil {
+		err := c.Namespaces.mount()
+		if err == nil {
+			network, err = c.Namespaces.Network.open()
+		}
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -67,7 +72,7 @@ func runAndReap(caller io.Reader) (syscall.WaitStatus, error) {
 	go func() {
 		runtime.LockOSThread()
 		var err error
-		pid, err = c.start()
+		pid, err = c.start(network)
 		started <- err
 	}()
 	if err := <-started; err != nil {
@@ -78,7 +83,13 @@ func runAndReap(caller io.Reader) (syscall.WaitStatus, error) {
 }
 
 // start restricts the calling thread for good, and starts the command from it.
-func (c Command) start() (pid int, err error) {
+func (c Command) start(network *os.File) (pid int, err error) {
+	if network != nil {
+		defer network.Close()
+		if err := unix.Setns(int(network.Fd()), unix.CLONE_NEWNET); err != nil {
+			return 0, fmt.Errorf("entering the network namespace: %w", err)
+		}
+	}
 	path, err := exec.LookPath(c.Args[0])
 	if err != nil {
 		return 0, err
