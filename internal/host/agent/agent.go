@@ -196,7 +196,7 @@ func claimOwnPorts(dir string, config Config) (*portguard.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	filter, err := table.Filter(nil) // to find out whether the kernel has such filters
+	filter, err := table.Filter("", nil) // to find out whether the kernel has such filters
 	if err == nil {
 		filter.Close()
 		const owner = ".agent" // No service can have this name.

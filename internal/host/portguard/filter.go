@@ -2,6 +2,7 @@ package portguard
 
 import (
 	"os"
+	"slices"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -11,38 +12,96 @@ import (
 
 // The offsets of fields of struct bpf_sock_addr.
 const (
-	bindPort       = 24
-	bindSocketType = 32
+	ip4At, ip6At, portAt = 4, 8, 24
+	socketTypeAt         = 32
 )
 
-// A Filter refuses to bind the ports of a table, except for one program's own. It is a BPF program for each address family.
+// A Filter refuses some calls of bind(2) and connect(2) on TCP sockets. It is a BPF program for each call and address family. The kernel
+// runs the filter of the cgroup in which a socket was made, whichever process makes the call.
 type Filter map[ebpf.AttachType]*ebpf.Program
 
-// Filter returns the filter for a program that may bind the given ports.
-func (t *Table) Filter(own []int) (Filter, error) {
-	instructions := asm.Instructions{
-		asm.LoadMem(asm.R2, asm.R1, bindSocketType, asm.Word),
-		asm.JNE.Imm32(asm.R2, unix.SOCK_STREAM, "allow"),
-		asm.LoadMem(asm.R2, asm.R1, bindPort, asm.Word),
-	}
-	for _, port := range own {
+// Filter returns the filter for one of an owner's programs. Of the claimed ports it may bind only the given ones, and it may not
+// connect over loopback to another owner's passing ports.
+func (t *Table) Filter(owner string, own []int) (Filter, error) {
+	bind := slices.Concat(allowPorts(own), t.allowUnlisted(0))
+	connect := slices.Concat(t.allowUnlisted(passingMark), asm.Instructions{
+		asm.LoadMem(asm.R2, asm.R0, 0, asm.DWord),
+		asm.LoadImm(asm.R3, int64(hashOf(owner)), asm.DWord),
+		asm.JEq.Reg(asm.R2, asm.R3, "allow"),
+	})
+	return newFilter(bind, slices.Concat(allowRemote4(ip4At), connect), slices.Concat(allowRemote6(), connect))
+}
+
+// ListenerFilter returns the filter for a socket that is to listen on one port, and that a program may inherit. The program can turn any
+// connection that it accepts into a blank socket, which still has this filter in place of its own.
+func ListenerFilter(own []int) (Filter, error) { return newFilter(allowPorts(own), nil, nil) }
+
+// The pieces of a filter each jump to "allow", or go on to the next. A call that passes them all is refused. R1 has the struct
+// bpf_sock_addr until allowUnlisted, which leaves the port's entry in R0.
+
+func allowPorts(ports []int) asm.Instructions {
+	instructions := asm.Instructions{asm.LoadMem(asm.R2, asm.R1, portAt, asm.Word)}
+	for _, port := range ports {
 		instructions = append(instructions, asm.JEq.Imm32(asm.R2, int32(keyOf(port)), "allow"))
 	}
-	instructions = append(instructions,
-		// bpf_map_lookup_elem(ports, &port)
+	return instructions
+}
+
+func (t *Table) allowUnlisted(mark int32) asm.Instructions {
+	return asm.Instructions{
+		// bpf_map_lookup_elem(ports, &key)
+		asm.LoadMem(asm.R2, asm.R1, portAt, asm.Word),
+		asm.Or.Imm32(asm.R2, mark),
 		asm.StoreMem(asm.RFP, -4, asm.R2, asm.Word),
 		asm.LoadMapPtr(asm.R1, t.ports.FD()),
 		asm.Mov.Reg(asm.R2, asm.RFP),
 		asm.Add.Imm(asm.R2, -4),
 		asm.FnMapLookupElem.Call(),
 		asm.JEq.Imm(asm.R0, 0, "allow"),
-		asm.Mov.Imm(asm.R0, 0), // The caller gets EPERM.
-		asm.Return(),
-		asm.Mov.Imm(asm.R0, 1).WithSymbol("allow"),
-		asm.Return(),
+	}
+}
+
+// loadWord puts four bytes of an address in R2, as a number.
+func loadWord(at int16) asm.Instructions {
+	return asm.Instructions{asm.LoadMem(asm.R2, asm.R1, at, asm.Word), asm.HostTo(asm.BE, asm.R2, asm.Word)}
+}
+
+// allowRemote4 allows any address but 127.0.0.0/8 and 0.0.0.0, which leads there too. Another host may use the same port.
+func allowRemote4(at int16) asm.Instructions {
+	return append(loadWord(at),
+		asm.JEq.Imm32(asm.R2, 0, "local"),
+		asm.RSh.Imm32(asm.R2, 24),
+		asm.JNE.Imm32(asm.R2, 127, "allow"),
+		asm.Mov.Imm(asm.R2, 0).WithSymbol("local"),
 	)
+}
+
+// allowRemote6 allows any address but ::, ::1 and those that stand for a local address of IPv4.
+func allowRemote6() asm.Instructions {
+	const mapped = 0xffff
+	return slices.Concat(
+		loadWord(ip6At), asm.Instructions{asm.JNE.Imm32(asm.R2, 0, "allow")},
+		loadWord(ip6At+4), asm.Instructions{asm.JNE.Imm32(asm.R2, 0, "allow")},
+		loadWord(ip6At+8), asm.Instructions{asm.JEq.Imm32(asm.R2, 0, "local"), asm.JNE.Imm32(asm.R2, mapped, "allow")},
+		allowRemote4(ip6At+12),
+	)
+}
+
+func newFilter(bind, connect4, connect6 asm.Instructions) (Filter, error) {
 	filter := Filter{}
-	for _, hook := range []ebpf.AttachType{ebpf.AttachCGroupInet4Bind, ebpf.AttachCGroupInet6Bind} {
+	for hook, pieces := range map[ebpf.AttachType]asm.Instructions{
+		ebpf.AttachCGroupInet4Bind: bind, ebpf.AttachCGroupInet6Bind: bind,
+		ebpf.AttachCGroupInet4Connect: connect4, ebpf.AttachCGroupInet6Connect: connect6,
+	} {
+		instructions := slices.Concat(asm.Instructions{
+			asm.LoadMem(asm.R2, asm.R1, socketTypeAt, asm.Word),
+			asm.JNE.Imm32(asm.R2, unix.SOCK_STREAM, "allow"),
+		}, pieces, asm.Instructions{
+			asm.Mov.Imm(asm.R0, 0), // The caller gets EPERM.
+			asm.Return(),
+			asm.Mov.Imm(asm.R0, 1).WithSymbol("allow"),
+			asm.Return(),
+		})
 		program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
 			Name: "fleetwave_ports", Type: ebpf.CGroupSockAddr, AttachType: hook, Instructions: instructions, License: "Apache-2.0",
 		})

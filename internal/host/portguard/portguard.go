@@ -1,4 +1,5 @@
-// Package portguard keeps a host's programs from binding the TCP ports of other services, or of the agent.
+// Package portguard keeps a host's programs from binding the TCP ports of other services, or of the agent, and from connecting
+// to those that are only meant for another service's front.
 //
 // The agent and each supervisor enter their ports in one table, which is a BPF map. Every program's cgroup has a filter that
 // makes bind(2) fail on a port that is in the table and is not the program's own. Checking afterwards who holds a port is not
@@ -28,6 +29,8 @@ const (
 	mapRecord   = "map"
 
 	maxPorts = 1 << 14
+	// passingMark is added to a port's key for a second entry, which says that the claim is a passing one.
+	passingMark = 1 << 16
 )
 
 // A Table says which ports are claimed, and by whom. All who open the same folder share it.
@@ -85,7 +88,7 @@ func (t *Table) makeMap() (err error) {
 	files, _ := os.ReadDir(t.dir)
 	for _, file := range files {
 		if owner, ok := strings.CutSuffix(file.Name(), ownerSuffix); ok {
-			err = errors.Join(err, t.enter(owner, t.lasting(owner)))
+			err = errors.Join(err, t.enter(owner, t.lasting(owner), nil))
 		}
 	}
 	info, infoErr := t.ports.Info()
@@ -104,7 +107,7 @@ func (t *Table) Close() { t.ports.Close() }
 
 // Claim replaces an owner's claims. The lasting ones outlive a reboot. A port that another owner has claimed stays that one's.
 func (t *Table) Claim(owner string, lasting, passing []int) error {
-	err := t.enter(owner, slices.Concat(lasting, passing))
+	err := t.enter(owner, lasting, passing)
 	if slices.Equal(lasting, t.lasting(owner)) {
 		return err
 	}
@@ -125,13 +128,16 @@ func (t *Table) lasting(owner string) (ports []int) {
 	return ports
 }
 
-func (t *Table) enter(owner string, ports []int) (err error) {
-	hash := fnv.New64a()
-	hash.Write([]byte(owner))
-	mine := map[uint32]bool{}
-	for _, port := range ports {
+func (t *Table) enter(owner string, lasting, passing []int) (err error) {
+	hash, mine := hashOf(owner), map[uint32]bool{}
+	for _, port := range lasting {
 		mine[keyOf(port)] = true
-		if refused := t.ports.Update(keyOf(port), hash.Sum64(), ebpf.UpdateNoExist); !errors.Is(refused, ebpf.ErrKeyExist) {
+	}
+	for _, port := range passing {
+		mine[keyOf(port)], mine[keyOf(port)|passingMark] = true, true
+	}
+	for key := range mine {
+		if refused := t.ports.Update(key, hash, ebpf.UpdateNoExist); !errors.Is(refused, ebpf.ErrKeyExist) {
 			err = errors.Join(err, refused)
 		}
 	}
@@ -139,7 +145,7 @@ func (t *Table) enter(owner string, ports []int) (err error) {
 	var holder uint64
 	var stale []uint32
 	for entries := t.ports.Iterate(); entries.Next(&key, &holder); {
-		if holder == hash.Sum64() && !mine[key] {
+		if holder == hash && !mine[key] {
 			stale = append(stale, key)
 		}
 	}
@@ -147,6 +153,12 @@ func (t *Table) enter(owner string, ports []int) (err error) {
 		_ = t.ports.Delete(key)
 	}
 	return err
+}
+
+func hashOf(owner string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(owner))
+	return hash.Sum64()
 }
 
 // keyOf returns a port as the filter sees it, in the network's byte order.

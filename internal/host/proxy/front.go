@@ -39,7 +39,15 @@ type Front struct {
 // Listen opens a front. Clients wait in the socket's backlog until SetKind is called. The address may overlap those of the other
 // fronts that are given, as 127.0.0.1:80 overlaps :80.
 func Listen(address string, router *Router, others ...*Front) (*Front, error) {
-	f, err := listen(address, router, false)
+	return ListenOn(nil, address, router, others...)
+}
+
+// A SocketMaker returns a new TCP socket of an address family, which does not block.
+type SocketMaker func(family int) (int, error)
+
+// ListenOn is Listen with a socket from elsewhere, unless sockets is nil.
+func ListenOn(sockets SocketMaker, address string, router *Router, others ...*Front) (*Front, error) {
+	f, err := listen(sockets, address, router, false)
 	if !errors.Is(err, unix.EADDRINUSE) || len(others) == 0 {
 		return f, err
 	}
@@ -48,7 +56,7 @@ func Listen(address string, router *Router, others ...*Front) (*Front, error) {
 		other.setReusePort(1)
 		defer other.setReusePort(0)
 	}
-	if f, err = listen(address, router, true); err == nil {
+	if f, err = listen(sockets, address, router, true); err == nil {
 		f.setReusePort(0)
 	}
 	return f, err
@@ -66,13 +74,38 @@ func (f *Front) Overlaps(other *Front) bool {
 	return f != other && a.Port == b.Port && (a.IP.IsUnspecified() || b.IP.IsUnspecified() || a.IP.Equal(b.IP))
 }
 
-func listen(address string, router *Router, reusePort bool) (*Front, error) {
+// replace puts a new socket in the place of one that package net is about to bind, with the options that it has set.
+func (sockets SocketMaker) replace(fd int) error {
+	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	if err != nil {
+		return err
+	}
+	socket, err := sockets(family)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(socket)
+	for level, option := range map[int]int{unix.SOL_SOCKET: unix.SO_REUSEADDR, unix.IPPROTO_IPV6: unix.IPV6_V6ONLY} {
+		if value, err := unix.GetsockoptInt(fd, level, option); err == nil {
+			_ = unix.SetsockoptInt(socket, level, option, value)
+		}
+	}
+	return unix.Dup3(socket, fd, unix.O_CLOEXEC)
+}
+
+func listen(sockets SocketMaker, address string, router *Router, reusePort bool) (*Front, error) {
 	var config net.ListenConfig
 	config.SetMultipathTCP(false) // a program that inherits the socket expects plain TCP
-	if reusePort {
-		config.Control = func(_, _ string, raw syscall.RawConn) error {
-			return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
-		}
+	config.Control = func(_, _ string, raw syscall.RawConn) (err error) {
+		closed := raw.Control(func(fd uintptr) {
+			if sockets != nil {
+				err = sockets.replace(int(fd))
+			}
+			if reusePort {
+				_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+			}
+		})
+		return errors.Join(closed, err)
 	}
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {

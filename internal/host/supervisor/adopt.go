@@ -29,7 +29,7 @@ func (s *supervisor) save() {
 	if s.runDir == "" {
 		return
 	}
-	r := &record{Dir: s.dir, Owner: s.owner}
+	r := &record{Dir: s.dir, Owner: s.owner, FiltersPorts: s.filtersPorts}
 	for address, front := range s.fronts {
 		r.Fronts = append(r.Fronts, frontRecord{Address: address, Named: front.Named(), Socket: front.SocketName()})
 	}
@@ -81,6 +81,7 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDir string, err error) {
 	defer s.mu.Unlock()
 	r := readRecord(s.runDir)
 	survivor := r.survivor(s.dir)
+	s.filtersPorts = r.FiltersPorts
 	for _, front := range r.Fronts {
 		s.adoptFront(front, survivor)
 	}

@@ -78,7 +78,7 @@ func (c *claims) filterFor(p *program) (portguard.Filter, error) {
 	for _, port := range p.ports() {
 		own = append(own, port.number)
 	}
-	return c.table.Filter(own)
+	return c.table.Filter(c.service, own)
 }
 
 // applyFilter does nothing on a host that gives programs no cgroup of version 2.

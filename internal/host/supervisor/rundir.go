@@ -58,6 +58,8 @@ type record struct {
 	Owner   contain.Owner
 	Fronts  []frontRecord
 	Serving *programRecord `json:",omitempty"`
+	// FiltersPorts is for opening a front again.
+	FiltersPorts bool
 }
 
 type frontRecord struct {

@@ -54,6 +54,8 @@ func Main(args []string) int {
 		err = serve(args[1])
 	case len(args) == 1 && args[0] == "launch":
 		return starterMain()
+	case len(args) == 2 && args[0] == "socket":
+		err = makeSocket(args[1])
 	case len(args) == 1 && args[0] == "init":
 		return initMain()
 	default:

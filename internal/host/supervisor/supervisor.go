@@ -66,6 +66,8 @@ type supervisor struct {
 	exiting  bool
 	// leaving is set if the supervisor exits with nothing left to run, and not because the host is being drained.
 	leaving bool
+	// filtersPorts says that the host keeps programs from each other's ports. It is guarded by mu.
+	filtersPorts bool
 }
 
 func newSupervisor(dir string) *supervisor {
@@ -164,17 +166,18 @@ func (p *program) lookUp(addresses []string) error {
 
 // openFronts makes sure that the program's public addresses are open.
 func (s *supervisor) openFronts(p *program) (err error) {
+	s.filtersPorts = p.order.GetPortsDir() != ""
 	if p.run.GetFront() == api.Run_FRONT_NONE {
 		s.closeFrontsOnFixedPorts(p)
 		return nil
 	}
 	if p.front, err = s.openFront(p.order.GetListen(), p.resolved, false); err != nil {
-		return fmt.Errorf("was not started: %w; free the port, or change run.listen", err)
+		return notOpened(err, "run.listen")
 	}
 	for name, address := range p.order.GetPortListens() {
 		front, err := s.openFront(address, p.resolved, true)
 		if err != nil {
-			return fmt.Errorf("was not started: %w; free the port, or change run.ports.%s.listen", err, name)
+			return notOpened(err, "run.ports."+name+".listen")
 		}
 		p.namedFronts[name] = front
 	}
@@ -185,11 +188,19 @@ func (s *supervisor) openFronts(p *program) (err error) {
 	return nil
 }
 
+func notOpened(err error, key string) error {
+	if short, ok := errors.AsType[hostError](err); ok {
+		return fmt.Errorf("was not started: %w", short)
+	}
+	return fmt.Errorf("was not started: %w; free the port, or change %s", err, key)
+}
+
 func (s *supervisor) openFront(address string, resolved map[string]string, named bool) (*proxy.Front, error) {
 	if s.fronts[address] != nil {
 		return s.fronts[address], nil
 	}
-	front, err := proxy.Listen(cmp.Or(resolved[address], address), s.router.For(address, named), slices.Collect(maps.Values(s.fronts))...)
+	front, err := proxy.ListenOn(s.filteredSockets(address), cmp.Or(resolved[address], address),
+		s.router.For(address, named), slices.Collect(maps.Values(s.fronts))...)
 	if err != nil {
 		return nil, err
 	}

@@ -202,3 +202,67 @@ tell("not swept")`, mark))
 		t.Errorf("the sweep took the thief for the victim's:\n%s", log)
 	}
 }
+
+// The kernel applies the filters of the cgroup in which a socket was made. A connection that is accepted from an inherited socket
+// counts as made where that was, and connect(AF_UNSPEC) turns it into a blank socket again.
+const blankSockets = `
+import ctypes
+listener = socket.socket(fileno=3)
+listener.setblocking(True)
+def blank():
+    client = socket.create_connection(("127.0.0.1", listener.getsockname()[1]))
+    s, _ = listener.accept()
+    ctypes.CDLL(None).connect(s.fileno(), bytes(16), 16)
+    return s
+def works(call, ip, port):
+    try: call((ip, int(port)))
+    except OSError: return False
+    return True
+socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).sendto(b"READY=1", "\0" + os.environ["NOTIFY_SOCKET"][1:])
+`
+
+func TestAnInheritedSocketGivesNoWayToAnotherServicesPorts(t *testing.T) {
+	h := newSharedHost(t)
+	h.shipPython("victim", fmt.Sprintf("listen: %q, front: tcp, ports: {spare: {}}", supervisortest.Address()), `
+held = take("127.0.0.1", os.environ["PORT"])
+tell("ports", os.environ["PORT"] + " " + os.environ["PORT_SPARE"])`)
+	// The socket is made while the service has another front, and is kept. The second address is one of IPv6 too.
+	for name, listensOn := range map[string]string{"thief": "127.0.0.1", "other": "::"} {
+		_, port, _ := net.SplitHostPort(supervisortest.Address())
+		address, ip := net.JoinHostPort(listensOn, port), strings.Replace(listensOn, "::", "::ffff:127.0.0.1", 1)
+		h.shipPython(name, fmt.Sprintf("listen: %q, front: tcp, drain: 1s", address), `held = take("127.0.0.1", os.environ["PORT"])`)
+		h.shipPython(name, fmt.Sprintf("listen: %q, front: inherit", address), blankSockets+fmt.Sprintf(`
+hear("%[1]s serves")
+port, spare = hear("ports").split()
+tell(%[1]q, str([works(blank().bind, %[2]q, spare), works(blank().connect, %[2]q, port)]))`, name, ip))
+		h.write(h.mail, name+" serves", "yes")
+		if got := h.await(name); got != "[False, False]" {
+			t.Errorf("listening on %s, it could bind and connect: %s", address, got)
+		}
+	}
+}
+
+// A program that believes the PROXY header cannot tell its front from a neighbour.
+func TestAProgramCannotConnectToAPortThatWasDrawnForAnotherService(t *testing.T) {
+	h := newSharedHost(t)
+	public := supervisortest.Address()
+	h.shipPython("victim", fmt.Sprintf("listen: %q, front: tcp", public), `
+held = take("::", os.environ["PORT"])
+socket.create_connection(("127.0.0.1", int(os.environ["PORT"]))).close()
+tell("port", os.environ["PORT"])`)
+	h.shipPython("thief", "", fmt.Sprintf(`
+port, reached = int(hear("port")), []
+def attempt(how, ip, call):
+    try: call(socket.socket(socket.AF_INET6 if ":" in ip else socket.AF_INET, proto=262 if how == "multipath" else 0), (ip, port))
+    except OSError: return
+    reached.append(how + " " + ip)
+for ip in ["127.0.0.1", "127.9.9.9", "0.0.0.0", "::1", "::", "::ffff:127.0.0.1", "::ffff:0.0.0.0"]:
+    attempt("plain", ip, socket.socket.connect)
+    attempt("multipath", ip, socket.socket.connect)
+    attempt("fast open", ip, lambda s, to: s.sendto(b"x", socket.MSG_FASTOPEN, to))
+socket.create_connection(%q.split(":"))
+tell("reached", str(reached))`, public))
+	if got := h.await("reached"); got != "[]" {
+		t.Errorf("the thief has reached it by %s", got)
+	}
+}

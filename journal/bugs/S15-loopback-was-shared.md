@@ -1,0 +1,24 @@
+# S15. Builds answered each other on loopback, and programs reached each other's `$PORT`
+
+## How it showed
+
+One service's build listened where another's looked for a compiler's cache, and put its bytes into that build. A program connected to another service's `$PORT` with a false PROXY header, and passed for any client.
+
+## Cause
+
+Builds had no network namespace, and the port filter had no hook on `connect`.
+
+## Fix
+
+- A build's command gets a network namespace, and `pasta` connects that to the outside and to the builder's own loopback ports. A resolver on loopback is forwarded. Git gets a namespace with no network, since it runs the service's hooks.
+  A filter on `connect` would have needed no further program. But two honest builds that each start a cache on the same port would then fail, where they used to share one.
+- A program's filter refuses to connect to a port that was drawn for another service, on any loopback address. A port whose number the service file fixes is meant to be found, and stays open.
+
+## Cost
+
+Builders need `pasta`, which the package recommends. Without it builds share the network as before, and the builder says so. Starting it took 0.2 s and 30 MB for each build, on a busy machine. A build's traffic passes through that process, and
+the builder's own servers can be reached only at `127.0.0.1` and `::1`. A service that scraped another's drawn port now needs that port to have a `listen`.
+
+## Tests
+
+`builder.TestABuildCannotAnswerAnotherServicesBuildOrTakeItsPort`, `builder.TestABuildWithItsOwnNetworkReachesTheMachinesServers` and `breakin.TestAProgramCannotConnectToAPortThatWasDrawnForAnotherService`.
