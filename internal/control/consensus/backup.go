@@ -26,6 +26,10 @@ type backupHeader struct {
 
 var backupMagic = [16]byte([]byte("fleetwave backup"))
 
+// encryptedMark comes before the snapshot, which is encrypted because service files have logins in their addresses. Version 0.1.0
+// did not encrypt it. That version reads the mark as a format that it does not know.
+var encryptedMark = []byte("AES-256-GCM/HKDF")
+
 // Backup returns the state, with all that was committed before the call, once all of it is durable. It holds none of
 // the fleet's keys: those are in a controller's identity.
 func (t *Term) Backup(ctx context.Context) ([]byte, error) {
@@ -44,9 +48,15 @@ func (t *Term) Backup(ctx context.Context) ([]byte, error) {
 	var backup bytes.Buffer
 	fleet := [sha256.Size]byte(t.r.id.FleetFingerprint())
 	_ = binary.Write(&backup, binary.BigEndian, backupHeader{backupMagic, fleet, meta.Term, meta.Index})
-	if _, err := io.Copy(&backup, state); err != nil {
+	snapshot, err := io.ReadAll(state)
+	if err != nil {
 		return nil, fmt.Errorf("reading the snapshot: %w", err)
 	}
+	if snapshot, err = t.r.id.Authority().EncryptBackup(snapshot, t.r.id.MemberList().GetKeys()); err != nil {
+		return nil, err
+	}
+	backup.Write(encryptedMark)
+	backup.Write(snapshot)
 	if size := backup.Len() + sha256.Size; size > t.r.maxBackupBytes {
 		return nil, fmt.Errorf("the backup would have %d bytes, and none of over %d can be restored: "+
 			"delete services, or make their settings smaller", size, t.r.maxBackupBytes)
@@ -85,6 +95,11 @@ func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err er
 	if backup != nil {
 		if from, state, err = parseBackup(backup, n.id.FleetFingerprint()); err != nil {
 			return nil, err
+		}
+		if encrypted, ok := bytes.CutPrefix(state, encryptedMark); ok {
+			if state, err = n.id.Authority().DecryptBackup(encrypted, n.id.MemberList().GetKeys()); err != nil {
+				return nil, err
+			}
 		}
 	}
 	errLed := errors.New("the controllers have a leader, and a restore would undo what it has decided: " +

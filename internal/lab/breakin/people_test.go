@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -166,5 +167,19 @@ func TestTheLoginOfAComparisonReachesOnlyItsPrometheus(t *testing.T) {
 		if strings.Contains(shown, "hunter2") {
 			t.Errorf("the password is in %s", shown)
 		}
+	}
+}
+
+func TestABackupShowsNoLogin(t *testing.T) {
+	f, file := newTarget(t), t.TempDir()+"/backup"
+	errors := &api.Comparison{Name: "errors", Prometheus: "http://me:hunter2@127.0.0.1:1", Query: `e{b="$build"}`, Max: new(1.0)}
+	must(f.admin.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: &api.Service{
+		Name: service, Run: &api.Run{Command: []string{"./run"}}, Notify: []string{"http://127.0.0.1:1/hook/hunter2"},
+		Source: &api.Source{Repository: "http://git:hunter2@127.0.0.1:1/vault.git", BuildCommand: "make", Output: "out"},
+		Policy: &api.Policy{BakeMs: 1000, Comparisons: []*api.Comparison{errors}},
+	}}))(t)
+	f.Do(t, "backup", file)
+	if strings.Contains(string(must(os.ReadFile(file))(t)), "hunter2") {
+		t.Error("the backup has a password in the clear")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -78,4 +79,30 @@ func (a *Authority) DecryptSecret(secret *api.Secret, keys *api.Keys) ([]byte, e
 // OpenSecret decrypts what SecretFor made for this host.
 func (id *Identity) OpenSecret(service, secretID string, encrypted []byte) ([]byte, error) {
 	return decrypt(id.key, secretLabel(service, secretID), encrypted)
+}
+
+var backupLabel = []byte("fleetwave backup")
+
+// EncryptBackup uses the fleet's first key, which every later one leads to. So any copy of a controller's identity can read any
+// backup, even a copy that was put away on the first day.
+func (a *Authority) EncryptBackup(state []byte, keys *api.Keys) ([]byte, error) {
+	all, err := a.secretKeys(keys)
+	if err != nil {
+		return nil, err
+	}
+	return newAEAD(all[:secretKeyBytes]).Seal(nil, nil, state, backupLabel), nil
+}
+
+// DecryptBackup undoes EncryptBackup.
+func (a *Authority) DecryptBackup(encrypted []byte, keys *api.Keys) ([]byte, error) {
+	all, err := a.secretKeys(keys)
+	if err != nil {
+		all = a.secretKey() // The member list tells of a rotation that this controller has missed.
+	}
+	for key := range slices.Chunk(all, secretKeyBytes) {
+		if state, err := newAEAD(key).Open(nil, nil, encrypted, backupLabel); err == nil {
+			return state, nil
+		}
+	}
+	return nil, errors.Join(errors.New("this controller's keys do not decrypt the backup"), err)
 }
