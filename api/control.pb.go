@@ -2412,7 +2412,9 @@ type GetCommitResponse struct {
 	// For a service with stages: how far the commit has come in each, in order.
 	Stages []*CommitInStage `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	// As in ServiceStatus.
-	ForgeTrouble  string `protobuf:"bytes,250,opt,name=forge_trouble,json=forgeTrouble,proto3" json:"forge_trouble,omitempty"`
+	ForgeTrouble string `protobuf:"bytes,250,opt,name=forge_trouble,json=forgeTrouble,proto3" json:"forge_trouble,omitempty"`
+	// For a service that is built elsewhere: who ran `publish` for the commit.
+	PublishedBy   string `protobuf:"bytes,15,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2569,6 +2571,13 @@ func (x *GetCommitResponse) GetStages() []*CommitInStage {
 func (x *GetCommitResponse) GetForgeTrouble() string {
 	if x != nil {
 		return x.ForgeTrouble
+	}
+	return ""
+}
+
+func (x *GetCommitResponse) GetPublishedBy() string {
+	if x != nil {
+		return x.PublishedBy
 	}
 	return ""
 }
@@ -6881,7 +6890,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\x91\x05\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xb4\x05\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
@@ -6905,7 +6914,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"land_again\x18\x0e \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\x124\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x1b.fleetwave.v1.CommitInStageR\x06stages\x12$\n" +
-	"\rforge_trouble\x18\xfa\x01 \x01(\tR\fforgeTrouble\"\x97\x01\n" +
+	"\rforge_trouble\x18\xfa\x01 \x01(\tR\fforgeTrouble\x12!\n" +
+	"\fpublished_by\x18\x0f \x01(\tR\vpublishedBy\"\x97\x01\n" +
 	"\rCommitInStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +

@@ -101,6 +101,8 @@ type Command struct {
 	RolloutPinned bool `protobuf:"varint,84,opt,name=rollout_pinned,json=rolloutPinned,proto3" json:"rollout_pinned,omitempty"`
 	// With no kind: replaces the snapshot's stores_away.
 	StoresAway *StoresAway `protobuf:"bytes,410,opt,name=stores_away,json=storesAway,proto3" json:"stores_away,omitempty"`
+	// The order asked for bars to be lifted. It is here to tell a repeat by, since lift_bars differs in one.
+	Retry bool `protobuf:"varint,9,opt,name=retry,proto3" json:"retry,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
@@ -274,6 +276,13 @@ func (x *Command) GetStoresAway() *StoresAway {
 		return x.StoresAway
 	}
 	return nil
+}
+
+func (x *Command) GetRetry() bool {
+	if x != nil {
+		return x.Retry
+	}
+	return false
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -4004,7 +4013,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xf4\x1b\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x8a\x1c\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -4018,7 +4027,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05rules\x18\b \x01(\rR\x05rules\x12%\n" +
 	"\x0erollout_pinned\x18T \x01(\bR\rrolloutPinned\x12:\n" +
 	"\vstores_away\x18\x9a\x03 \x01(\v2\x18.fleetwave.v1.StoresAwayR\n" +
-	"storesAway\x128\n" +
+	"storesAway\x12\x14\n" +
+	"\x05retry\x18\t \x01(\bR\x05retry\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
 	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x12G\n" +

@@ -28,3 +28,7 @@ filled in. The scenario `mixed` of check/fleet found that. A rollout now counts 
 ## Tests
 
 `state.TestAKeyIsRefusedForADifferentOrder`, `state.TestAKeyIsRefusedForAnotherService`, `state.TestARepeatMayDifferInWhatItBuiltAndWhy`, `controller.TestASecretsKeyIsRefusedForAnotherValue`, and the scenario `reused-key` of check/fleet.
+
+## Attacked
+
+`apply --retry` with the key of a plain `apply` counted as a repeat, and lifted no bar. It is now refused (`state.TestAnApplyWithRetryIsNoRepeatOfOneWithout`). The other exemptions were read, and the reproduction passes.

@@ -21,3 +21,8 @@ CI jobs that sign in under one name share 1,024 connections to each node, and 16
 ## Tests
 
 `breakin.TestAViewerWhoSignsInManyTimesHasOneQuota` and `breakin.TestAnswersThatNobodyReadsTakeLittleOfAHostsMemory`.
+
+## Attacked
+
+`GetRollout` was exempt from the line of reads, and 1,920 unread answers made the leader grow by 537 MB. Calls that follow a rollout now have 64 MiB of unsent answers for each name, and 30 s to send one.
+Beyond that the client is told to ask again (`breakin.TestRolloutsThatNobodyReadsTakeLittleOfAControllersMemory`). `WatchStatus` has the same bound, with no test of its own.

@@ -20,3 +20,7 @@ A new list in the snapshot, of 30,000 entries at most: about 3 MB, and three day
 ## Tests
 
 `state.TestEveryOrderThatIsCarriedOutIsInTheAuditRecord`, `state.TestRoutineOrdersDoNotPushOthersOutOfTheAuditRecord`, `breakin.TestWhoeverPublishesABuildIsInTheAuditRecord` and `breakin.TestNobodyCanTakeTheNameUnderWhichFleetwaveIsRecorded`.
+
+## Attacked
+
+`where` did not name the publisher, so after three days nothing did. It now does, and the test checks that. The reproduction passes.

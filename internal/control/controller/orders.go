@@ -55,7 +55,7 @@ func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (
 	}
 	cmd := &api.Command{Key: req.Key, Service: spec.Name, RollOut: req.RollOut, Kind: &api.Command_ApplyService{ApplyService: spec}}
 	if req.Retry {
-		cmd.LiftBars = answer.BarredBuilds
+		cmd.Retry, cmd.LiftBars = true, answer.BarredBuilds
 	}
 	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.ApplyServiceResponse, uint64, error) {
 		svc, err := t.state.Service(spec.Name)

@@ -179,8 +179,15 @@ func (control) GetCommit(ctx context.Context, req *api.GetCommitRequest) (*api.G
 			return nil, t.state.DecidedIndex(), err
 		}
 		for _, in := range append([]*api.GetCommitResponse{where}, where.Others...) {
-			if svc, err := t.state.Service(in.Service); err == nil && in.Commit.RevertedWith != "" {
+			svc, err := t.state.Service(in.Service)
+			if err != nil {
+				continue
+			}
+			if in.Commit.RevertedWith != "" {
 				in.LandAgain = landAgain(svc.RevertedWith(in.Commit.RevertedWith))
+			}
+			if results := in.Commit.Results; svc.BuildsElsewhere() && len(results) > 0 {
+				in.PublishedBy = results[len(results)-1].Builder
 			}
 		}
 		return where, restsOn(t, services...), nil

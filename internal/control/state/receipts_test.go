@@ -61,3 +61,10 @@ func TestARepeatMayDifferInWhatItBuiltAndWhy(t *testing.T) {
 	l.Must(keyedOrder(t, `freeze {reason: "at noon"}`))
 	l.Must(keyedOrder(t, `freeze {reason: "at one"}`))
 }
+
+func TestAnApplyWithRetryIsNoRepeatOfOneWithout(t *testing.T) {
+	l, again := New(t, 3, nil), keyedOrder(t, `apply_service {name: "a"}`)
+	l.Do(keyedOrder(t, `apply_service {name: "a"}`))
+	again.Retry = true
+	rejected(l, again, "belongs to a different order")
+}

@@ -22,6 +22,9 @@ func TestWhoeverPublishesABuildIsInTheAuditRecord(t *testing.T) {
 	if audit := f.Do(t, "audit"); !strings.Contains(audit, "published build") || !strings.Contains(audit, commit[:7]) {
 		t.Errorf("the audit record is:\n%s", audit)
 	}
+	if where, _ := f.Command("where", commit).Output(); !strings.Contains(string(where), "by admin") {
+		t.Errorf("`where` does not say who published it:\n%s", where)
+	}
 }
 
 func TestNobodyCanTakeTheNameUnderWhichFleetwaveIsRecorded(t *testing.T) {

@@ -207,3 +207,37 @@ func TestAnswersThatNobodyReadsTakeLittleOfAHostsMemory(t *testing.T) {
 		t.Errorf("the agent has grown by %.0f MB", growth/1e6)
 	}
 }
+
+// A call that follows a rollout does not wait its turn among the reads, and its answer has the release's settings.
+func TestRolloutsThatNobodyReadsTakeLittleOfAControllersMemory(t *testing.T) {
+	f, env := newTarget(t), map[string]string{}
+	for i := range 25 {
+		env[fmt.Sprint("V", i)] = strings.Repeat("x", 10_000)
+	}
+	must(f.admin.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: &api.Service{
+		Name: service, Run: &api.Run{Command: []string{"./run"}, User: devtest.Me(t), Env: env},
+	}}))(t)
+	f.ship("v1")
+	rollout := must(f.admin.ListRollouts(t.Context(), &api.ListRolloutsRequest{}))(t).Rollouts[0].Id
+	request, viewer := must(proto.Marshal(&api.GetRolloutRequest{Rollout: rollout}))(t), f.steal(view)
+	leader, before := f.leader(), f.residentBytes()
+	for range 8 {
+		conn := must(tls.Dial("tcp", leader.Address, &tls.Config{
+			InsecureSkipVerify: true, NextProtos: []string{"h2"}, Certificates: []tls.Certificate{*viewer.Certificate()},
+		}))(t)
+		defer conn.Close()
+		io.WriteString(conn, http2.ClientPreface)
+		framer := http2.NewFramer(conn, conn)
+		framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+		// Each call waits for the headers of the last one's answer, so that only what is held adds up.
+		for call := range uint32(240) {
+			beginCall(framer, 2*call+1, apiconnect.ControlGetRolloutProcedure, 0)
+			framer.WriteData(2*call+1, true, request)
+			for answered := false; !answered; {
+				_, answered = must(framer.ReadFrame())(t).(*http2.HeadersFrame)
+			}
+		}
+	}
+	f.wantLittleGrowthSince(before)
+	f.ship("v2")
+}

@@ -104,6 +104,9 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	} else {
 		addCommitList(t, "Merges", commit.GetMergedCommits())
 	}
+	if found.PublishedBy != "" {
+		t.add("Published", "by "+found.PublishedBy)
+	}
 	addCommitStages(t, found)
 	if run := commit.GetCanary(); run != nil {
 		t.add("Canaries", describeCanaryRun(run))

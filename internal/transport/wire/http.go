@@ -169,6 +169,11 @@ func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		defer end()
+		if quotaOf(member).reads > 0 && isFollowing(r.URL.Path) {
+			bounded := &followersWriter{ResponseWriter: w, usage: g.usage, member: member}
+			defer bounded.begin()
+			w = bounded
+		}
 	}
 	r = r.WithContext(ctx)
 	if limit := quotaOf(member).requestBytes; limit > 0 {

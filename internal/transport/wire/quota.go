@@ -13,7 +13,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/api/apiconnect"
 )
 
 // A quota bounds what one caller can make a server hold in memory.
@@ -93,6 +92,8 @@ type account struct {
 	callsByKey  map[string]int
 	// reading has an element for each read that is being answered.
 	reading chan struct{}
+	// unsentBytes is what the calls that follow a rollout are waiting to send.
+	unsentBytes int
 }
 
 func newUsage() *usage {
@@ -166,8 +167,8 @@ func (u *usage) beginCall(ctx context.Context, member *api.Node, procedure strin
 
 // isRead reports whether a call is one of those that are answered at once, and whose answer can be large.
 func isRead(procedure string) bool {
-	if procedure == apiconnect.ControlGetRolloutProcedure {
-		return false // It may wait for the rollout's ending.
+	if isFollowing(procedure) {
+		return false
 	}
 	method := path.Base(procedure)
 	return strings.HasPrefix(method, "Get") || strings.HasPrefix(method, "List") || method == "Describe"
