@@ -147,11 +147,15 @@ func open(cfg Config) (*builder, error) {
 	if _, err := self().git(context.Background(), b.dir, "version"); err != nil {
 		return nil, fmt.Errorf("%w: a builder needs git and sh on its PATH", err)
 	}
-	if cfg.BuildUser == "" {
-		b.log.Warn("builds run as the builder, so any commit can read its keys and change other services' builds: " +
-			"run it as root with --build-user")
-	} else if b.users, err = newBuildUsers(cfg, data, b.dir); err != nil {
-		return nil, fmt.Errorf("--build-user %s: %w", cfg.BuildUser, err)
+	if cfg.BuildUser != "" {
+		if b.users, err = newBuildUsers(cfg, data, b.dir); err != nil {
+			return nil, fmt.Errorf("--build-user %s: %w", cfg.BuildUser, err)
+		}
+	}
+	if lack, cause := b.users.lack(); cause != nil {
+		b.log.Warn(lack, "err", cause)
+	} else if lack != "" {
+		b.log.Warn(lack)
 	}
 	return b, b.discardForeignWorkspaces()
 }

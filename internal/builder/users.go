@@ -34,6 +34,7 @@ type buildUsers struct {
 	temporary         string // the folder that contains each command's temporary folder
 	namespaces        bool   // whether this builder can create namespaces
 	networks          bool   // whether it can also give each command a network of its own
+	whyNot            error  // why either is false
 
 	mu sync.Mutex // held while a number is chosen
 }
@@ -55,17 +56,11 @@ func newBuildUsers(cfg Config, data, workspaces string) (*buildUsers, error) {
 
 	ctx := context.Background()
 	mode := os.FileMode(0o700) // With namespaces a command reaches its temporary folder only as /tmp.
-	if err := sandbox.CheckNamespaces(ctx); err == nil {
-		u.namespaces = true
-		err := sandbox.CheckOwnNetwork(ctx)
-		if u.networks = err == nil; !u.networks {
-			cfg.Log.Warn("builds share this machine's network, so one service's can answer another's on loopback: "+
-				"install pasta, which is in the package passt", "err", err)
-		}
+	if u.whyNot = sandbox.CheckNamespaces(ctx); u.whyNot == nil {
+		u.whyNot = sandbox.CheckOwnNetwork(ctx)
+		u.namespaces, u.networks = true, u.whyNot == nil
 	} else {
 		mode = 0o711
-		cfg.Log.Warn("builds cannot have namespaces, so all services share /tmp and see each other's command lines: "+
-			"give the builder CAP_SYS_ADMIN", "err", err)
 	}
 	if err := errors.Join(os.RemoveAll(u.temporary), os.Mkdir(u.temporary, mode)); err != nil {
 		return nil, err
@@ -76,6 +71,21 @@ func newBuildUsers(cfg Config, data, workspaces string) (*buildUsers, error) {
 			err, data)
 	}
 	return u, nil
+}
+
+// lack says how builds are less well kept apart than they could be, or returns "". The users are nil without --build-user.
+func (u *buildUsers) lack() (what string, cause error) {
+	switch {
+	case u == nil:
+		return "builds run as the builder, so any commit can read its keys and change other services' builds: run it as root with --build-user", nil
+	case !u.namespaces:
+		return "builds cannot have namespaces, so all services share /tmp and loopback, and see each other's command lines: " +
+			"give the builder CAP_SYS_ADMIN", u.whyNot
+	case !u.networks:
+		return "builds share this machine's network, so one service's can answer another's on loopback: " +
+			"install pasta, which is in the package passt", u.whyNot
+	}
+	return "", nil
 }
 
 // uidOf returns the number of the user whose workspace a folder is, or zero.

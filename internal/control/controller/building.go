@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // claimWait is how long a builder's call waits for a commit.
@@ -28,7 +29,10 @@ func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*
 	t, claim := termOf(ctx), &api.ClaimCommitResponse{}
 	waiting, cancel := context.WithTimeout(ctx, claimWait)
 	defer cancel()
-	noteBranches := sync.OnceFunc(func() { t.leader.NoteBranches(t.machine.now(), caller(ctx).Name, req) })
+	noteBranches := sync.OnceFunc(func() {
+		t.leader.NoteBranches(t.machine.now(), caller(ctx).Name, req)
+		t.buildersLack[caller(ctx).Name] = fleet.Line(req.Lacks, fleet.MaxTroubleBytes)
+	})
 	err := t.await(waiting, func() bool {
 		noteBranches()
 		svc, commit := t.leader.Claim(t.machine.now(), caller(ctx).Name)

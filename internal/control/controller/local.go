@@ -44,6 +44,12 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 		d.Linked, d.PresentHostCount = t.driver.Linked(), uint32(t.leader.Present().GetCardinality())
 		d.AgentVersions = t.leader.CountHosts(api.Fact_KIND_AGENT_VERSION)
 		d.SupervisorVersions = t.leader.CountHosts(api.Fact_KIND_SUPERVISOR_VERSION)
+		d.BuildersLack = map[string]string{}
+		for name, lack := range t.buildersLack {
+			if lack != "" && !t.state.Revoked(t.state.Node(name).GetPublicKey()) {
+				d.BuildersLack[name] = lack
+			}
+		}
 	}
 	return d, nil
 }

@@ -52,6 +52,8 @@ type term struct {
 	leader   *rollout.Leader
 	statuses *statuses
 	moves    map[string]*rate.Limiter // by node
+	// buildersLack has, by name, the last word of each builder on what it lacks.
+	buildersLack map[string]string
 	// past is set once a relay or a store has shown that the fleet ran before this log began.
 	past *offer
 	// durableChanged fires whenever more of the log has become durable.
@@ -75,7 +77,8 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.current(),
 		step: make(chan struct{}, 1), enrolments: make(chan *enrolment), statuses: newStatuses(),
 		moves: map[string]*rate.Limiter{}, totals: startTotals(c.machine.current()), forges: map[string]*forgeWorker{},
-		oversized: rate.Sometimes{Interval: time.Minute},
+		buildersLack: map[string]string{},
+		oversized:    rate.Sometimes{Interval: time.Minute},
 	}
 	t.driver = leaderdriver.New(environment{t}, elected.Number, t.state,
 		rollout.Config{Begin: begin, Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader})

@@ -33,3 +33,11 @@ func TestNobodyCanTakeTheNameUnderWhichFleetwaveIsRecorded(t *testing.T) {
 		t.Error("a deployer is called train")
 	}
 }
+
+func TestDoctorNamesABuilderThatRunsCommitsAsItself(t *testing.T) {
+	f := newTarget(t)
+	f.eventually("doctor to name the builder", func() bool {
+		report, _ := f.Command("doctor").Output()
+		return strings.Contains(string(report), "builds run as the builder")
+	})
+}

@@ -91,6 +91,9 @@ func (a *app) doctorCommand() *cobra.Command {
 			if survey.Leader != nil {
 				c.servers(ctx, survey)
 				c.containment(ctx, hostName)
+				for _, name := range slices.Sorted(maps.Keys(survey.Leader.BuildersLack)) {
+					c.find(note, name, "%s", survey.Leader.BuildersLack[name])
+				}
 				c.versions(survey.Leader)
 				c.hosts(ctx, survey.Leader, status.GetServices())
 			}
