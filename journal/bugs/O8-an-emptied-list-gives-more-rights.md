@@ -22,3 +22,7 @@ An access file that uses YAML anchors, or a service file with an empty `hosts:`,
 ## Tests
 
 `servicefile.TestAGrantIsNotWidenedByEmptyingAList`, `TestAGroupIsReadAsItWasWritten`, `TestAServiceIsNotPutOnEveryHostByEmptyingItsSelector` and `TestAnAccessFileMayGiveNothing`.
+
+## Attacked
+
+22 further ways of emptying `users`, `claims` or `services` were tried: nulls, tags, empty texts, anchors, merges and repeated keys. Each is refused, but for an empty text as a user or a claim's value, which widens nothing.

@@ -22,3 +22,7 @@ One pass over a relay's facts for each summary, with no operation on a set.
 ## Tests
 
 `breakin.TestAStolenRelayCannotMakeUpMillionsOfHosts` and `rollout.TestARelayIsRefusedIfItsFactsWouldTakeFarMoreMemoryThanTheirEncoding`.
+
+## Attacked
+
+The reproduction passes, and the fix was read against the variants in the report. No further attack was run.

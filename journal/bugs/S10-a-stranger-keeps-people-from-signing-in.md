@@ -20,3 +20,8 @@ The `state` that the provider sees is longer, and has the query of the link that
 ## Tests
 
 `breakin.TestAStrangerCannotKeepPeopleFromSigningInToTheDashboard`.
+
+## Attacked
+
+A stranger can begin a sign-in and come back with made-up codes, and everybody then waited behind all of those. Each address now has eight of 64 places (`breakin.TestAStrangersMadeUpCodesHoldUpNobodyAtAnotherAddress`).
+Behind a proxy that hides addresses there is still one line, since only the provider can tell a made-up code from a true one.

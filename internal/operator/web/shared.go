@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
@@ -62,7 +63,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg SharedConfig) error {
 		SharedConfig: cfg, fleet: client.NewAnonymous(cfg.Fleet), pages: pages(),
 		key: []byte(rand.Text()), finishing: make(chan struct{}, maxFinishing), failures: rate.Sometimes{First: 100, Interval: time.Second},
 		sessions: map[string]*session{}, audiences: map[string]*audience{},
-		sessionsOf: map[string][]*session{}, open: map[requestKind]int{},
+		sessionsOf: map[string][]*session{}, open: map[requestKind]int{}, lines: map[netip.Prefix]*line{},
 	}
 	defer g.fleet.Close()
 	mux := http.NewServeMux()
@@ -92,6 +93,7 @@ type gate struct {
 	failures rate.Sometimes
 
 	mu        sync.Mutex
+	lines     map[netip.Prefix]*line
 	sessions  map[string]*session  // by cookie
 	audiences map[string]*audience // by audienceKey
 	// sessionsOf has each person's sessions, oldest first.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/oidc"
@@ -30,8 +32,9 @@ const (
 	maxPlaceBytes = 1000
 	// siteLife is how long the provider's details are reused.
 	siteLife = time.Second
-	// Finishing a sign-in asks the provider. Only maxFinishing do so at once, and the others wait their turn.
-	maxFinishing = 8
+	// Finishing a sign-in asks the provider. Only maxFinishing do so at once, and the others wait their turn. One network has only a
+	// few of those places, so a stranger's made-up codes hold up nobody elsewhere.
+	maxFinishing, maxFinishingEach = 64, 8
 )
 
 // A siteCache holds the result of the last attempt to get the provider's details.
@@ -133,15 +136,42 @@ func (g *gate) finishSignIn(w http.ResponseWriter, r *http.Request) {
 
 // idTokenFor exchanges the code with which a browser has come back. The provider accepts each code only once.
 func (g *gate) idTokenFor(r *http.Request) (string, error) {
-	select {
-	case g.finishing <- struct{}{}:
-		defer func() { <-g.finishing }()
-	case <-r.Context().Done():
-		return "", r.Context().Err()
+	own, leave := g.lineOf(r.RemoteAddr)
+	defer leave()
+	for _, places := range []chan struct{}{own, g.finishing} {
+		if !wait.Send(r.Context(), places, struct{}{}) {
+			return "", r.Context().Err()
+		}
+		defer func() { <-places }()
 	}
 	site, err := g.currentSite(r.Context())
 	if err != nil {
 		return "", err
 	}
 	return site.Flow(r.URL.Query().Get("state"), g.key).Finish(r.Context(), r.URL.Query())
+}
+
+// A line has the sign-ins that one network is finishing.
+type line struct {
+	places  chan struct{}
+	members int
+}
+
+// lineOf returns the places of a caller's network, which is one address of IPv4 or a /64 of IPv6.
+func (g *gate) lineOf(remote string) (places chan struct{}, leave func()) {
+	from, _ := netip.ParseAddrPort(remote)
+	address := from.Addr().Unmap()
+	network, _ := address.Prefix(min(64, address.BitLen()))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	l := cmp.Or(g.lines[network], &line{places: make(chan struct{}, maxFinishingEach)})
+	g.lines[network] = l
+	l.members++
+	return l.places, func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if l.members--; l.members == 0 {
+			delete(g.lines, network)
+		}
+	}
 }
