@@ -57,6 +57,10 @@ const (
 	Fact_KIND_FAILED_TWICE Fact_Kind = 13
 	// The subject is a rollout: its release has failed here once and serves again, but has not yet run for as long as it did before.
 	Fact_KIND_ON_PROBATION Fact_Kind = 14
+	// The subject is a rollout: its release failed here while it had the traffic, and then did well without any. KIND_CANNOT_TELL holds too.
+	Fact_KIND_WELL_WITHOUT_TRAFFIC Fact_Kind = 15
+	// The subject is a rollout: the host has just stopped a healthy program to make room for its release, which has failed all the same.
+	Fact_KIND_FAILS_ALONE Fact_Kind = 16
 	// These are about the host, and not about a service. The subject is a processor, by Go's name for it, or a version of Fleetwave.
 	Fact_KIND_PROCESSOR          Fact_Kind = 30
 	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
@@ -81,29 +85,33 @@ var (
 		12: "KIND_CANNOT_TELL",
 		13: "KIND_FAILED_TWICE",
 		14: "KIND_ON_PROBATION",
+		15: "KIND_WELL_WITHOUT_TRAFFIC",
+		16: "KIND_FAILS_ALONE",
 		30: "KIND_PROCESSOR",
 		31: "KIND_AGENT_VERSION",
 		32: "KIND_SUPERVISOR_VERSION",
 	}
 	Fact_Kind_value = map[string]int32{
-		"KIND_UNSPECIFIED":        0,
-		"KIND_HOLDS":              1,
-		"KIND_SERVES":             2,
-		"KIND_HEALTHY":            3,
-		"KIND_STARTED":            4,
-		"KIND_FAILED":             5,
-		"KIND_GAVE_UP":            6,
-		"KIND_KEEPS_FAILING":      7,
-		"KIND_FAILURES":           8,
-		"KIND_FALLBACK_STARTS":    9,
-		"KIND_FALLBACK_FAILS":     10,
-		"KIND_BLOCKED":            11,
-		"KIND_CANNOT_TELL":        12,
-		"KIND_FAILED_TWICE":       13,
-		"KIND_ON_PROBATION":       14,
-		"KIND_PROCESSOR":          30,
-		"KIND_AGENT_VERSION":      31,
-		"KIND_SUPERVISOR_VERSION": 32,
+		"KIND_UNSPECIFIED":          0,
+		"KIND_HOLDS":                1,
+		"KIND_SERVES":               2,
+		"KIND_HEALTHY":              3,
+		"KIND_STARTED":              4,
+		"KIND_FAILED":               5,
+		"KIND_GAVE_UP":              6,
+		"KIND_KEEPS_FAILING":        7,
+		"KIND_FAILURES":             8,
+		"KIND_FALLBACK_STARTS":      9,
+		"KIND_FALLBACK_FAILS":       10,
+		"KIND_BLOCKED":              11,
+		"KIND_CANNOT_TELL":          12,
+		"KIND_FAILED_TWICE":         13,
+		"KIND_ON_PROBATION":         14,
+		"KIND_WELL_WITHOUT_TRAFFIC": 15,
+		"KIND_FAILS_ALONE":          16,
+		"KIND_PROCESSOR":            30,
+		"KIND_AGENT_VERSION":        31,
+		"KIND_SUPERVISOR_VERSION":   32,
 	}
 )
 
@@ -2079,11 +2087,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xe7\x03\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\x9c\x04\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\x81\x03\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xb6\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2101,7 +2109,9 @@ const file_link_proto_rawDesc = "" +
 	"\fKIND_BLOCKED\x10\v\x12\x14\n" +
 	"\x10KIND_CANNOT_TELL\x10\f\x12\x15\n" +
 	"\x11KIND_FAILED_TWICE\x10\r\x12\x15\n" +
-	"\x11KIND_ON_PROBATION\x10\x0e\x12\x12\n" +
+	"\x11KIND_ON_PROBATION\x10\x0e\x12\x1d\n" +
+	"\x19KIND_WELL_WITHOUT_TRAFFIC\x10\x0f\x12\x14\n" +
+	"\x10KIND_FAILS_ALONE\x10\x10\x12\x12\n" +
 	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
 	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
 	"\x17KIND_SUPERVISOR_VERSION\x10 \"\x8a\x01\n" +

@@ -1811,9 +1811,11 @@ type Fail struct {
 	// For an incident: the hosts on which it showed.
 	FailedHosts []byte `protobuf:"bytes,100,opt,name=failed_hosts,json=failedHosts,proto3" json:"failed_hosts,omitempty"`
 	// At the deadline: the entry may be shown before it is durable, so the ending is to be one that a later leader can repeat exactly.
-	Repeatable    bool `protobuf:"varint,270,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Repeatable bool `protobuf:"varint,270,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
+	// See Ending.
+	FailedOnlyUnderTraffic bool `protobuf:"varint,271,opt,name=failed_only_under_traffic,json=failedOnlyUnderTraffic,proto3" json:"failed_only_under_traffic,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Fail) Reset() {
@@ -1877,6 +1879,13 @@ func (x *Fail) GetFailedHosts() []byte {
 func (x *Fail) GetRepeatable() bool {
 	if x != nil {
 		return x.Repeatable
+	}
+	return false
+}
+
+func (x *Fail) GetFailedOnlyUnderTraffic() bool {
+	if x != nil {
+		return x.FailedOnlyUnderTraffic
 	}
 	return false
 }
@@ -4156,7 +4165,7 @@ const file_log_proto_rawDesc = "" +
 	"\bfindings\x18\x04 \x03(\tR\bfindings\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa7\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x01\n" +
 	"\x04Fail\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -4164,7 +4173,8 @@ const file_log_proto_rawDesc = "" +
 	"\ffailed_hosts\x18d \x01(\fR\vfailedHosts\x12\x1f\n" +
 	"\n" +
 	"repeatable\x18\x8e\x02 \x01(\bR\n" +
-	"repeatable\"L\n" +
+	"repeatable\x12:\n" +
+	"\x19failed_only_under_traffic\x18\x8f\x02 \x01(\bR\x16failedOnlyUnderTraffic\"L\n" +
 	"\rGroupCanaries\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\fR\x06groups\x12#\n" +
 	"\rborrowed_host\x18\x02 \x01(\rR\fborrowedHost\"\x99\x01\n" +

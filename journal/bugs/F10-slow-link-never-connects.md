@@ -1,5 +1,7 @@
 # F10. A host with a round trip over 3 s stayed on a withdrawn build
 
+Partly fixed: beyond a round trip of 5 s no permit arrives in time, so such a host still stays on a withdrawn build.
+
 ## How it showed
 
 A host was 3.5 s from its relays, there and back, and had to connect again. It hung up 3 s after each connection was made, and so never heard of a rollback.
@@ -20,3 +22,7 @@ By reasoning: after two relays in a row have completed a handshake and then said
 ## Tests
 
 `failover.TestAHostOnASlowLinkWaitsLongerOnceMovingHasNotHelped`.
+
+## Attacked
+
+The reproduction was run again, and held. In the model of a host, a round trip of 6 s still leaves it on the withdrawn build.

@@ -17,20 +17,31 @@ Once a start beside it has failed, a program that is unhealthy or rolled back is
 |---|---|
 | unhealthy, and not of a good release | at once. The failed start is not counted, so the fallback is judged alone, and the build is barred. |
 | unhealthy, of a good release | after 20 s, or after 5 minutes if new programs run and only fail their checks |
-| healthy, and rolled back | at half of `rollback_deadline`, unless the service has an incident |
+| healthy, and rolled back | after between a half and five sixths of `rollback_deadline`, by the host's number, unless the service has an incident |
 
 A host cannot tell a leak from an outage except by trying. The last column weighs that: the likelier an outage, and the more the old program is
 still worth, the longer it stays. An incident is the leader's word that sound programs fail too.
 
+The build that hosts go back to may no longer start at all, as after a migration of its database. So a host that has stopped a healthy program in vain reports
+`KIND_FAILS_ALONE`. Two such hosts begin an incident, if they outnumber those that it has helped. A release stays on a host's list of good ones for as long as
+it serves there, so that one which later releases have merely passed by is not taken for rolled back.
+
 ## Cost
 
 By reasoning. The requests that an unhealthy program still answered are lost. In an outage of starts that is not known as an incident, a
-host with a healthy rolled-back program serves nothing from half of the deadline until the outage ends. A host on an unhealthy candidate shows an outage one start
+host with a healthy rolled-back program serves nothing from its turn until the outage ends. That is two hosts, or a sixteenth of a large service for every 12 s that a start
+takes to fail. It is all of them if relays of version 0.1.0 drop the new fact. A host on an unhealthy candidate shows an outage one start
 and one drain later. Goals have two new fields, `rollback_deadline_ms` and `incident`, so the beginning and the end of an incident each make a new goal.
 
 ## Tests
 
-`reconcile/testdata/crowding.txt`.
+`reconcile/testdata/crowding.txt` and `rollout.TestHostsThatStoppedAHealthyProgramInVainShowAnIncident`.
 
 `explore` called every stop of a serving program a violation of P3, except under stop-first. It now also allows one that is unhealthy or rolled back,
 if it has itself seen a start fail beside that program.
+
+## Attacked
+
+A rollback to a build that could no longer start took down all 6 of 6 healthy hosts, on real processes. Now 2 go down, and an incident keeps the rest. A host also stopped a healthy
+program that had never been rolled back, once two later releases had succeeded without it, and a bad candidate's crash cut an unhealthy one's five minutes short. These are mended.
+`explore`'s excuse was read, and would have passed a stop at any time. It now asks for the 20 s, a real rollback, no incident, and a program at least half a deadline old.

@@ -15,12 +15,12 @@ build for whole only after it had synced it.
 
 - Once a save has failed or has taken 3 s, the host goes on without it (`reconcile/disk.go`). It starts any good release, and a candidate only if
   the goal on the disk assigns that too. `hosts` gives the reason, also for a disk that hangs.
-- What could not be saved is kept in `/run`, so that the next agent knows it. That copy goes as soon as a save succeeds.
+- What could not be saved is kept in `/run`, so that the next agent knows it. So is a goal that comes while a save hangs. That copy goes once
+  its goal has been saved.
 - Starting a program and opening the data folder write nothing that is already so. The program's log drops output while a write to it hangs.
 - A host, but not a store, uses a build that it finds and hashes even if the disk cannot sync it.
 
-What is left is P4's own exception. A host that reboots while cut off knows only what is on its disk. While a save hangs, the copy in `/run` is
-that of this save, and not of later goals.
+What is left is P4's own exception. A host that reboots while cut off knows only what is on its disk.
 
 ## Cost
 
@@ -32,3 +32,9 @@ one more folder for each build. `HostMemory` has a new field, `unsaved`, which i
 `reconcile/testdata/unwritable-disk.txt`, `agent.TestAHostWhoseDiskTakesNoWritesRollsBackAndRestartsItsProgram`,
 `cache.TestOnlyAHostUsesWhatItFindsOnADiskThatCannotSync` and `supervisor.TestALogOnADiskThatHangsHoldsNoProgramUp`. In `blocked.txt`, a host that
 cannot save a goal with a stable release is no longer `blocked`, since it does start that. The case with a candidate is in the new transcript.
+
+## Attacked
+
+On real processes and a read-only folder, rollbacks held with `--build-memory`, under stop-first, and after a killed supervisor, a restarted agent or a drain. Containers were only read.
+A goal that came while a save hung was not left for the next agent. That is mended (`agent.TestAGoalThatComesWhileASaveHangsIsLeftForTheNextAgent`).
+The copy in `/run` had also blinded `agent.TestMemorySurvivesPowerCuts`, whose cuts now remove it. The change of `blocked.txt` was read.

@@ -24,3 +24,7 @@ fact, and the rollout then ends as stalled a minute and a `start_timeout` later.
 
 `rollout.TestHostsThatCannotTellGetNoBuildBarredAndShowNoIncident`, and `reconcile/testdata/fallback-check.txt`, whose case "trouble of the host's own"
 asserted the bug. It now expects `cannot_tell`, and has a third kind of trouble.
+
+## Attacked
+
+The reproduction was run again, and the changed transcript was read: it is as strict. Nothing else was tried.

@@ -27,3 +27,7 @@ bar a sound build. `Record` has two new fields.
 
 `reconcile/testdata/host-loss.txt`, `rollout.TestASecondHostThatGoesDownGetsTimeToComeBackBeforeAThirdIsAdded` and
  `agent.TestAHostThatGoesDownUnderACandidateCountsThatUnlessItWasDrained`.
+
+## Attacked
+
+The reproduction was run again, and the code was read against restarts and reboots. Nothing broke.

@@ -21,3 +21,7 @@ By reasoning: if the power fails during a save, the host may have removed a buil
 ## Tests
 
 `reconcile/testdata/unsaved-builds.txt`.
+
+## Attacked
+
+The reproduction was run again, and the code was read against restarts and reboots. Nothing broke.

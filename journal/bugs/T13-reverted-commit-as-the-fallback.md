@@ -26,3 +26,7 @@ is empty in data of version 0.1.0, so the rule holds from the next success.
 ## Tests
 
 `state.TestAReleaseWithARevertedCommitIsNoFallback` and `reconcile/testdata/after-an-outage.txt`.
+
+## Attacked
+
+The code was read against a withdrawal that brings an older release back, and against builds without a commit. Nothing broke.

@@ -22,6 +22,8 @@ record, so a reboot changes nothing (`reconcile/secondlook.go`). All this comes 
   and the rollout ends as stalled, with no bar.
 - A candidate that was restarted after one failure is on probation until it has run for as long again. Without that, a build that crashes just after each
   bake would have succeeded, which `TestASecondHostRunsTheBuildForAsLongAsTheFirstDid` showed.
+- That happens once in a row. If the stage's last rollout has stalled in the same way, as its ending records, such a host accuses the build, since a fault that only traffic brings out would
+  otherwise be shipped for ever. The two rollouts may have different builds, because a train seldom ships the same one twice.
 - No wave opens, and no rollout succeeds, while second looks could still bring a verdict.
 - Where thousands of hosts share a relay, they spread the second looks at a stop-first build over 30 s, so that only the first few pay for it.
 
@@ -40,8 +42,8 @@ Measured on real processes, from `ship` to the committed rollback, with four hos
 
 In the same 100 seeds of `explore`, rollouts barred 34 sound builds, where they had barred 57. That lab also kills programs and ships bad settings.
 
-A build that never gets ready costs one more `start_timeout`, and under stop-first the host serves nothing meanwhile. `Record` has three new fields, and there are two
-new facts. An agent or a relay of version 0.1.0 sends neither, so there a host accuses a build only once it has given up on it.
+A build that never gets ready costs one more `start_timeout`, and under stop-first the host serves nothing meanwhile. `Record` has three new fields, `Fail` and `Ending` one, and there are three
+new facts. An agent or a relay of version 0.1.0 sends none, so there a host accuses a build only once it has given up on it.
 
 ## Tests
 
@@ -52,3 +54,9 @@ new facts. An agent or a relay of version 0.1.0 sends neither, so there a host a
 - `agent.TestACrashLoopEndsInTheFallbackForGood` expects four starts and not three. `rollout.TestAFailureOfTheStableReleaseInItsOwnRolloutIsAnIncident` has two
   failures on each host, since one no longer ends a rollout.
 - The other transcripts show the second look, or wait for it.
+
+## Attacked
+
+A build that fails only under traffic stalled again and again, and is now barred the second time (`rollout.TestABuildThatFailsOnlyUnderTrafficStallsOnceAndIsThenBarred`).
+The changed tests and transcripts were read. `hostsDoNotFlip` let any number of starts, and the traffic, follow a second look. It now forbids both, with two more stories.
+The case under stop-first stays open: a host could tell only by moving its traffic back and forth, or by running the build after its rollback.

@@ -11,8 +11,8 @@ The leader told hosts that the goal was about to change, but not what the change
 
 ## Fix
 
-A grant lists the activations that a pending change revokes. For 6 s after such an answer, a host does not count that release as its last good build. So
-it starts the good build before it. If it hears nothing more, it is cut off as before.
+A grant lists the activations that a pending change revokes. For 6 s after such an answer, a host does not count that release as its last good build. It asks about
+its stand-in too. So it starts the good build before it. If it hears nothing more, it is cut off as before.
 
 ## Cost
 
@@ -22,3 +22,7 @@ field, which an agent of version 0.1.0 ignores.
 ## Tests
 
 `reconcile/testdata/pending-withdrawal.txt`, and a further condition in `rollout.TestOnlyALeaderThatCanChangeTheGoalTellsHostsToWaitForThat`.
+
+## Attacked
+
+A host in a wave asked only about its candidate, and so started the stable build whose withdrawal was pending. That is mended, with a case in the transcript.

@@ -286,3 +286,47 @@ func TestASecondHostThatGoesDownGetsTimeToComeBackBeforeAThirdIsAdded(t *testing
 	r.runFor(30 * time.Second)
 	r.wantExposed(v2, 2)
 }
+
+func TestABuildThatFailsOnlyUnderTrafficStallsOnceAndIsThenBarred(t *testing.T) {
+	r, v2 := secondRollout(t, 24, 5*time.Second)
+	r.crashes = is("v2")
+	r.lie = func(aggregate *api.Aggregate) {
+		for _, set := range aggregate.Facts {
+			if set.Fact.Kind == api.Fact_KIND_FALLBACK_STARTS {
+				set.Fact.Kind = api.Fact_KIND_CANNOT_TELL
+				aggregate.Facts = append(aggregate.Facts, &api.FactSet{
+					Fact: &api.Fact{Kind: api.Fact_KIND_WELL_WITHOUT_TRAFFIC, Subject: set.Fact.Subject}, Hosts: set.Hosts,
+				})
+			}
+		}
+	}
+	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 10*time.Second)
+	r.wantEnd(r.ship("v2"), api.Cause_CAUSE_VERDICT, 10*time.Second)
+}
+
+func TestHostsThatStoppedAHealthyProgramInVainShowAnIncident(t *testing.T) {
+	for _, c := range []struct {
+		inVain, helped int
+		incident       bool
+	}{{1, 0, false}, {2, 0, true}, {2, 3, false}} {
+		r := newRig(t, 6, &api.Policy{})
+		v1 := r.ship("v1")
+		wantSuccess(t, r.ending(v1))
+		for _, h := range r.hosts[:c.helped] {
+			h.broken = true
+		}
+		r.runFor(time.Second)
+		inVain := roaring.New()
+		for _, h := range r.hosts[c.helped:][:c.inVain] {
+			inVain.Add(h.Number)
+		}
+		r.lie = func(aggregate *api.Aggregate) {
+			aggregate.Facts = append(aggregate.Facts, &api.FactSet{
+				Fact: &api.Fact{Kind: api.Fact_KIND_FAILS_ALONE, Subject: v1.Id}, Hosts: fleet.EncodeHosts(inVain),
+			})
+		}
+		if r.runFor(2 * time.Second); r.Svc().Goal.Incident != c.incident {
+			t.Errorf("%+v: the incidents are %v", c, r.Svc().Incidents)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -18,6 +19,8 @@ type evidence struct {
 	// gaveUp are the hosts that have stopped trying the release. Of those, cannotTell do not know whether it is to blame, and so
 	// are neither accusers nor a sign of an incident.
 	gaveUp, cannotTell *roaring.Bitmap
+	// wellWithoutTraffic are the hosts on which the release has failed with traffic, and has then run well without.
+	wellWithoutTraffic *roaring.Bitmap
 	// recovered are the hosts on which the release has failed twice, and some program has worked in between and since. Without a
 	// stable release there is nothing else to try, so nothing need have worked since.
 	recovered *roaring.Bitmap
@@ -36,7 +39,7 @@ type evidence struct {
 func newEvidence() evidence {
 	return evidence{
 		gaveUp: roaring.New(), cannotTell: roaring.New(), recovered: roaring.New(), fallbackFails: roaring.New(), flaky: roaring.New(),
-		keptFailingBefore: roaring.New(),
+		keptFailingBefore: roaring.New(), wellWithoutTraffic: roaring.New(),
 	}
 }
 
@@ -55,6 +58,11 @@ func (p *progress) gatherEvidence() {
 	}
 	e.recovered.Or(roaring.And(p.healthy, p.reported(api.Fact_KIND_FAILED_TWICE, p.Release.Rollout)))
 	p.gather(e.fallbackFails, api.Fact_KIND_FALLBACK_FAILS)
+	// A fault that only traffic brings out never shows in a second look, and would stall one rollout after another.
+	if p.gather(e.wellWithoutTraffic, api.Fact_KIND_WELL_WITHOUT_TRAFFIC); !e.wellWithoutTraffic.IsEmpty() && p.lastFailedOnlyUnderTraffic() {
+		e.recovered.Or(roaring.And(p.failed, e.wellWithoutTraffic))
+		e.cannotTell.AndNot(e.wellWithoutTraffic)
+	}
 
 	// If most hosts have failed lately and are well again, that was an outage and says nothing about any one of them. They may
 	// still be on the release before the stable one, to which the outage drove them. One of two must be believed too, since no
@@ -77,6 +85,16 @@ func (p *progress) gatherEvidence() {
 	e.fallbackFails.Or(roaring.And(p.failed, stableFailed))
 	e.fallbackFails.AndNot(e.cannotTell)
 	e.controlFailed = e.controlFailed || p.controlIsFailing(stableFailed)
+}
+
+// lastFailedOnlyUnderTraffic reports whether the stage's last rollout has stalled for that reason.
+func (p *progress) lastFailedOnlyUnderTraffic() bool {
+	for _, r := range slices.Backward(p.svc.Rollouts) {
+		if r.StageIndex == p.StageIndex && r.Ending != nil {
+			return r.Ending.FailedOnlyUnderTraffic
+		}
+	}
+	return false
 }
 
 // controlIsFailing reports whether most of the control, in the regions of the failures if it has hosts there, has begun to fail.
@@ -184,7 +202,29 @@ func (v *recentVerdict) incident(t *term, svc *state.Service) *api.Command {
 	}
 	reason := fmt.Sprintf("a build was rolled back, but now the stable one fails too on %s (%s)",
 		t.listHosts(failing), t.reports.hostError(svc.Name(), failing.Minimum()))
-	return &api.Command{Kind: &api.Command_BeginIncident{BeginIncident: &api.Fail{Reason: reason, FailedHosts: fleet.EncodeHosts(failing)}}}
+	return beginIncident(reason, failing)
+}
+
+// incidentAfterRollback returns the command that begins an incident, if hosts have stopped a healthy program for the stable release's
+// sake, and that has failed on more of them than it has helped. The others then keep their programs.
+func (t *term) incidentAfterRollback(svc *state.Service) *api.Command {
+	for stage := range svc.Stages {
+		stable := svc.StableIn(stage)
+		inVain := t.reports.hosts(svc.Name(), api.Fact_KIND_FAILS_ALONE, stable.GetRollout())
+		if stable == nil || count(inVain) < 2 || svc.Incident(api.Incident_KIND_PROGRAMS) != nil {
+			continue
+		}
+		hadFailed := t.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, stable.Rollout)
+		if helped := roaring.And(hadFailed, t.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, stable.Id)); count(inVain) > count(helped) {
+			return beginIncident(fmt.Sprintf("a build was rolled back, but the stable one does not start even in its place on %s (%s)",
+				t.listHosts(inVain), t.reports.hostError(svc.Name(), inVain.Minimum())), inVain)
+		}
+	}
+	return nil
+}
+
+func beginIncident(reason string, failed *roaring.Bitmap) *api.Command {
+	return &api.Command{Kind: &api.Command_BeginIncident{BeginIncident: &api.Fail{Reason: reason, FailedHosts: fleet.EncodeHosts(failed)}}}
 }
 
 // noVerdictCanCome reports whether the failed hosts have shown all that they will, and too few others can be believed.

@@ -136,6 +136,7 @@ func (p *progress) checkForFailure(waitingFor string) {
 		p.fail(api.Cause_CAUSE_VERDICT, reason)
 	} else if reason := p.whyStalled(); reason != "" {
 		p.fail(api.Cause_CAUSE_STALLED, reason)
+		p.failure.GetFail().FailedOnlyUnderTraffic = !p.evidence.wellWithoutTraffic.IsEmpty()
 	} else if p.buildIsLost() {
 		p.fail(api.Cause_CAUSE_OVERTAKEN, "every store has lost or damaged its build, and a later one is ready")
 	}

@@ -223,7 +223,7 @@ func (s *service) decide(svc *state.Service) (d decision) {
 			d.command = s.train.prefetchNext(s.progress)
 		}
 	}
-	if incident := s.verdict.incident(s.term, svc); incident != nil && d.command.GetFail() == nil {
+	if incident := cmp.Or(s.verdict.incident(s.term, svc), s.incidentAfterRollback(svc)); incident != nil && d.command.GetFail() == nil {
 		d.command = incident
 	}
 	if restartSoak != nil && d.command.GetFail() == nil {

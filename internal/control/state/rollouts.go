@@ -369,6 +369,7 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		}
 	case cause == api.Cause_CAUSE_STALLED && (opened || r.HostCount == 0), cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
+		r.Ending.FailedOnlyUnderTraffic = failure.FailedOnlyUnderTraffic
 		if failure.Repeatable && cause == api.Cause_CAUSE_DEADLINE {
 			r.Ending = repeatableEnding(r)
 		}

@@ -71,6 +71,8 @@ type Memory interface {
 	Load() ([]*api.HostMemory, error)
 	// Save returns once the memory is durable. Calls for one service do not overlap.
 	Save(service string, memory *api.HostMemory) error
+	// Note lets Load return a memory that has not been saved, until a reboot. It may overlap with a Save.
+	Note(service string, memory *api.HostMemory)
 }
 
 // A Supervisor runs one service's programs.
@@ -145,6 +147,8 @@ func (l *loop) Save(service string, memory *api.HostMemory, done func(error)) {
 		l.post(func() { done(err) })
 	}()
 }
+
+func (l *loop) Note(service string, memory *api.HostMemory) { go l.Memory.Note(service, memory) }
 
 func (l *loop) Verify(build string, done func(ended time.Duration, err error)) {
 	go func() {

@@ -43,6 +43,10 @@ type diskMemory struct {
 	log *slog.Logger
 	// beforeStep lets a test fail a step on the disk, or crash there.
 	beforeStep func(step string) error
+
+	mu sync.Mutex
+	// newestEpoch is, for each service, that of the newest goal which this agent has noted or saved.
+	newestEpoch map[string]uint64
 }
 
 func (d *diskMemory) Load() (memories []*api.HostMemory, err error) {
@@ -152,16 +156,35 @@ func (d *diskMemory) Save(service string, memory *api.HostMemory) error {
 	if err != nil {
 		return err
 	}
-	keepUnsaved := sync.OnceFunc(func() { _ = atomicfile.WriteFile(d.unsavedPath(service), data, 0o600) })
+	keepUnsaved := sync.OnceFunc(func() { d.Note(service, memory) })
 	slow := time.AfterFunc(slowSave, keepUnsaved)
 	err = d.write(service, data)
 	if wasSlow := !slow.Stop(); wasSlow || err != nil {
 		keepUnsaved() // This waits for the timer's call, if there is one.
 	}
 	if err == nil {
-		_ = os.Remove(d.unsavedPath(service))
+		d.changeNote(service, memory, os.Remove)
 	}
 	return err
+}
+
+func (d *diskMemory) Note(service string, memory *api.HostMemory) {
+	if data, err := encodeMemory(memory); err == nil {
+		d.changeNote(service, memory, func(path string) error { return atomicfile.WriteFile(path, data, 0o600) })
+	}
+}
+
+// changeNote replaces or removes what has been noted for a service, unless a newer goal than this memory's has come meanwhile.
+func (d *diskMemory) changeNote(service string, memory *api.HostMemory, change func(path string) error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.newestEpoch == nil {
+		d.newestEpoch = map[string]uint64{}
+	}
+	if epoch := epochOf(memory); epoch >= d.newestEpoch[service] {
+		d.newestEpoch[service] = epoch
+		_ = change(d.unsavedPath(service))
+	}
 }
 
 func (d *diskMemory) write(service string, data []byte) error {

@@ -40,6 +40,7 @@ func TestMemorySurvivesPowerCuts(t *testing.T) {
 				if d.Save("web", numbered(uint64(i+2), 0)) == nil {
 					t.Fatalf("%q was never reached", cut)
 				}
+				_ = os.Remove(d.unsavedPath("web")) // The cut empties /run too.
 				// Whatever is read back now may be acted on.
 				got := must(d.Load())
 				if len(got) != 1 || got[0].Judged[0] < durable {
@@ -48,6 +49,26 @@ func TestMemorySurvivesPowerCuts(t *testing.T) {
 				durable = got[0].Judged[0]
 			}
 		}
+	}
+}
+
+func TestAGoalThatComesWhileASaveHangsIsLeftForTheNextAgent(t *testing.T) {
+	if _, err := os.Stat(runDir()); err != nil {
+		t.Skip(err)
+	}
+	ofEpoch := func(epoch uint64) *api.HostMemory {
+		return &api.HostMemory{Goal: &api.Signed{Body: must(proto.Marshal(&api.Goal{Epoch: epoch}))}}
+	}
+	d := &diskMemory{dir: t.TempDir(), log: slog.New(slog.DiscardHandler)}
+	defer os.Remove(d.unsavedPath("web"))
+	check(d.Save("web", ofEpoch(1)))
+	d.beforeStep = func(string) error {
+		d.Note("web", ofEpoch(3))
+		return nil
+	}
+	check(d.Save("web", ofEpoch(2)))
+	if found := must(d.Load()); epochOf(found[0]) != 3 || !found[0].Unsaved {
+		t.Errorf("once the older goal has been saved, the next agent finds %v", found)
 	}
 }
 

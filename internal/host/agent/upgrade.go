@@ -353,6 +353,13 @@ func (m upgraderMemory) Save(service string, memory *api.HostMemory) error {
 	return m.Memory.Save(service, memory)
 }
 
+func (m upgraderMemory) Note(service string, memory *api.HostMemory) {
+	if service == fleet.AgentService {
+		m.passGoal(memory)
+	}
+	m.Memory.Note(service, memory)
+}
+
 // passGoal need not check the signature, since a goal is saved only after that has been done.
 func (m upgraderMemory) passGoal(memory *api.HostMemory) {
 	if goal := new(api.Goal); proto.Unmarshal(memory.Goal.GetBody(), goal) == nil && goal.Service == fleet.AgentService {

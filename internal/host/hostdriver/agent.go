@@ -33,6 +33,8 @@ type Environment interface {
 	RefreshMemberList()
 	// Save calls done once the memory would survive a power cut.
 	Save(service string, memory *api.HostMemory, done func(error))
+	// Note leaves a memory for the next agent while a Save hangs. It need not survive a reboot.
+	Note(service string, memory *api.HostMemory)
 	// Verify reads a build back from the disk and checks its hashes. It reports when the reading ended.
 	Verify(build string, done func(ended time.Duration, err error))
 	// Recheck finds out whether a build's files are untouched since the start of a Verify that passed.

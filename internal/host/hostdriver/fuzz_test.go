@@ -21,7 +21,9 @@ type inert struct {
 	Builds
 }
 
-func (inert) Now() time.Duration                        { return time.Second }
+func (inert) Now() time.Duration           { return time.Second }
+func (inert) Note(string, *api.HostMemory) {}
+
 func (inert) Save(string, *api.HostMemory, func(error)) {}
 func (inert) Verify(string, func(time.Duration, error)) {}
 func (inert) Want(string, []*api.Stage)                 {}

@@ -153,6 +153,8 @@ func (a *Agent) carryOut(s *service, action reconcile.Action) {
 	switch {
 	case action.Save != nil:
 		a.Env.Save(s.name, action.Save, func(err error) { s.touch().Saved(a.Env.Now(), err) })
+	case action.Note != nil:
+		a.Env.Note(s.name, action.Note)
 	case action.Verify != "":
 		a.verify(s, action.Verify)
 	case action.Recheck != "":

@@ -113,6 +113,7 @@ func (m *Machine) start() {
 		return
 	} else if old != nil && m.isInTheWay(old) {
 		delete(m.failedAt, r.Rollout) // Its failures beside that program call for no pause.
+		m.crowding.stoppedHealthy = old.Healthy
 		m.makeWay(old, r, ends, "a start beside it has failed")
 		return
 	}

@@ -75,8 +75,10 @@ func (m *Machine) prefetches() []*api.Stage { return slices.Concat(m.assigned.St
 func (m *Machine) rememberGood() {
 	var held []*api.Release
 	for _, r := range m.good() {
-		// A build stays on the list while it is being checked or repaired.
-		if len(held) < keptGood && (m.holds(r) || includes(m.memory.Good, r)) {
+		// A build stays on the list while it is being checked or repaired. One that may be serving stays however old it is, or
+		// it would seem to have been rolled back.
+		listed, mayServe := includes(m.memory.Good, r), m.supervisor == nil || runs(m.serving(), r)
+		if len(held) < keptGood && (listed || m.holds(r)) || listed && mayServe {
 			held = append(held, r)
 		}
 	}
@@ -106,7 +108,7 @@ func (m *Machine) lastGood() (best *api.Release) {
 		case held.Scanning:
 			return best
 		case !m.holds(r):
-		case r.Id == m.permits.revoked && !m.reached(m.permits.revokedUntil):
+		case slices.Contains(m.permits.revoked, r.Id) && !m.reached(m.permits.revokedUntil):
 		case !m.gaveUp(r):
 			return r
 		case best == nil || m.record(r).Strikes < m.record(best).Strikes:

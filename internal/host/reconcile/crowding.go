@@ -16,6 +16,10 @@ import (
 // an outage, it stays for outagePatience.
 const sickPatience, outagePatience = 20 * time.Second, 5 * time.Minute
 
+// Hosts stop a healthy program at different times, in stopSlots steps. If the build that they are to go back to no longer starts anywhere,
+// the first few show that, the leader declares an incident, and the others keep what they have.
+const stopSlots = 16
+
 // crowding is what the host knows of one serving program.
 type crowding struct {
 	program uint64
@@ -23,6 +27,9 @@ type crowding struct {
 	rolledBackAt time.Duration
 	// successor is how the last program that was started beside it failed, if it did.
 	successor api.Program_Fault
+	// stoppedHealthy says that the program was healthy when it was stopped, and inVain is the rollout whose release then failed alone.
+	stoppedHealthy bool
+	inVain         string
 }
 
 func sick(p *api.Program) bool { return faulty(p) && !p.Healthy }
@@ -36,6 +43,9 @@ func (m *Machine) reviewCrowding() {
 	if m.crowding.program != old.Id {
 		m.crowding = crowding{program: old.Id}
 	}
+	if m.goal.Incident && !sick(old) {
+		m.crowding.successor = api.Program_FAULT_UNSPECIFIED // The incident explains it.
+	}
 	if includes(m.known(), old.Release) {
 		m.crowding.rolledBackAt = 0
 	} else {
@@ -46,12 +56,18 @@ func (m *Machine) reviewCrowding() {
 // noteCrowding takes note of a failure. It reports whether that says nothing of the release, which is to be tried alone at once.
 func (m *Machine) noteCrowding(p *api.Program) (crowdedOut bool) {
 	old := m.serving()
+	if old == nil && m.crowding.stoppedHealthy && runs(p, m.stable()) && p.Fault != api.Program_FAULT_HOST {
+		m.crowding.inVain = m.stable().Rollout
+	}
 	if old == nil || old.Id >= p.Id || p.ReadyNs != 0 {
 		return false
 	}
 	good := includes(m.good(), old.Release)
 	if !good && runs(p, old.Release) || !sick(old) && m.crowding.rolledBackAt == 0 {
 		return false // A candidate is to blame if it keeps itself from restarting, and a sound program never is.
+	}
+	if good && !includes(m.good(), p.Release) {
+		return false // A candidate may simply be bad, so only a good release shows that a good program is in the way.
 	}
 	m.crowding.successor = p.Fault
 	return !good && sick(old)
@@ -64,14 +80,23 @@ func (m *Machine) isInTheWay(old *api.Program) bool {
 	case c.successor == api.Program_FAULT_UNSPECIFIED:
 		return false
 	case !sick(old):
-		deadline := cmp.Or(fleet.Millis(m.goal.RollbackDeadlineMs), fleet.MaxRollbackDeadline)
-		return c.rolledBackAt != 0 && !m.goal.Incident && includes(m.good(), m.want) && m.reached(c.rolledBackAt+deadline/2)
+		patience := m.rollbackDeadline()/2 + m.rollbackDeadline()/3*time.Duration(m.Host.GetNumber()%stopSlots)/stopSlots
+		return c.rolledBackAt != 0 && !m.goal.Incident && includes(m.good(), m.want) && m.reached(c.rolledBackAt+patience)
 	case !includes(m.good(), old.Release):
 		return true
 	case c.successor == api.Program_FAULT_NEVER_READY:
 		return m.reached(max(m.startedAt, m.servedUntil) + outagePatience)
 	}
 	return m.reached(max(m.startedAt, m.servedUntil) + sickPatience)
+}
+
+func (m *Machine) rollbackDeadline() time.Duration {
+	return cmp.Or(fleet.Millis(m.goal.RollbackDeadlineMs), fleet.MaxRollbackDeadline)
+}
+
+// failsAlone reports whether stopping a healthy program has not helped. That is of use only while other hosts have yet to stop theirs.
+func (m *Machine) failsAlone() bool {
+	return m.crowding.inVain != "" && m.now < m.crowding.rolledBackAt+m.rollbackDeadline()
 }
 
 // wasInTheWay reports whether the program is one beside which another has failed to start.

@@ -28,6 +28,7 @@ type disk struct {
 	savingSince time.Duration
 	err         error // why the last Save failed, or why the one under way is overdue
 	retryAt     time.Duration
+	notedEpoch  uint64 // of the goal in the last Note
 }
 
 // A snapshot is a host's memory at one moment.
@@ -49,6 +50,10 @@ func (m *Machine) save() {
 	}
 	if d.saving && d.err == nil && m.reached(d.savingSince+diskPatience) {
 		d.err = errDiskHangs
+	}
+	if d.saving && d.err != nil && m.goal.Epoch > max(d.pending.epoch, d.notedEpoch) {
+		d.notedEpoch = m.goal.Epoch
+		m.act(Action{Note: m.snapshot().memory, Why: "leave the goal for the next agent: an earlier one is still being saved"})
 	}
 }
 

@@ -63,6 +63,8 @@ type Action struct {
 	Why string
 	// Save is to be made durable. Answer with Saved.
 	Save *api.HostMemory
+	// Note is to be left for the next agent, without the disk, because a Save hangs. It has no answer.
+	Note *api.HostMemory
 	// Verify names a build to read back from disk and check. Answer with Verified.
 	Verify string
 	// Recheck names a build. Say with Rechecked whether its files are untouched since its last Verify began.

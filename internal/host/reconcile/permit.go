@@ -54,8 +54,8 @@ type permits struct {
 	wasServed bool // at the last step
 	// standInUntil is until when the latest permit for the stand-in counts as proof that the host is not cut off.
 	standInUntil time.Duration
-	// revoked is the release that the leader last said it is about to take away, and revokedUntil is how long the host goes by that.
-	revoked      string
+	// revoked are the releases that the leader has said it is about to take away, and revokedUntil is how long the host goes by that.
+	revoked      []string
 	revokedUntil time.Duration
 	// searched is whether other regions have been tried.
 	searched bool
@@ -122,7 +122,7 @@ func (m *Machine) ask(r *api.Release) {
 		}
 	}
 	message := &api.Ask{Nonce: m.Nonce(), Activation: activation(r)}
-	if standIn := m.standIn(r); standIn != nil && extended {
+	if standIn := m.standIn(r); standIn != nil && (extended || len(p.revoked) > 0) {
 		message.StandIn = activation(standIn)
 	}
 
@@ -177,11 +177,7 @@ func (m *Machine) reviewAnswer(a *ask) {
 	} else if slices.Contains(p.grant.Changing, m.goal.Service) {
 		p.inVainSince = m.now
 	}
-	if fleet.Revoking(p.grant, m.goal.Service, fleet.Scope{Group: m.assigned.Group, Release: a.release}) {
-		p.revoked, p.revokedUntil = a.release, m.now+fleet.CutOffAfter
-	} else if usable && a.release == p.revoked {
-		p.revoked = ""
-	}
+	m.noteRevoked(a)
 	if _, ok := m.heldPermit(a.standIn); ok {
 		p.standInUntil = m.now + fleet.CutOffAfter
 	}
@@ -197,6 +193,24 @@ func (m *Machine) reviewAnswer(a *ask) {
 			spread += doubled(firstAskBackoff, p.late-2, maxAskBackoff)
 		}
 		p.backoffUntil = m.now + spread*time.Duration(a.nonce[0])/256
+	}
+}
+
+// noteRevoked learns from an answer which releases are about to be taken away. The host stops asking for a stand-in that is, so it
+// remembers each for as long as the leader says the same of any.
+func (m *Machine) noteRevoked(a *ask) {
+	p := &m.permits
+	p.revoked = slices.DeleteFunc(p.revoked, func(release string) bool {
+		_, permitted := m.heldPermit(release)
+		return permitted || m.now >= p.revokedUntil
+	})
+	for _, release := range []string{a.release, a.standIn} {
+		if !fleet.Revoking(p.grant, m.goal.Service, fleet.Scope{Group: m.assigned.Group, Release: release}) {
+			continue
+		}
+		if p.revokedUntil = m.now + fleet.CutOffAfter; !slices.Contains(p.revoked, release) {
+			p.revoked = append(p.revoked, release)
+		}
 	}
 }
 

@@ -38,6 +38,7 @@ func (m *Machine) Report() *api.ServiceReport {
 		addFact(durable.GetFallback() == api.Record_FALLBACK_STARTS, api.Fact_KIND_FALLBACK_STARTS, r.Rollout)
 		addFact(durable.GetFallback() == api.Record_FALLBACK_FAILS, api.Fact_KIND_FALLBACK_FAILS, r.Rollout)
 		addFact(durable.GetFallback() == api.Record_FALLBACK_UNKNOWN, api.Fact_KIND_CANNOT_TELL, r.Rollout)
+		addFact(wasWellWithoutTraffic(durable), api.Fact_KIND_WELL_WITHOUT_TRAFFIC, r.Rollout)
 		addFact(r.Rounds > 1 && m.hasCandidate() && r.Rollout == m.assigned.Release.Rollout, api.Fact_KIND_FAILED_TWICE, r.Rollout)
 		addFact(r.Strikes > 1, api.Fact_KIND_KEEPS_FAILING, r.Rollout)
 		if r.Failures > 0 {
@@ -47,6 +48,7 @@ func (m *Machine) Report() *api.ServiceReport {
 		}
 	}
 	addFact(m.onProbation, api.Fact_KIND_ON_PROBATION, m.assigned.Release.GetRollout())
+	addFact(m.failsAlone(), api.Fact_KIND_FAILS_ALONE, m.crowding.inVain)
 	addFact(m.blocked(), api.Fact_KIND_BLOCKED, "")
 	report.Trouble = fleet.Clip(m.trouble(), fleet.MaxTroubleBytes)
 	return report

@@ -77,6 +77,11 @@ func (m *Machine) reviewSecondLook() {
 	}
 }
 
+// wasWellWithoutTraffic reports whether the record is that of a candidate which has been watched, and has not failed again.
+func wasWellWithoutTraffic(record *api.Record) bool {
+	return record.GetFallback() == api.Record_FALLBACK_UNKNOWN && record.SecondLook && record.Rounds == 1
+}
+
 // hasYetToOutlastFailure reports whether the candidate has failed once after it had got ready, and serves again, but not for as long.
 // That restart is its second look.
 func (m *Machine) hasYetToOutlastFailure(candidate *api.Release) bool {

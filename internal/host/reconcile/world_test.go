@@ -357,7 +357,9 @@ func (w *world) grant(ask *api.Ask, how string) {
 		grant.Allowed = append(grant.Allowed, allowed)
 	}
 	if how == "revoking" {
-		grant.Revoking = []*api.Activation{ask.Activation}
+		grant.Revoking = slices.DeleteFunc([]*api.Activation{ask.Activation, ask.StandIn}, func(a *api.Activation) bool {
+			return a == nil || a.Release != w.m.goal.Stable.Id && a.Release != w.m.assigned.Release.Id
+		})
 	}
 	if how == "holding" || how == "revoking" {
 		grant.Changing = []string{ask.Activation.Service}
@@ -464,7 +466,7 @@ func describe(report *api.ServiceReport) string {
 		return "nothing"
 	}
 	text := fmt.Sprint("epoch ", report.Epoch)
-	for kind := api.Fact_KIND_HOLDS; kind <= api.Fact_KIND_ON_PROBATION; kind++ {
+	for kind := api.Fact_KIND_HOLDS; kind <= api.Fact_KIND_FAILS_ALONE; kind++ {
 		var subjects []string
 		for _, fact := range report.Facts {
 			if fact.Kind == kind && fact.Count > 0 {

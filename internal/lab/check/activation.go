@@ -210,20 +210,27 @@ func (r *record) knewOfWithdrawal(h *instance, o *rollout, by moment) bool {
 }
 
 // P4: while a rollout runs, a host leaves its candidate only if that fails, and then does not come back to it. It may
-// start it once more, for a second look, but that process answers clients only if no earlier one has.
+// start it once more, for a second look. If the candidate has had clients, it gets none again. If it has had them, or the
+// look fails before it is ready, that look is the last, unless a fault of the host has spoilt it.
 func (r *record) hostsDoNotFlip() {
 	for _, o := range r.rollouts {
 		for _, h := range r.hostsIn(o) {
 			var tried, left *process
-			var served, lookedAgain bool
+			var served, lookedAgain, lostTraffic bool
 			for _, p := range h.processes {
 				switch {
 				case r.lostAfter(o.ordered) <= p.started, p.forked < o.seen || p.started > o.running ||
 					r.mayBeCutOff(h, p.forked-cutOffMemory, p.started) && p.Build != o.build():
 				case tried != nil && r.affected(h.Name, tried.forked, p.started, damages...):
-					tried, left, served, lookedAgain = nil, nil, false, false
-				case p.Build == o.build() && left != nil && !lookedAgain && !(served && p.serving < o.running):
-					tried, left, lookedAgain = p, nil, true
+					tried, left, served, lookedAgain, lostTraffic = nil, nil, false, false, false
+				case p.Build == o.build() && lostTraffic && p.serving < o.running:
+					r.violation("P4", "%s took its clients from the build of rollout %s, and gave them to it again at %v", h.Name, o.Id, p.serving)
+				case p.Build == o.build() && left != nil && !lookedAgain:
+					tried, left, lookedAgain, served = p, nil, true, served || p.serving != never
+				case p.Build == o.build() && lookedAgain && (lostTraffic || !served && tried.ready == never) &&
+					!r.affected(h.Name, tried.forked, p.started, harmsPrograms...):
+					r.violation("P4", "%s took a second look at rollout %s at %v, and started its build again at %v",
+						h.Name, o.Id, tried.started, p.started)
 				case p.Build == o.build() && left != nil:
 					r.violation("P4", "%s gave up on rollout %s at %v, and started its build again at %v",
 						h.Name, o.Id, left.started, p.started)
@@ -233,7 +240,7 @@ func (r *record) hostsDoNotFlip() {
 					r.violation("P4", "%s left the sound build of rollout %s for %s at %v",
 						h.Name, o.Id, short(p.Build), p.started)
 				case tried != nil:
-					left = p
+					left, lostTraffic = p, served
 				}
 			}
 		}

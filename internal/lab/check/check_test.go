@@ -150,6 +150,10 @@ func TestStories(t *testing.T) {
 		"leaving a sound candidate": {trying("new").runs(13, "old", h1).goal(15, "new", nil).timesOut(20, "new"), "P4.*left the sound"},
 		"a second look":             {crashed().runs(13, "old", h1).logs(14, history.Started, "bad", h1).goal(15, "bad", nil).timesOut(20, "bad"), ""},
 		"flipping":                  {crashed().runs(13, "old", h1).runs(14, "bad", h1).goal(15, "bad", nil).timesOut(20, "bad").runs(21, "old", h1), "P4.*again"},
+		"a third look in a row": {crashed().runs(13, "old", h1).logs(13.5, history.Started, "bad", h1).
+			logs(14, history.Started, "bad", h1).goal(15, "bad", nil).timesOut(20, "bad"), "P4.*again"},
+		"flipping after a second look": {crashed().runs(13, "old", h1).logs(13.5, history.Started, "bad", h1).
+			runs(14, "bad", h1).goal(15, "bad", nil).timesOut(20, "bad").runs(21, "old", h1), "P4.*again"},
 		"a third look": {crashed().runs(13, "old", h1).logs(13.2, history.Started, "bad", h1).runs(13.5, "old", h1).
 			logs(14, history.Started, "bad", h1).goal(15, "bad", nil).timesOut(20, "bad"), "P4.*again"},
 		"a start after a rollback":           {s().ship(10, "new").timesOut(20, "new").logs(20.1, history.Started, "new", h1), "P5.*started"},

@@ -58,8 +58,9 @@ type checker struct {
 
 // A success is the commit of a rollout's success.
 type success struct {
-	build *build
-	at    time.Duration
+	build   *build
+	at      time.Duration
+	rollout string
 }
 
 // A watched is what the checker knows of one rollout.
@@ -196,7 +197,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 // checkSuccess counts the hosts that really were healthy through the last bake.
 func (c *checker) checkSuccess(r *api.Rollout) {
 	w, healthy, counted := c.w, 0, 0
-	c.successes = append(c.successes, success{w.source.buildOf[r.Release.Build], w.now()})
+	c.successes = append(c.successes, success{w.source.buildOf[r.Release.Build], w.now(), r.Id})
 	decidedAt := c.watching(r.Id).successAt
 	for _, h := range w.hosts {
 		if h.stage() != int(r.StageIndex) {

@@ -1,7 +1,9 @@
 package explore
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -29,9 +31,7 @@ func (c *checker) checkMakingWay(h *host, old *world.Program, known knowledge) {
 	c.w.counts[StopsFirst]++
 	periods := c.periods[h]
 	justRecovered := old.FaultNs != 0 && len(periods) > 0 && c.w.now() < periods[len(periods)-1].from+fleet.ExtendedPermitDrain
-	// A program may be in its successor's way if a start beside it has failed, and it is unhealthy or has been rolled back.
-	rolledBack := !slices.ContainsFunc(allowed(known.goal, h), func(r *api.Release) bool { return r.GetId() == old.Release.Id })
-	inTheWay := c.attempts[old].successorFailed && (!old.Healthy || justRecovered || rolledBack)
+	inTheWay := c.attempts[old].successorFailed && c.mayBeInTheWay(h, old, known.goal, !old.Healthy || justRecovered)
 	succeeds := func(r *api.Release) bool {
 		return r != nil && h.disk.find(r.Build) != nil && (mustRunApart(old.Release, r) || inTheWay) &&
 			(r.Id != old.Release.Id || !old.Healthy || justRecovered)
@@ -39,4 +39,19 @@ func (c *checker) checkMakingWay(h *host, old *world.Program, known knowledge) {
 	if !known.cutOff && !slices.ContainsFunc(allowed(c.w.service().Goal, h), succeeds) {
 		c.w.violate("P3", "%s stopped the program that was serving, with no successor that needed that", h.Name)
 	}
+}
+
+// mayBeInTheWay reports whether P3 lets a host stop a program beside which a start has failed. An unhealthy one of a good release first
+// gets 20 s. A healthy one must have been rolled back, and gets half of the rollback's deadline, or all of an incident.
+func (c *checker) mayBeInTheWay(h *host, old *world.Program, known *api.Goal, unhealthy bool) bool {
+	start := c.attempts[old]
+	hasPassed := func(d, since time.Duration) bool { return c.w.now()-since >= d-d/100 } // A host's clock may be 1% fast.
+	isOld := func(r *api.Release) bool { return r.GetId() == old.Release.Id }
+	if stable, fallback := fleet.Good(known, fleet.Assign(known, h.Node)); unhealthy {
+		return !isOld(stable) && !isOld(fallback) || hasPassed(20*time.Second, start.failedAt)
+	}
+	succeeded := slices.ContainsFunc(c.successes, func(s success) bool { return s.rollout == old.Release.Rollout })
+	rolledBack := !slices.ContainsFunc(allowed(known, h), isOld) && (!succeeded || slices.Contains(known.GetWithdrawn(), old.Release.Build))
+	deadline := cmp.Or(fleet.Millis(known.GetRollbackDeadlineMs()), fleet.MaxRollbackDeadline)
+	return rolledBack && !known.GetIncident() && hasPassed(deadline/2, start.began)
 }

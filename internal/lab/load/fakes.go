@@ -90,6 +90,8 @@ func (d *disk) Load() (memories []*api.HostMemory, _ error) {
 	return memories, nil
 }
 
+func (d *disk) Note(string, *api.HostMemory) {}
+
 // Save also records that a goal has reached the host: the agent saves a goal once it has verified and accepted it.
 func (d *disk) Save(service string, m *api.HostMemory) error {
 	d.mu.Lock()
