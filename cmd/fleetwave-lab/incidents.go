@@ -15,6 +15,7 @@ import (
 // The most mistakes that `incidents` lets pass.
 const (
 	maxWrongRevertsPerThousand = 6
+	maxWrongBarsPerThousand    = 5
 	maxMissedPercent           = 6
 )
 
@@ -48,6 +49,9 @@ func summariseIncidents(reports []explore.IncidentReport) error {
 		all.Incidents, all.Commits, all.Bad, all.Missed = all.Incidents+r.Incidents, all.Commits+r.Commits, all.Bad+r.Bad, all.Missed+r.Missed
 		all.ToRevert, all.ToHealthy = append(all.ToRevert, r.ToRevert...), append(all.ToHealthy, r.ToHealthy...)
 		all.ToSuccess = append(all.ToSuccess, r.ToSuccess...)
+		if all.NeverFound = append(all.NeverFound, r.NeverFound...); len(r.NeverFound) > 0 {
+			fmt.Printf("seed %d never found %v\n", r.Seed, r.NeverFound)
+		}
 		if r.Counts[explore.WrongReverts] > 0 && len(reports) > 1 && counts[explore.WrongReverts] <= 20 {
 			fmt.Printf("seed %d has %d wrong reverts\n", r.Seed, r.Counts[explore.WrongReverts])
 		}
@@ -61,12 +65,15 @@ func summariseIncidents(reports []explore.IncidentReport) error {
 		fmt.Printf("%s: %d, or %.1f in 1,000 incidents\n", what, counts[what], perThousand(what))
 	}
 	fmt.Printf("culprits missed: %.1f%%, at two incidents an hour (%d of %d)\n", missed, all.Missed, all.Bad)
+	fmt.Printf("culprits never found, with no outage in the way: %d\n", len(all.NeverFound))
 	fmt.Printf("from an incident's end to the next success: %s; none followed %d\n", percentiles(all.ToSuccess), stuck)
 	fmt.Printf("from a bad commit's merge to its revert: %s\n", percentiles(all.ToRevert))
 	fmt.Printf("from a sound commit's merge to its success: %s\n", percentiles(all.ToHealthy))
 
-	ok := violations == nil && stuck == 0 && perThousand(explore.WrongReverts) <= maxWrongRevertsPerThousand && missed <= maxMissedPercent
-	fmt.Printf("ok=%t (at most %d wrong reverts in 1,000, and %d%% missed)\n", ok, maxWrongRevertsPerThousand, maxMissedPercent)
+	ok := violations == nil && stuck == 0 && perThousand(explore.WrongReverts) <= maxWrongRevertsPerThousand && missed <= maxMissedPercent &&
+		perThousand(explore.WrongBarsByTrials)+perThousand(explore.WrongBarsByRollouts) <= maxWrongBarsPerThousand && len(all.NeverFound) == 0
+	fmt.Printf("ok=%t (at most %d wrong reverts and %d wrong bars in 1,000, %d%% missed, and none never found)\n",
+		ok, maxWrongRevertsPerThousand, maxWrongBarsPerThousand, maxMissedPercent)
 	if !ok {
 		return machine.ExitError(1)
 	}

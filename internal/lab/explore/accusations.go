@@ -44,7 +44,7 @@ type excuse struct {
 
 // The names of the excuses.
 const (
-	failedInAWave    = "it failed in a wave, from an outside cause"
+	failedInAWave    = "it failed in a wave from an outside cause, on two hosts or on the only one"
 	relayWasStolen   = "a relay was stolen during its rollout"
 	cameAfterABadOne = "it came after a build that was rejected"
 	failedAlone      = "it failed three times by accident, where too few canaries were left for a trial"
@@ -124,7 +124,7 @@ func conviction(pairs []pair, byAccident bool) *attempt {
 	return nil
 }
 
-// A round is a failure of a suspect, and an attempt at its parent that either has not failed or was still well at that time.
+// A round is a failure of a suspect, and an attempt at its parent that had begun by that time, and had not failed.
 type round struct{ failure, control *attempt }
 
 func (r round) follows(first round) bool {
@@ -145,7 +145,7 @@ func rounds(pairs []pair, byAccident bool, attemptsOf func(*build) []*attempt) (
 	slices.SortFunc(failures, func(a, b *attempt) int { return int(a.failedAt - b.failedAt) })
 	for _, f := range failures {
 		for _, c := range controls {
-			outlasts := c.failedAt == 0 || c.began <= f.failedAt && f.failedAt < c.failedAt
+			outlasts := c.began <= f.failedAt && (c.failedAt == 0 || f.failedAt < c.failedAt)
 			if outlasts && min(f.began, c.began) >= failures[0].failedAt {
 				found = append(found, round{f, c})
 			}
@@ -218,7 +218,9 @@ func (c *checker) checkBar(bar *api.Bar) {
 	var why *excuse
 	switch rejected := c.verdictOn(b); {
 	case bar.Inherited:
-		why = &excuse{cameAfterABadOne, "every host", w.now()}
+		if c.cameAfterARejectedBuild(b) {
+			why = &excuse{cameAfterABadOne, "every host", w.now()}
+		}
 	case rejected != nil && bar.Convicted == "":
 		if b.sound() {
 			w.counts[WrongBarsByRollouts]++
@@ -240,6 +242,16 @@ func (c *checker) checkBar(bar *api.Bar) {
 	} else if b.sound() {
 		c.use(why, b)
 	}
+}
+
+// cameAfterARejectedBuild reports whether a verdict has just ended the rollout of another build, which had entered the fleet before this one.
+func (c *checker) cameAfterARejectedBuild(b *build) bool {
+	rollouts := c.w.service().Rollouts
+	return slices.ContainsFunc(rollouts, func(bad *api.Rollout) bool {
+		return bad.Ending.GetCause() == api.Cause_CAUSE_VERDICT && bad.Release.Build != b.id &&
+			bad.Ending.Ended.FleetMs == c.w.service().Barred(b.id).Made.FleetMs &&
+			slices.ContainsFunc(rollouts, func(r *api.Rollout) bool { return r.Release.Build == b.id && r.Release.Sequence > bad.Release.Sequence })
+	})
 }
 
 // pairsWith returns the pairs of every commit that a build stands for.
@@ -266,8 +278,12 @@ func (c *checker) verdictOn(b *build) *api.Rollout {
 // excuseVerdict says why a rollout may have failed through no fault of its build, or returns nil.
 func (c *checker) excuseVerdict(r *api.Rollout) *excuse {
 	since := c.watching(r.Id).acceptedAt
+	harmed := map[string]bool{}
 	for _, a := range c.w.source.buildOf[r.Release.Build].starts {
-		if a.cause != "" && a.failedAt >= since && !c.w.hostNamed[a.where].isCanary() {
+		if a.cause == "" || a.failedAt < since || c.w.hostNamed[a.where].isCanary() {
+			continue
+		}
+		if harmed[a.where] = true; len(harmed) >= min(2, int(r.HostCount)) {
 			return &excuse{failedInAWave, a.where, a.failedAt}
 		}
 	}
@@ -283,6 +299,7 @@ func (c *checker) excuseVerdict(r *api.Rollout) *excuse {
 func (c *checker) checkCulprit(culprit *commit, because string) {
 	w := c.w
 	w.note("%s is named as a culprit: %s", culprit.id, because)
+	culprit.named = true
 	if w.counts[Culprits]++; c.isBad(culprit) {
 		return
 	}

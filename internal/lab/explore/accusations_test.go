@@ -36,6 +36,30 @@ func TestTheRevertOfAFixIsBadOnlyIfItFailedWithoutAnotherThatIsReverted(t *testi
 	}
 }
 
+func TestARoundCountsOnlyIfTheParentHadBegunWhenTheSuspectFailed(t *testing.T) {
+	const s = time.Second
+	for began, want := range map[time.Duration]int{10 * s: 1, 12 * s: 0} {
+		suspect := &build{starts: []*attempt{{failedAt: s}, {began: 10 * s, failedAt: 11 * s}}}
+		parent := &build{starts: []*attempt{{began: began}}}
+		if got := rounds([]pair{{suspect, parent}}, false, func(b *build) []*attempt { return b.starts }); len(got) != want {
+			t.Errorf("with a parent that began at %v, there are %d rounds", began, len(got))
+		}
+	}
+}
+
+func TestAVerdictIsExcusedOnlyByAccidentsOnTwoHosts(t *testing.T) {
+	for second, want := range map[string]bool{"a": false, "b": true} {
+		w := newRun(0, busyPace, nil)
+		w.source.buildOf["sound"] = &build{starts: []*attempt{{where: "a", failedAt: 1, cause: "a kill"}, {where: second, failedAt: 2, cause: "a kill"}}}
+		for _, name := range []string{"a", "b"} {
+			w.hostNamed[name] = &host{Host: &world.Host{Process: &world.Process{Node: &api.Node{}}}}
+		}
+		if got := w.checker.excuseVerdict(&api.Rollout{HostCount: 4, Release: &api.Release{Build: "sound"}}) != nil; got != want {
+			t.Errorf("with accidents on a and %s, excused is %t", second, got)
+		}
+	}
+}
+
 func TestOnlyThreeSeparateAccidentsOnCanariesExcuseAName(t *testing.T) {
 	const s = time.Second
 	type history struct {

@@ -66,6 +66,10 @@ type Shift struct {
 // Incidents says how many the shift has.
 func (s Shift) Incidents() int { return len(s.incidents) }
 
+func (s Shift) hasIncidentBetween(from, to time.Duration) bool {
+	return slices.ContainsFunc(s.incidents, func(i incident) bool { return i.spells[0].from <= to && i.end() >= from })
+}
+
 // DrawShift draws one seed's incidents. Those of the same kind do not overlap.
 func DrawShift(seed uint64) Shift {
 	s := Shift{seed: seed, length: shiftLength}
@@ -101,6 +105,8 @@ type IncidentReport struct {
 	Incidents int
 	// Of the commits that were merged, some were bad, and some of those were not reverted in time.
 	Commits, Bad, Missed int
+	// NeverFound has the bad commits that were never named, although nothing was down until their authors fixed them.
+	NeverFound []string
 	// ToRevert has the time from the merge of each bad commit that was reverted, and ToHealthy that of each sound commit that
 	// shipped. ToSuccess has the time from each incident's end to the next success, and leaves out one that none followed.
 	ToRevert, ToHealthy, ToSuccess []time.Duration
@@ -195,6 +201,9 @@ func (w *run) measureIncidents(s Shift, began time.Duration) IncidentReport {
 		}
 		if !reverted || at-c.mergedAt >= fixedAfter {
 			out.Missed++
+		}
+		if !c.named && !s.hasIncidentBetween(c.mergedAt-began, c.mergedAt-began+fixedAfter) {
+			out.NeverFound = append(out.NeverFound, c.id)
 		}
 	}
 	return out

@@ -40,6 +40,8 @@ type commit struct {
 	build       *build
 	// builtWithout has the commits that builders were told to leave out, for each time that they built it.
 	builtWithout [][]*commit
+	// named means that Fleetwave has called it a culprit at some time.
+	named bool
 }
 
 // A build is what one tree builds into, or would if it compiled, or else a program that an operator ships. Equal trees give the
