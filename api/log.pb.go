@@ -971,7 +971,7 @@ type Command_StartCanaryRound struct {
 }
 
 type Command_OpenCanaryRound struct {
-	// The id of the first run of a round whose hosts are now to start their builds.
+	// The id of the first run of a round whose hosts are now to start their builds, or of a control that is to start ahead of it.
 	OpenCanaryRound string `protobuf:"bytes,102,opt,name=open_canary_round,json=openCanaryRound,proto3,oneof"`
 }
 

@@ -230,7 +230,7 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 		controlOutput, result.ControlFailure = control.output, control.failure
 	}
 	if pushErr := pushing.Wait(); pushErr != nil {
-		fmt.Fprintf(log, "fleetwave: the commit of this build was not pushed: %v\n", pushErr)
+		fmt.Fprintf(log, "fleetwave: this build cannot ship, because its commit was not pushed: %v\n", pushErr)
 	} else if len(job.LeaveOut) > 0 {
 		result.BuiltFrom = revisions[0]
 	}

@@ -22,3 +22,7 @@ By reasoning: in every outage of over 30 s, one counted host keeps starting the 
 ## Tests
 
 `TestBrokenCanariesHoldTheTrainUpOnlyUntilACountedHostHasPassed`, and `TestNoCommitGetsPastTheCanariesAtTheEndOfALongOutage` for the end of a real outage.
+
+## Attacked
+
+Three changes of leader while a host is borrowed did not break it (`TestBrokenCanariesAreFoundOutAcrossChangesOfLeader`). Stages were not tried.

@@ -21,3 +21,7 @@ By reasoning: with `traffic: judge`, the train waits for as long as the stable b
 ## Tests
 
 `TestNoBuildPassesItsCanariesWhileTheStableOneFailsItsRequestsToo`.
+
+## Attacked
+
+By reading only: Fleetwave cannot tell this outage from a stranger who makes about half of all requests fail, on the canaries and on the stable build. So such a stranger can now hold the train up, though not get anybody blamed.

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `TestACommitThatAForcePushBringsBackKeepsWhatCIPublished`.
+
+## Attacked
+
+Somebody else read the fix and ran the reproduction again, and tried no variant.

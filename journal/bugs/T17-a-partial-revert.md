@@ -21,3 +21,7 @@ A few more git commands for each revert that a person makes. A builder of versio
 ## Tests
 
 `TestARevertCountsOnlyIfItLeavesNothingOfTheChangeInTheServicesPaths`.
+
+## Attacked
+
+Somebody else read the fix and ran the reproduction again, and tried no variant.

@@ -20,3 +20,7 @@ By reasoning: each round of a trial of a commit that does not build takes one mo
 ## Tests
 
 `TestBuildsThatGetInEachOthersWayConvictNobody`.
+
+## Attacked
+
+Somebody else read the fix and ran the reproduction again, and tried no variant.

@@ -1,22 +1,34 @@
 # T20. Without canaries a second culprit was never named
 
+Partly fixed: `status` and `where` no longer mislead, but under `on_culprit: wait` the second culprit is still not named.
+
 ## How it showed
 
 With `on_culprit: wait`, two commits that crash were merged among sound ones, and a person reverted the first. The revert failed too, and `status` asked for a fix to a sound commit.
+`where` said that the second culprit would ship by itself.
 
 ## Cause
 
-The commits in between were built without the first culprit. Under `wait` the commits of those builds are not pushed, so they were not allowed to ship, and without canaries a rollout is the only test.
+The commits in between were built without the first culprit. Under `wait` the commits of those builds are not pushed, so they are not allowed to ship, and without canaries a rollout is the only test.
 
 ## Fix
 
-Under `wait`, such a build may ship once a later commit has failed in a wave, so that the train can search among them. Nothing else has changed: while the revert may yet pass it goes first, and
-where Fleetwave may push, a build whose push was refused still never ships.
+`status` gives the range of commits in which the fault may have begun, and `where` says of each that it may be the cause.
+
+## What is left
+
+Take two histories which differ in which commit between the first culprit and its revert is bad. In both, every commit that is in the repository fails from the first culprit on. So only a build whose
+source is not in the repository can tell them apart, and SERVICE-FILE.md promises that such a build never ships. Canaries or `on_culprit: revert` give Fleetwave the means.
 
 ## Cost
 
-Under `wait`, hosts can run a build whose commit is not in the repository. Its release names a commit of the branch and the reverted commits that it leaves out, which determine its source.
+None.
 
 ## Tests
 
-`TestWithoutCanariesASecondCulpritIsNamedOnceAPersonHasRevertedTheFirst`.
+`TestWithoutCanariesTheCandidatesForASecondCulpritAreShownAndNoUnpushedBuildShips`.
+
+## Attacked
+
+The first fix let those builds ship during the search, and changed the promise to allow it. Hosts could then be left on a program whose source nobody could fetch, which is worse than a missing name.
+It was undone, and its test was replaced by the one above.

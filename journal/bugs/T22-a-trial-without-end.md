@@ -19,3 +19,7 @@ The run that convicts now says so, in `convicted_by`. Where there is no bar, the
 ## Tests
 
 `TestACommitWithTheBytesThatALaterStageRunsIsConvictedOnce`.
+
+## Attacked
+
+Somebody else read the fix and ran the reproduction again, and tried no variant.

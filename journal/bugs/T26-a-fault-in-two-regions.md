@@ -21,3 +21,7 @@ By reasoning: if groups do not span all regions, a fix may wait for a group that
 ## Tests
 
 `TestAFaultInTwoRegionsIsNoIncident`.
+
+## Attacked
+
+Somebody else read the fix and ran the reproduction again, and tried no variant.

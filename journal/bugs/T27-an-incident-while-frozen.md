@@ -1,5 +1,7 @@
 # T27. `status` showed an incident that was over, while the service was frozen
 
+Partly fixed: an incident of spoilt builds ends only when a new build has run well, and a frozen service starts none. So unless builds are reproducible, it is shown until the thaw.
+
 ## How it showed
 
 An operator froze a service during an outage. A minute after the outage had ended, the incident was still shown.
@@ -19,3 +21,7 @@ The stable build is started again and again on the canaries, or on one borrowed 
 ## Tests
 
 `TestAFrozenServiceFindsTheEndOfAnIncidentWithItsStableReleaseAlone`.
+
+## Attacked
+
+An incident of spoilt builds is the exception, as the first lines say.

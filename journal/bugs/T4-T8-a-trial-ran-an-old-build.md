@@ -1,5 +1,8 @@
 # T4 and T8. A trial on hosts compared a new build with an old one
 
+Partly fixed: the two builds of a pair run side by side. If the mirror heals after the suspect has fetched from it and before its parent does, the sound commit is still convicted.
+Building the parent first would close that, but the pair would then often come after the trial, which would have to be repeated.
+
 ## How it showed
 
 T4: for 40 s a mirror served a package that kept every new build from starting. A sound commit was reverted, its revert was named, no incident was
@@ -38,3 +41,7 @@ commit that fails on hosts is named, and not reverted.
 
 `TestASecondCulpritInARowIsRevertedOnlyOnceANewerBuildHasPassed` asserted T8. `TestASecondCulpritInARowIsRevertedOnlyOnceItHasLostToANewBuild` replaces it, and also demands that
 an old build gets nobody named or barred. The tests' `trial` and rig now play a builder that makes the pair, and so does `TestABuildCommandThatMakesCrashingProgramsRevertsNobody`.
+
+## Attacked
+
+A mirror that heals in the middle of a pair broke it, as the first lines say. The changed tests, `trial`, the rig and the lab's builders were read, and are as strict.

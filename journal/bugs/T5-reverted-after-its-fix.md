@@ -1,5 +1,8 @@
 # T5. A culprit was reverted after its fix had been merged, and then the fix was reverted too
 
+Partly fixed: a fix that does not conflict with the revert is still missed if a second bad commit comes before it, or if one follows it and the fix is not among the four newest
+commits at the conviction. To see the first, the branch would have to be built with the culprit and without the second bad commit, which is not yet known then.
+
 ## How it showed
 
 A commit called code that its author had forgotten to add. That code was merged during the trial, and then one other commit. The branch was sound
@@ -31,11 +34,21 @@ On a branch with untried commits, a revert comes up to one build, one transfer a
 | From a bad commit's merge to its revert | not recorded | p50 192 s, p99 373 s, at most 429 s |
 | From a sound commit's merge to its success | 224 s in the median seed | p50 233 s, p99 491 s |
 
-So more culprits miss the lab's five minutes than before, although a trial fix of J15 alone had left only 2. In seed 7 this wait took about 30 s for each culprit that did not build. For one that fails
-on hosts it should take 45 to 80 s, and the parent's whole bake up to 40 s more. We have not measured the shares separately. We keep the fix: a late revert costs time, and a wrong one takes out sound work.
+So more culprits missed the lab's five minutes than before, although a trial fix of J15 alone had left only 2. The traces of seeds 0 to 3 show why. This wait takes 25 to 30 s for a culprit that does not build,
+and 45 to 80 s for one that fails on hosts, and the parent's whole bake adds up to 40 s. A lone culprit is still reverted within 250 s. But one that was merged on top of another paid for both: its trial
+began only after the first revert, and its build without the first was made only after it had failed as it was.
+
+Now a commit on top of a fault that has recurred goes straight to its build without the suspect. If that fails where its parent's does not, it has its trial at once, and is named when the first has been reverted
+(`TestASecondCulpritHasItsTrialBeforeTheFirstIsReverted`, `TestACommitThatOnlyNeedsASuspectIsNotBlamedIfThatIsCleared`). In seeds 1 to 3, the misses fell from 6 of 46 to 3.
 
 ## Tests
 
 `TestARevertWaitsUntilTheBranchAsItWasAtTheConvictionHasFailed` and `TestARevertWaitsForWhatWasMergedWhileTheServiceWasFrozen`.
 `TestARevertWaitsForTheNewestCommitOnlyIfNoOtherWasSkipped` and `TestARevertWaitsForAConflictingCommitButNotForABusyBranch` asserted the bug, because their busy
 branches were merged before the conviction. They now merge the same commits after it, and assert the same.
+
+## Attacked
+
+A second bad commit after the fix hid it, and one run without a result counted as a failure. So the revert now also waits for the three commits before the last chance, for those that conflict,
+and for a real result (`TestAnotherBadCommitDoesNotHideTheFixBeforeIt`, `TestARunWithoutAResultDoesNotShowThatTheNewestCommitIsNoFix`). That costs up to three more builds and runs for each culprit.
+The two changed tests were read, and are as strict. `TestARevertWaitsUntilTheBranchAsItWasAtTheConvictionHasFailed` now has the commit before the newest fail too.

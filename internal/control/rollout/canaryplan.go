@@ -15,8 +15,6 @@ import (
 // This file hands the service's agenda to the groups of canaries, and tells the train which commits they have cleared.
 
 const (
-	// maxCancelledRuns is how often one release is tried without a result, before it is left to the waves.
-	maxCancelledRuns = 4
 	// probeDoubtedEvery is how often a group whose hosts are all doubted runs the stable release, to show that they work again.
 	probeDoubtedEvery = 30 * time.Second
 	// revertPatience is how long the train still counts on a revert that is overdue.
@@ -157,7 +155,7 @@ func (k *canaries) regionsFor(e *state.Entry) []string { return k.ifTrusted(e.Re
 // cleared reports whether the canaries have passed a commit, or can say nothing about it.
 func (k *canaries) cleared(e *state.Entry) bool {
 	return e != nil && !e.Failing() && e.Build != "" &&
-		(e.Canaries.PassedIn(k.regionsFor(e)...) || e.Canaries.Cancelled >= maxCancelledRuns && e.Canaries.Running == nil)
+		(e.Canaries.PassedIn(k.regionsFor(e)...) || e.Canaries.Cancelled >= state.MaxCancelledRuns && e.Canaries.Running == nil)
 }
 
 // waitedSinceFailure reports whether a pause has gone by since a failing commit's last run. It grows with the failure's age.

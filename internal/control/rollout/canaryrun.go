@@ -26,6 +26,9 @@ const (
 	nextFailurePatience = 15 * time.Second
 )
 
+// startedTooLate is the reason with which such a parent's run ends.
+const startedTooLate = "it had not been started yet when the suspect last failed"
+
 // An ending says how one run ends.
 type ending = api.EndCanaryRound_Side
 
@@ -128,8 +131,8 @@ func (c *canaryRound) decide(svc *state.Service) (d decision) {
 	end := &api.EndCanaryRound{Run: first.record.Id}
 	why := c.whyCancel(svc)
 	if why == "" && first.record.Opened == nil {
-		if c.mayOpen(svc) {
-			d.command = &api.Command{Kind: &api.Command_OpenCanaryRound{OpenCanaryRound: first.record.Id}}
+		if next := c.nextToOpen(svc); next != nil {
+			d.command = &api.Command{Kind: &api.Command_OpenCanaryRound{OpenCanaryRound: next.record.Id}}
 		}
 		return d
 	}
@@ -148,6 +151,26 @@ func (c *canaryRound) decide(svc *state.Service) (d decision) {
 		d.command = &api.Command{Decided: c.stamp, Kind: &api.Command_EndCanaryRound{EndCanaryRound: end}}
 	}
 	return d
+}
+
+// nextToOpen returns the run to open now, or nil. Opening the first opens them all. A control goes ahead if it was too late last time,
+// since a host that is always slow to start a program would otherwise spoil every trial.
+func (c *canaryRound) nextToOpen(svc *state.Service) *canaryRun {
+	first, control := c.runs[0], c.runs[len(c.runs)-1]
+	wasLate := func(run *api.CanaryRun) bool {
+		return run.Commit == control.record.Commit && run.Reason == startedTooLate
+	}
+	switch {
+	case control.record.Opened != nil && !control.started.Intersects(control.live):
+		return nil
+	case control.record.Opened != nil:
+		return first
+	case !c.mayOpen(svc):
+		return nil
+	case control != first && slices.ContainsFunc(svc.CanaryRuns, wasLate):
+		return control
+	}
+	return first
 }
 
 // mayOpen reports whether the builds are ready. In a trial every host must also hold both, so that the two sides start together.
@@ -274,7 +297,7 @@ func (r *canaryRun) outlast(suspect *canaryRun, failed *roaring.Bitmap) *ending 
 		return nil
 	case startedLate:
 		// Whatever made the suspect fail may have been over by then.
-		end.Reason = "it had not been started yet when the suspect last failed"
+		end.Reason = startedTooLate
 	case lasted > 0 && r.healthySince[proven.Minimum()] > suspect.failedAt:
 		// Whatever made the suspect fail may also have kept this program from becoming ready.
 		end.Reason = "it was not running yet when the suspect failed"

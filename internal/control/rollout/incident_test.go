@@ -471,9 +471,8 @@ func TestTheTrainWaitsForSilentCanariesInAnIncidentOfAStopFirstService(t *testin
 }
 
 // Each outage is over before the parent's host gets round to starting it.
-func TestARoundInWhichTheParentStartsAfterTheSuspectsLastFailureCountsForNothing(t *testing.T) {
-	r := newCanaryRig(t, 2, 2)
-	r.crashes = is("sound")
+// delayControls makes the control of every trial take five seconds to be started.
+func (r *rig) delayControls() {
 	r.afterStep = func() {
 		for _, h := range r.hosts {
 			run := fleet.Assign(r.goal, h.Node).Release
@@ -485,10 +484,30 @@ func TestARoundInWhichTheParentStartsAfterTheSuspectsLastFailureCountsForNothing
 			}
 		}
 	}
+}
+
+func TestARoundInWhichTheParentStartsAfterTheSuspectsLastFailureCountsForNothing(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.crashes = is("sound")
+	r.delayControls()
 	r.land("sound")
-	r.runFor(3 * time.Minute)
-	if r.wantNobodyBlamed(); !slices.ContainsFunc(r.runsOf("sound"), func(run *api.CanaryRun) bool { return run.Round > 0 }) {
-		t.Errorf("there has been no trial: %v", r.runsOf("sound"))
+	r.runUntil("a round of a trial", func() bool { return r.Svc().Line().Head().Canaries.Last.GetRound() > 0 })
+	if r.wantNobodyBlamed(); r.Svc().Line().Head().Canaries.Last.Outlasted || len(r.Svc().CanaryRounds) > 0 {
+		t.Errorf("the round has counted: %v", r.runsOf("sound"))
+	}
+}
+
+func TestACulpritIsConvictedAlthoughItsParentIsAlwaysSlowToStart(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.crashes = is("bad")
+	r.delayControls()
+	r.land("bad")
+	r.runUntil("a conviction", func() bool { return r.Svc().Line().Head().Convicted })
+	for _, run := range r.Svc().CanaryRuns {
+		i := slices.IndexFunc(r.Svc().CanaryRuns, func(c *api.CanaryRun) bool { return c.Control && c.Ended.FleetMs == run.Ended.FleetMs })
+		if run.Outlasted && run.Opened.FleetMs < r.Svc().CanaryRuns[i].Opened.FleetMs+5000 {
+			t.Errorf("a round counted in which the suspect started first: %v", run)
+		}
 	}
 }
 
@@ -504,6 +523,19 @@ func TestAFrozenServiceFindsTheEndOfAnIncidentWithItsStableReleaseAlone(t *testi
 	if r.runFor(time.Minute); r.inIncident() || len(r.runsOf("sound")) != runs {
 		t.Errorf("the incidents are %v, and the commit has had %d more runs", r.Svc().Incidents, len(r.runsOf("sound"))-runs)
 	}
+}
+
+func TestBrokenCanariesAreFoundOutAcrossChangesOfLeader(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.crashes = func(h *host, _ string) bool { return h.Number <= 2 }
+	r.land("sound")
+	r.runUntil("a borrowed host", func() bool { return len(r.Svc().CanaryGroups) == 2 })
+	for range 3 {
+		r.runFor(3 * time.Second)
+		r.elect()
+	}
+	r.untilShipped("sound")
+	r.wantNobodyBlamed()
 }
 
 func TestBrokenCanariesHoldTheTrainUpOnlyUntilACountedHostHasPassed(t *testing.T) {

@@ -2,6 +2,7 @@ package rollout_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,7 +27,7 @@ func TestACommitInsideAMergeCanBeRevertedByItself(t *testing.T) {
 }
 
 // With on_culprit: wait, builders push nothing, and so report no commit for a build that leaves another out.
-func TestWithoutCanariesASecondCulpritIsNamedOnceAPersonHasRevertedTheFirst(t *testing.T) {
+func TestWithoutCanariesTheCandidatesForASecondCulpritAreShownAndNoUnpushedBuildShips(t *testing.T) {
 	r := newRig(t, 4, &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000})
 	r.land("base")
 	r.untilShipped("base")
@@ -37,12 +38,13 @@ func TestWithoutCanariesASecondCulpritIsNamedOnceAPersonHasRevertedTheFirst(t *t
 	r.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: seen}})
 	for _, id := range []string{"between", "second", "last"} {
 		r.Finish("builder-a", &api.FinishCommitRequest{Commit: id, Build: r.Publish(id + " without")})
-		if r.Svc().Shippable(r.Svc().CommitByID(id)) {
-			t.Errorf("%s may ship, although no search needs it", id)
-		}
 	}
 	r.Built("revert")
-	if r.runFor(2 * time.Minute); !slices.Equal(r.Culprits(), []string{"first", "second"}) {
-		t.Errorf("the culprits are %v, and the service is waiting for %s", r.Culprits(), r.waitingFor())
+	r.runFor(2 * time.Minute)
+	if slices.ContainsFunc(r.Svc().Rollouts, func(rollout *api.Rollout) bool { return len(rollout.Release.Without) > 0 }) {
+		t.Error("hosts were given a build whose source is not in the repository")
+	}
+	if !strings.Contains(r.waitingFor(), "any of the 4 commits from between") || !strings.Contains(r.whereIs("second").Explanation, "may have caused") {
+		t.Errorf("the service is waiting for %s, and the second culprit is %v", r.waitingFor(), r.whereIs("second"))
 	}
 }

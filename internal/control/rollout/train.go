@@ -278,7 +278,7 @@ func (t *term) listHosts(hosts *roaring.Bitmap) string {
 // whyNotReady says what must happen before the train can take a commit.
 func whyNotReady(svc *state.Service, e *state.Entry, gated bool) wait {
 	fault := e.Fault
-	if e.Failing() && (fault == nil || e.Suspect || e.Convicted) {
+	if e.Failing() && !e.Ahead && (fault == nil || e.Suspect || e.Convicted) {
 		fault = e
 	}
 	switch {
@@ -310,6 +310,9 @@ func whyNotReady(svc *state.Service, e *state.Entry, gated bool) wait {
 		what += ", which was not reverted: " + refusal
 	} else if pending != nil && pending.WithdrawnWith == "" && fault.CulpritBecause == "" && fault.Status != state.BuildFailed {
 		what += " or, if the new settings that it failed under are at fault, for `fleetwave apply --retry` with better ones"
+	} else if others := svc.Untriable(fault); len(others) > 0 {
+		what = fmt.Sprintf("a fix for the failure of %s (%s), which may have begun in any of the %d commits from %s to it: "+
+			"without canaries or on_culprit: revert, those cannot be tried apart", fleet.Short(fault.Id), fault.Subject, len(others)+1, fleet.Short(others[0]))
 	} else if fault.Status == state.Barred && fault.CulpritBecause == "" {
 		what += " or, if its build was not at fault, for `fleetwave unbar`"
 	}

@@ -176,6 +176,11 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 		}
 		return stage, explanation
 	case len(c.Without) > 0 && !svc.MayPrefetch(c):
+		for _, later := range svc.Line() {
+			if later.Fault == nil && slices.Contains(svc.Untriable(later), c.Id) {
+				return "held", fmt.Sprintf("it cannot be tried by itself, so it may have caused the failure of commit %s, and ships with the fix", fleet.Short(later.Id))
+			}
+		}
 		reverted := svc.CommitByID(c.Without[len(c.Without)-1])
 		return "held", fmt.Sprintf("it is on top of %s, and ships without that: by itself, or with commit %s, which reverts it",
 			fleet.Short(reverted.GetId()), fleet.Short(reverted.GetRevertedBy()))

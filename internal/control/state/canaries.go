@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -232,29 +233,29 @@ func (svc *Service) bakeMs(release *api.Release) int64 {
 	return svc.Spec.Policy.BakeMs
 }
 
-// roundOfRun returns the round that begins with this run, or an error if it has ended.
+// roundOfRun returns the round that has this run, or an error if it has ended.
 func (svc *Service) roundOfRun(id string) (*api.CanaryRound, error) {
 	for _, round := range svc.CanaryRounds {
-		if round.Sides[0].Run.Id == id {
+		if slices.ContainsFunc(round.Sides, func(side *api.CanaryRound_Side) bool { return side.Run.Id == id }) {
 			return round, nil
 		}
 	}
 	return nil, reject(Conflict, "canary run %s has ended", id)
 }
 
+// openCanaryRound opens a run and those after it. So a trial's control opens with the suspect, unless it has been opened first.
 func (s *State) openCanaryRound(svc *Service, id string) error {
 	round, err := svc.roundOfRun(id)
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(round.Sides, func(side *api.CanaryRound_Side) bool {
-		return side.Run.Opened != nil || svc.Build(side.Run.Build).GetReady() == nil
-	}) {
+	sides := round.Sides[slices.IndexFunc(round.Sides, func(side *api.CanaryRound_Side) bool { return side.Run.Id == id }):]
+	if sides[0].Run.Opened != nil || slices.ContainsFunc(sides, func(side *api.CanaryRound_Side) bool { return svc.Build(side.Run.Build).GetReady() == nil }) {
 		return reject(Conflict, "canary run %s is open already, or a build is not in stores of two regions", id)
 	}
-	for _, side := range round.Sides {
+	for _, side := range sides {
 		side.Run = proto.CloneOf(side.Run)
-		side.Run.Opened = s.data.Now
+		side.Run.Opened = cmp.Or(side.Run.Opened, s.data.Now)
 	}
 	return nil
 }
@@ -379,6 +380,9 @@ func (s *State) continueTrial(svc *Service, cmd *api.Command, round *api.CanaryR
 			next := s.newSide(svc, second, side.Release, other.Hosts, other.Release.Id)
 			next.Run.Round, next.Run.Control, next.Run.Opened = 2, side.Run.Control, s.data.Now
 			second.Sides = append(second.Sides, next)
+		}
+		if control.Opened.GetFleetMs() < suspect.Opened.GetFleetMs() {
+			second.Sides[0].Run.Opened = nil // The control goes ahead again.
 		}
 		svc.CanaryRounds = append(svc.CanaryRounds, second)
 	case suspect.Outlasted && firstRound.GetOutlasted():

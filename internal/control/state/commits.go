@@ -72,13 +72,20 @@ func (svc *Service) MayPrefetch(c *api.Commit) bool {
 	if e == nil || e.Failing() || e.Ahead || c.Seq <= svc.ShippedSeq || c.Seq < svc.Floor() || svc.Build(buildOf(c)) == nil || svc.Barred(buildOf(c)) != nil {
 		return false
 	}
-	// The source of a build that leaves commits out should be in the repository. A service that lets Fleetwave push nothing cannot have
-	// that, so there such a build ships only if the search for a culprit needs it.
-	if len(c.Without) > 0 && e.attempts.settled.GetBuiltFrom() == "" && (svc.revertsCulprits() || !e.searched) {
-		return false
-	}
 	// A commit on top of a culprit that is about to be reverted would only expose more hosts to the fault.
-	return e.Fault == nil || !svc.RevertPending(e.Fault.Commit)
+	return !e.unpushed() && (e.Fault == nil || !svc.RevertPending(e.Fault.Commit))
+}
+
+// unpushed reports whether the source of an entry's build is not in the repository. Such a build never ships.
+func (e *Entry) unpushed() bool { return len(e.Without) > 0 && e.attempts.settled.GetBuiltFrom() == "" }
+
+// Untriable returns the commits, oldest first, that may be why an entry has failed in a wave, and that no rollout may try.
+func (svc *Service) Untriable(failed *Entry) (ids []string) {
+	for p := failed.Parent; failed.Status == Barred && p != nil && p.Seq > svc.ShippedSeq && p.Status == Untried && p.unpushed(); p = p.Parent {
+		ids = append(ids, p.Id)
+	}
+	slices.Reverse(ids)
+	return ids
 }
 
 // NextBuild returns the build that hosts are fetching for the next train, or nil.

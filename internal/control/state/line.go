@@ -69,16 +69,20 @@ type Entry struct {
 	Convicted bool
 	// Fixed means that it failed, and that a later commit has passed the same test or shipped.
 	Fixed bool
-	// Ahead means that it leaves out a suspect or a culprit that has yet to be reverted, and so cannot ship yet.
+	// Ahead means that it leaves out a suspect or a culprit that has yet to be reverted, and so cannot ship yet. It can have a trial
+	// of its own meanwhile, but is named only once those have been reverted.
 	Ahead bool
 
 	// needed means that the train or the search cannot go on without its build, which is therefore kept, or else made again.
 	needed bool
-	// searched means that a later commit has failed in a rollout, and so only rollouts of the ones before it can find the culprit.
-	searched bool
 	// lastChance is, for a culprit, the seq of the commit that was the newest at its conviction, or at a later thaw. That commit has
 	// whatever fix had been merged by then, so it is tried as it is before the culprit is reverted.
 	lastChance uint64
+	// firstChance is the seq of the oldest of the few commits before that one which are tried as they are too. Otherwise another bad
+	// commit among them would hide the fix.
+	firstChance uint64
+	// mayBeTheFix means that it is one of a culprit's chances, or is older than those and conflicts with its revert.
+	mayBeTheFix bool
 	// skipped means that it is built ahead without having been tried as it is.
 	skipped  bool
 	without  []string
@@ -141,6 +145,9 @@ func (svc *Service) window() []*api.Commit {
 	return svc.Commits[max(0, len(svc.Commits)-len(svc.Queue())-shippedInLine):]
 }
 
+// chances is how many of the newest commits at a conviction are tried as they are before the culprit is reverted.
+const chances = 4
+
 // A walk goes along a branch, and carries what the commits so far say about the next.
 type walk struct {
 	svc *Service
@@ -158,6 +165,8 @@ type walk struct {
 	recurred    bool
 	conflicting []*api.Commit
 	parent      *Entry
+	// aheadParent is the parent of a commit that is built without those. It is nil if the commit before is being tried with them.
+	aheadParent *Entry
 	// When a commit is cleared, the later ones that failed before then get another try: the cause was probably the same.
 	buildClearedAt, runClearedAt int64
 }
@@ -192,7 +201,14 @@ func (w *walk) along() (line Line) {
 		case c.RevertedBy != "" && c.ShippedIn == "" && (c.RevertedWith != "" || c.Seq < first || w.examine(c, w.leftOut()).Failing()):
 			w.reverted = append(before, c) // If it is a revert itself, what it took out must not come back by accident.
 		case c.Seq >= first:
-			line = append(line, w.next(c))
+			e := w.next(c)
+			switch line = append(line, e); {
+			case slices.Contains(w.faults, e) || slices.Contains(w.conflicting, c):
+			case e.Ahead || e.Fault == nil:
+				w.aheadParent = e
+			default:
+				w.aheadParent = nil
+			}
 		}
 	}
 	return line
@@ -211,9 +227,10 @@ func (w *walk) reach(c *api.Commit) {
 // next returns the entry for the next commit.
 func (w *walk) next(c *api.Commit) *Entry {
 	e := w.examine(c, w.leftOut())
+	stillThere := func(id string) bool { return w.svc.CommitByID(id) != nil && w.svc.CommitByID(id).RevertedBy == "" }
 	for _, r := range c.Results {
 		// A conviction stands although a revert has since changed what the commit would be built without.
-		if !e.Convicted && !slices.Equal(r.Without, e.without) {
+		if !e.Convicted && !slices.Equal(r.Without, e.without) && !slices.ContainsFunc(r.Without, stillThere) {
 			if earlier := w.examine(c, r.Without); earlier.Convicted {
 				e = earlier
 			}
@@ -232,6 +249,8 @@ func (w *walk) next(c *api.Commit) *Entry {
 		e.skipUnbuilt()
 	}
 
+	e.mayBeTheFix = slices.ContainsFunc(w.faults, func(f *Entry) bool { return f.firstChance <= c.Seq && c.Seq <= f.lastChance })
+
 	sameTest := func(f *Entry) bool { return (f.Status == BuildFailed) == (e.Status == BuildFailed) }
 	switch {
 	case w.boundToFail(e):
@@ -241,10 +260,14 @@ func (w *walk) next(c *api.Commit) *Entry {
 		e.Suspect = !e.Convicted && e.failedWhereItsParentDidNot() && !(w.svc.BuildsElsewhere() && e.Status == BuildFailed) && !e.lostToEarlierBuild()
 		e.Fixed = c.Seq <= w.svc.ShippedSeq
 		if e.Suspect && e.Status == Failed {
-			e.Control = w.controlFor(e)
+			e.Control = w.controlFor(e, w.leftOutBefore)
 		}
 		if e.Convicted {
 			e.lastChance = w.svc.newestWhere(func(c *api.Commit) bool { return c.Seen.FleetMs <= e.convictedAt() || c.Seq <= w.svc.ThawedSeq })
+			e.firstChance = e.lastChance
+			for range chances - 1 {
+				e.firstChance = w.svc.newestWhere(func(c *api.Commit) bool { return c.Seq < e.firstChance })
+			}
 		}
 		w.faults = append(w.faults, e)
 	default:
@@ -307,11 +330,11 @@ func (e *Entry) convictedAt() int64 {
 	return cmp.Or(e.bar.GetMade(), at(e.attempts.failures, len(e.attempts.failures)-1).GetEnded()).GetFleetMs()
 }
 
-// boundToFail reports whether an entry is not worth building as it is, since it will probably only show the same fault
-// again. Any commit may be the fix, though, so the newest is always built. So is a culprit's last chance, and a commit that was merged
+// boundToFail reports whether an entry is not worth building or trying as it is, since it will probably only show the same fault
+// again. Any commit may be the fix, though, so the newest is always tried. So are a culprit's chances, and a commit that was merged
 // after the trial should have ended.
 func (w *walk) boundToFail(e *Entry) bool {
-	if !w.recurred || e.Status != Unbuilt || e.Seq == w.head || slices.ContainsFunc(w.faults, func(f *Entry) bool { return f.lastChance == e.Seq }) {
+	if e.Status != Unbuilt && e.Status != Untried || !w.recurred || e.Seq == w.head || e.mayBeTheFix {
 		return false
 	}
 	failed := cmp.Or(at(e.Fault.attempts.failures, 0).GetEnded(), at(e.Fault.Canaries.Failures, 0).GetEnded()).GetFleetMs()
@@ -331,9 +354,17 @@ func (w *walk) ahead(e *Entry) *Entry {
 	ahead := w.examine(e.Commit, w.leftOut(accused...))
 	if ahead.Status == Conflicting {
 		w.conflicting = append(w.conflicting, e.Commit)
+		e.mayBeTheFix = slices.ContainsFunc(w.faults, func(f *Entry) bool { return e.Seq <= f.lastChance })
 		return e
 	}
 	ahead.Ahead, ahead.Fault, ahead.skipped = true, e.Fault, !e.Failing()
+	if slices.Equal(w.leftOutBefore, w.leftOut()) { // Otherwise it is a revert, and its parent leaves out more than it does.
+		ahead.Parent = w.aheadParent
+	}
+	// A second culprit would be reverted late if its trial had to wait for the revert of the first.
+	if ahead.Suspect = !ahead.Convicted && ahead.failedWhereItsParentDidNot(); ahead.Suspect && ahead.Status == Failed {
+		ahead.Control = w.controlFor(ahead, ahead.without)
+	}
 	return ahead
 }
 
@@ -410,9 +441,12 @@ func (l Line) order(shippedSeq uint64, reverts bool) []*Entry {
 		if e.Failing() && !e.Fixed && !e.Ahead && (e.Fault == nil || e.Suspect) {
 			blocking = append(blocking, e.suspicion(shippedSeq)...)
 		}
-		if f := e.Fault; reverts && f != nil && f.lastChance == e.Seq && !f.Fixed && !e.Ahead && (e.Status == Unbuilt || e.Status == Untried) {
+		if reverts && e.mayBeTheFix && !e.Fault.Fixed && (e.Status == Unbuilt || e.Status == Untried) {
 			blocking = append(blocking, e)
 		}
+	}
+	if i := slices.IndexFunc(l, func(e *Entry) bool { return e.Ahead && e.Failing() }); i >= 0 && l[i].Urgency != Needless {
+		blocking = append(blocking, l[i].suspicion(shippedSeq)...)
 	}
 	// A parent that is being built ahead cannot be tried as it is.
 	blocking = slices.DeleteFunc(blocking, func(e *Entry) bool { return l.Entry(e.Commit) != e })
@@ -427,10 +461,8 @@ func (l Line) order(shippedSeq uint64, reverts bool) []*Entry {
 
 // markNeeded says which builds the train and the search are waiting for.
 func (svc *Service) markNeeded() {
-	newest, searched := true, false
+	newest := true
 	for _, e := range slices.Backward(svc.line) {
-		e.searched = searched
-		searched = searched || e.Status == Barred && !e.Convicted && e.bar.Cause == api.Cause_CAUSE_VERDICT
 		couldShip := e.Seq > svc.ShippedSeq && !e.Ahead && !e.Failing()
 		e.needed = e.needed || e.Urgency == Blocking || newest && couldShip || svc.WorthRetrying(e)
 		newest = newest && !couldShip
@@ -541,6 +573,7 @@ func (svc *Service) accusation(e *Entry) (because string, provedBy []string) {
 		return run.Round > 0 || run.Commit != e.Id || e.Parent != nil && run.Ended.FleetMs <= e.Parent.Canaries.firstPassedAt
 	})
 	switch {
+	case e.Ahead:
 	case e.Convicted && e.Status == BuildFailed:
 		builders := e.attempts.convictedBy()
 		return fmt.Sprintf("it broke the build: it failed twice more on %s, where its parent built at the same time",
@@ -549,7 +582,7 @@ func (svc *Service) accusation(e *Entry) (because string, provedBy []string) {
 		return e.bar.Reason, e.bar.ProvedBy
 	case e.Status == BuildFailed && svc.BuildsElsewhere() && (e.Fault == nil || e.Fault.Status != BuildFailed):
 		return e.attempts.failures[0].Builder + " reported that its build failed", nil
-	case e.Ahead || e.Parent == nil || svc.Incident(api.Incident_KIND_PROGRAMS) != nil && e.CulpritBecause == "":
+	case e.Parent == nil || svc.Incident(api.Incident_KIND_PROGRAMS) != nil && e.CulpritBecause == "":
 	case e.Status == Barred && e.Shipped != nil && e.Shipped.FleetMs < e.bar.Made.FleetMs: // The bar is about a later commit with its bytes.
 	case e.Status == Barred && e.bar.Convicted != "" && e.Parent.Status == Passed:
 		return fmt.Sprintf("its build is the same as that of the culprit %s", fleet.Short(e.bar.Convicted)), nil

@@ -13,6 +13,9 @@ import (
 // failuresToConvict is the number of rounds in a trial.
 const failuresToConvict = 2
 
+// MaxCancelledRuns is how often one release is tried without a result, before it is left to the waves.
+const MaxCancelledRuns = 4
+
 // A Standing is what the canaries have shown about one build under one version of the settings.
 type Standing struct {
 	// Running is the run that has not ended, or nil. Last is the latest that has. Neither is a control that did well.

@@ -97,8 +97,9 @@ func (svc *Service) RevertDue(fault *Entry) time.Duration {
 }
 
 // MayBeFixed reports whether a revert must wait for a later commit that could be the fix. That is so until the branch, as it was at the
-// conviction or later, has failed as it is. Of the commits that have come since, it waits for one which the revert would take out too, or
-// which is the only one that has yet to be tried. A busy branch always has several, and does not wait for those.
+// conviction or later, has failed as it is, and so have the few commits before that and those that conflict. Of the commits that have come since,
+// it waits for one which the revert would take out too, or which is the only one that has yet to be tried. A busy branch always has several,
+// and does not wait for those.
 func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicting []string) bool {
 	var lastChance, untried, lastFailed, lastSkipped uint64
 	if e := svc.line.Entry(culprit); e != nil && svc.mayYetBeTried(e, now) {
@@ -109,9 +110,13 @@ func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicti
 		case e.Seq <= culprit.Seq:
 		case e.skipped:
 			lastSkipped = e.Seq
-		case e.Ahead || e.Failing() || e.Status == Conflicting || e.Canaries.Cancelled > 0:
+		case e.Ahead || e.Failing() || e.Status == Conflicting || e.Canaries.Cancelled > 0 && !e.mayBeTheFix || e.Canaries.Cancelled >= MaxCancelledRuns:
 			lastFailed, untried = e.Seq, 0
 		case e.Status == Unbuilt && svc.awaitsBuild(e, now) || e.Status == Untried:
+			// CI may skip a commit that a later one has followed, and nothing below the floor is tried.
+			if e.mayBeTheFix && e.Seq < lastChance && e.Seq >= svc.Floor() && (e.Status == Untried || !svc.BuildsElsewhere()) {
+				return true
+			}
 			untried++
 		}
 	}

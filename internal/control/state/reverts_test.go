@@ -600,6 +600,7 @@ func TestARevertWaitsUntilTheBranchAsItWasAtTheConvictionHasFailed(t *testing.T)
 			l.Built("newest")
 		} else {
 			l.FailedOn("builder-a", "newest")
+			l.FailedOn("builder-a", "fix")
 		}
 		if reverted := pending(l, "bad") && !l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("bad"), nil); reverted == fixed {
 			t.Errorf("fixed is %v, and reverted is %v", fixed, reverted)
@@ -640,5 +641,80 @@ func TestAReleaseWithARevertedCommitIsNoFallback(t *testing.T) {
 	l.Merge("next")
 	if ship("next"); l.Svc().Goal.Fallback.GetCommit() != "revert" {
 		t.Errorf("after the next commit, the fallback is %v", l.Svc().Goal.Fallback)
+	}
+}
+
+// aheadOfItsRevert returns a log in which the commit "second" has been convicted without "first", which is a suspect.
+func aheadOfItsRevert(t *testing.T) *Log {
+	l := reverting(t, 10)
+	l.Merge("first", "between", "second")
+	for _, id := range []string{"first", "between", "second"} {
+		l.FailedOn("builder-a", id)
+	}
+	l.FailedOn("builder-a", "second")
+	if e := l.Svc().Line().Entry(l.Svc().CommitByID("between")); !e.Ahead || e.Urgency != state.Blocking {
+		t.Fatalf("the search for a second culprit has not begun: %v", e.Commit)
+	}
+	l.BuiltAs("between", "between ahead")
+	if e := l.Svc().Line().Head(); !e.Ahead || !e.Suspect || e.Urgency != state.Blocking {
+		t.Fatalf("the second culprit is not on trial: %v", e.Commit)
+	}
+	l.FailedOn("builder-b", "second")
+	l.FailedOn("builder-a", "second")
+	if l.Culprits() != nil || pending(l, "second") {
+		t.Fatalf("it has failed only without a commit that is still on the branch, and is blamed: %v", l.Svc().CommitByID("second"))
+	}
+	return l
+}
+
+func TestASecondCulpritHasItsTrialBeforeTheFirstIsReverted(t *testing.T) {
+	l := aheadOfItsRevert(t)
+	if l.Broke("first"); !slices.Equal(l.Culprits(), []string{"first"}) {
+		t.Fatalf("before the revert, the culprits are %v", l.Culprits())
+	}
+	if observe(l, &api.Commit{Id: "revert", Reverts: []string{"first"}}); !pending(l, "second") {
+		t.Errorf("after the revert, the second culprit is %v", l.Svc().CommitByID("second"))
+	}
+}
+
+func TestACommitThatOnlyNeedsASuspectIsNotBlamedIfThatIsCleared(t *testing.T) {
+	l := aheadOfItsRevert(t)
+	l.Built("first")
+	if l.Built("between", "second"); l.Culprits() != nil || !l.Svc().Shippable(l.Svc().CommitByID("second")) {
+		t.Errorf("the commits are %v", l.Svc().Commits)
+	}
+}
+
+func TestARunWithoutAResultDoesNotShowThatTheNewestCommitIsNoFix(t *testing.T) {
+	l := suspected(t)
+	l.Merge("fix")
+	l.Built("fix")
+	trial(l, "suspect", fails, outlasts, fails, outlasts)
+	if try(l, "fix", unknown); !l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("suspect"), nil) {
+		t.Error("the revert does not wait")
+	}
+}
+
+func TestAnotherBadCommitDoesNotHideTheFixBeforeIt(t *testing.T) {
+	for name, between := range map[string][]string{"one of the newest": nil, "one that conflicts": {"a", "b", "c", "d", "e", "f"}} {
+		l := reverting(t, 10)
+		l.Merge(slices.Concat([]string{"bad", "next", "fix"}, between, []string{"also-bad"})...)
+		l.Time += time.Second
+		l.FailedOn("builder-a", "next")
+		l.Broke("bad")
+		var conflicting []string
+		if between != nil {
+			conflicting = []string{"fix"}
+			l.Finish("builder-a", &api.FinishCommitRequest{Commit: "fix", Conflicts: true})
+		}
+		for _, id := range append(between, "also-bad") {
+			l.FailedOn("builder-a", id)
+		}
+		fix := l.Svc().Line().Entry(l.Svc().CommitByID("fix"))
+		if !l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("bad"), conflicting) || fix.Ahead || fix.Urgency != state.Blocking {
+			t.Errorf("%s: the revert does not wait, or the fix is not built first and as it is: %v", name, fix.Commit)
+		} else if l.Built("fix"); pending(l, "bad") {
+			t.Errorf("%s: the culprit is reverted although its fix has been built", name)
+		}
 	}
 }

@@ -30,8 +30,8 @@ type Control struct {
 	spoilt bool
 }
 
-// controlFor returns a suspect's control.
-func (w *walk) controlFor(e *Entry) Control {
+// controlFor returns a suspect's control. It is given what the branch is built without just before the suspect.
+func (w *walk) controlFor(e *Entry, leftOutBefore []string) Control {
 	svc := w.svc
 	control := Control{Build: e.Parent.attempts.settled.GetBuild(), commit: e.Parent.Id, without: e.Parent.without}
 	if svc.BuildsElsewhere() {
@@ -40,7 +40,7 @@ func (w *walk) controlFor(e *Entry) Control {
 	}
 	// An ignored commit may be at fault, if source.paths leaves out something that the build reads.
 	if before := svc.Change(e.Commit).Before; svc.CommitByID(before).GetIgnored() {
-		control.commit, control.without = before, w.leftOutBefore
+		control.commit, control.without = before, leftOutBefore
 	}
 	for _, r := range e.Results {
 		if slices.Equal(r.Without, e.without) {
