@@ -32,3 +32,5 @@ ready before the start, and a store had been out of reach for 20 s or more (`sto
 Each new leader began the 30 s again, so leaders that changed often kept a build ready for good. An absence of over 4 s is now noted in an entry that carries the clock (`rollout.TestANewLeaderDoesNotCountAStoresAbsenceFromTheBeginning`).
 `storeLongAway` was too wide: it excused any partition, 20 s, and one store of three regions. It now needs 30 s, reconnecting included, and fewer than two regions left.
 By reading, a store that dies in silence is connected for 4 s more. That cannot be told from one that dies just after the build has become ready.
+A third person read the narrowed `storeLongAway` and its cases, and ran nothing. It is narrower than before in length, regions and partitions, and still needs an earlier answer of "ready".
+It is wider in one way, rightly: faults under 10 s apart count as one absence. It errs towards excusing in that a partition from any controller counts, and not only from the leader.

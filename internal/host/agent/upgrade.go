@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"runtime"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -30,6 +32,10 @@ const (
 	heardFor, listenFor = 3 * time.Second, 10 * time.Second
 	// keptConfirmed is how many agents a host can go back to, besides the installed one.
 	keptConfirmed = 2
+	// Each hand-over costs the host its connections. So after one that failed through no fault of the new agent there is a pause, which doubles.
+	firstHandoverPause, maxHandoverPause = 4 * time.Second, time.Hour
+	// rewriteEvery is how often a record that could not be written is tried again.
+	rewriteEvery = 2 * time.Second
 )
 
 // An upgrader is the Supervisor of fleet.AgentService, whose program is the agent itself. So the decisions about verifying,
@@ -53,6 +59,11 @@ type upgrader struct {
 
 	record launcher.Record
 	goal   *api.Goal
+	// unwritten is set while the disk has an older record.
+	unwritten bool
+	// The agent that was last tried is not tried again before pauseEnds, because of pausedBy.
+	pauseEnds time.Duration
+	pausedBy  string
 	// self is this process. It is among the programs, unless the goal assigns nothing.
 	self     *agentProgram
 	programs []*agentProgram
@@ -110,9 +121,15 @@ func (u *upgrader) run(ctx context.Context, tell func(*api.SupervisorState)) {
 		}
 		tell(state)
 
+		var rewrite <-chan time.Time
+		if u.unwritten {
+			rewrite = time.After(rewriteEvery)
+		}
 		select {
 		case <-ctx.Done():
 			return
+		case <-rewrite:
+			u.writeOrWarn(u.record)
 		case u.goal = <-u.goals:
 		case order := <-u.orders:
 			done = order.Number
@@ -145,6 +162,10 @@ func (u *upgrader) begin(ctx context.Context) {
 			p.fail(api.Program_FAULT_NEVER_READY, f.Why) // After this fault a host does not try again.
 		default:
 			p.fail(api.Program_FAULT_CRASHED, f.Why)
+		}
+		if wasOnTrial && p.Fault == api.Program_FAULT_HOST {
+			pause := firstHandoverPause << min(max(u.record.Tries, 1)-1, 10)
+			u.pauseEnds, u.pausedBy = clock.Boot()+min(pause, maxHandoverPause), p.Why
 		}
 		if wasOnTrial {
 			onTrial = nil
@@ -206,10 +227,40 @@ func (u *upgrader) start(ctx context.Context, start *api.StartProgram) {
 		return
 	}
 	if p.binary.SHA256 != u.self.binary.SHA256 {
+		if p.binary.SHA256 == u.record.Tried && clock.Boot() < u.pauseEnds {
+			p.fail(api.Program_FAULT_HOST, u.pausedBy+", and is tried again after a pause")
+			return
+		}
+		if err := u.tryExec(p.binary, time.Duration(start.ByNs)); err != nil {
+			p.fail(api.Program_FAULT_HOST, "was not started: "+err.Error())
+			return
+		}
 		// The hand-over needs most of a permit's life, so this one is left to end.
 		wait.Sleep(ctx, time.Duration(start.ByNs)-fleet.PermitMargin-clock.Boot())
 	}
 	p.Phase, p.ReadyNs = api.Program_PHASE_READY, int64(clock.Boot())
+}
+
+// tryExec finds out whether the host lets a binary be executed, while this agent is still there to say why not. Whatever else is
+// wrong with it is left to its trial.
+func (u *upgrader) tryExec(a launcher.Agent, permitEnds time.Duration) error {
+	if a.SHA256 == "" {
+		return nil
+	}
+	path := u.folder.Binary(a.SHA256)
+	if err := unix.Access(path, unix.X_OK); err != nil {
+		return fmt.Errorf("%s cannot be executed, as on a disk that is mounted noexec: %w", path, err)
+	}
+	if clock.Boot() >= permitEnds-fleet.PermitMargin {
+		return nil
+	}
+	version := exec.Command(path, "version")
+	if err := version.Start(); err != nil {
+		return err
+	}
+	_ = version.Process.Kill()
+	_ = version.Wait()
+	return nil
 }
 
 // binaryIn returns the agent that a verified build means for this host, and makes sure that the launcher can start it.
@@ -250,6 +301,10 @@ func (u *upgrader) switchTo(p *agentProgram, permitEnds time.Duration) {
 		u.writeOrWarn(launcher.Record{Confirmed: record.Confirmed[i:]})
 	} else {
 		handover.ProveWithin, record.OnTrial = proveWithin, &handover.To
+		if record.Tried != p.binary.SHA256 {
+			record.Tried, record.Tries = p.binary.SHA256, 0
+		}
+		record.Tries++
 		err = u.write(record)
 	}
 	if err == nil {
@@ -306,11 +361,27 @@ func (u *upgrader) confirm() {
 	u.writeOrWarn(record)
 }
 
+// writeOrWarn goes by a record even if the disk will not take it. It then removes the binaries that only the older record names, which
+// needs no room, and the launcher passes over one that is missing.
 func (u *upgrader) writeOrWarn(record launcher.Record) {
-	if err := u.write(record); err != nil {
-		u.record = record
+	err := u.write(record)
+	if err == nil {
+		return
+	}
+	if !u.unwritten {
 		u.log.Warn("cannot record which agent to start after a reboot", "error", err)
 	}
+	u.record, u.unwritten = record, true
+	needed := slices.Clone(record.Confirmed)
+	for _, p := range u.programs {
+		if p.Phase == api.Program_PHASE_READY {
+			needed = append(needed, p.binary)
+		}
+	}
+	if record.OnTrial != nil {
+		needed = append(needed, *record.OnTrial)
+	}
+	u.folder.Keep(needed)
 }
 
 // write saves the record if it has changed, and removes the binaries that are no longer needed.
@@ -323,7 +394,7 @@ func (u *upgrader) write(record launcher.Record) error {
 			return err
 		}
 	}
-	u.record = record
+	u.record, u.unwritten = record, false
 	needed := slices.Clone(record.Confirmed)
 	for _, p := range u.programs {
 		needed = append(needed, p.binary)

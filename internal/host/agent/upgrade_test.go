@@ -1,12 +1,22 @@
 package agent
 
 import (
+	"context"
+	"crypto/sha256"
+	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 func agentOf(build string, sequence uint64) launcher.Agent {
@@ -50,4 +60,57 @@ func TestARebootStartsNeitherACandidateNorAWithdrawnAgent(t *testing.T) {
 	expect("before its rollout has succeeded", before, "old")
 	expect("after the success", after, "new")
 	expect("after the withdrawal", &api.Goal{Stable: before.Stable, Withdrawn: []string{"new"}}, "old")
+}
+
+// startOf returns the order to start an agent whose binary has these contents.
+func startOf(t *testing.T, contents string, permitEnds time.Duration) *api.StartProgram {
+	dir := t.TempDir()
+	check(os.WriteFile(filepath.Join(dir, fleet.AgentVersionFile), []byte("2.0.0"), 0o644))
+	check(os.WriteFile(filepath.Join(dir, fleet.AgentBinary(runtime.GOARCH)), []byte(contents), 0o755))
+	return &api.StartProgram{Program: 9, Release: programOf(agentOf("new", 2)).Release, Dir: dir, ByNs: int64(permitEnds)}
+}
+
+func TestAnAgentDoesNotMakeWayForOneThatCannotBeExecuted(t *testing.T) {
+	u := beginUpgrader(t, launcher.Record{}, launcher.Launch{}, true)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // so that the start does not wait for its permit to end
+	u.start(ctx, startOf(t, "no program", clock.Boot()+time.Hour))
+	if p := u.programs[1]; p.Fault != api.Program_FAULT_HOST {
+		t.Errorf("got {%v}, but want a fault of the host", p.Program)
+	}
+}
+
+func TestAFailedHandoverIsFollowedByAPause(t *testing.T) {
+	const contents = "#!/bin/sh"
+	tried := agentOf("new", 2)
+	tried.SHA256 = fmt.Sprintf("%x", sha256.Sum256([]byte(contents)))
+	launch := launcher.Launch{Failures: []launcher.Failure{{Agent: tried, NotStarted: true, Why: "was not started: its permit ran out first"}}}
+	u := beginUpgrader(t, launcher.Record{OnTrial: &tried, Tried: tried.SHA256, Tries: 9}, launch, true)
+	u.start(t.Context(), startOf(t, contents, 0))
+	if p := u.programs[2]; p.Fault != api.Program_FAULT_HOST || !strings.Contains(p.Why, "permit ran out") {
+		t.Errorf("during the pause, got {%v}", p.Program)
+	}
+	u.pauseEnds = 0
+	u.start(t.Context(), startOf(t, contents, 0))
+	if p := u.programs[3]; p.Phase != api.Program_PHASE_READY {
+		t.Errorf("after the pause, got {%v}", p.Program)
+	}
+}
+
+func TestAnAgentThatIsWithdrawnWhileTheRecordCannotBeWrittenIsNotStartedAgain(t *testing.T) {
+	old, bad := agentOf("old", 1), agentOf("bad", 2)
+	u := beginUpgrader(t, launcher.Record{Confirmed: []launcher.Agent{bad, old}}, launcher.Launch{Agent: bad}, true)
+	record := filepath.Join(string(u.folder), "record.json")
+	check(os.Remove(record))
+	check(os.Mkdir(record, 0o700)) // No file can replace it.
+	for _, a := range []launcher.Agent{old, bad} {
+		check(os.MkdirAll(u.folder.Binary(a.SHA256), 0o700))
+	}
+	u.goal = &api.Goal{Stable: programOf(old).Release, Withdrawn: []string{"bad"}}
+	u.confirm()
+	for sum, want := range map[string]bool{"old": true, "bad": false} {
+		if _, err := os.Stat(u.folder.Binary(sum)); (err == nil) != want {
+			t.Errorf("looking for the %s binary: %v", sum, err)
+		}
+	}
 }

@@ -42,6 +42,9 @@ type Record struct {
 	Confirmed []Agent `json:"confirmed,omitempty"`
 	// OnTrial has been started, and has neither been confirmed nor had its failure counted.
 	OnTrial *Agent `json:"on_trial,omitempty"`
+	// Tried is the SHA-256 of the last agent that was put on trial, and Tries is how many times in a row it was.
+	Tried string `json:"tried,omitempty"`
+	Tries int    `json:"tries,omitempty"`
 }
 
 // A Handover is an agent's request to be replaced.
@@ -84,6 +87,9 @@ type Folder string
 func FolderIn(dataDir string) Folder { return Folder(filepath.Join(dataDir, "agents")) }
 
 const recordName = "record.json"
+
+// Binary returns the path of the binary with this SHA-256.
+func (f Folder) Binary(sum string) string { return f.binary(sum) }
 
 func (f Folder) binary(sum string) string { return filepath.Join(string(f), sum, "fleetwave") }
 

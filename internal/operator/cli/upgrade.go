@@ -193,6 +193,13 @@ func (a *app) recordInstalledAgents(ctx context.Context, path string) error {
 	if connect.CodeOf(err) != connect.CodeNotFound && err != nil || service.GetGoal().GetStable() != nil {
 		return err
 	}
+	hosts, err := a.allHosts(ctx, &api.ListHostsRequest{}, 0)
+	if err != nil {
+		return err
+	}
+	if err := checkPresence(hosts.Hosts); err != nil {
+		return err
+	}
 	if _, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: client.NewKey(), Service: fleet.AgentSpec(nil, 0)}); err != nil {
 		return err
 	}
@@ -200,13 +207,32 @@ func (a *app) recordInstalledAgents(ctx context.Context, path string) error {
 	if err := os.WriteFile(path, []byte("This build stands for the agent that is installed on each host.\n"), 0o644); err != nil {
 		return err
 	}
-	quiet := *a
-	quiet.stdout = io.Discard
+	aside := *a // Standard output is for the upgrade itself.
+	aside.stdout = a.stderr
 	request := &api.StartRolloutRequest{Key: client.NewKey(), Service: fleet.AgentService, DespiteFreeze: true}
-	if quiet.ship(ctx, request, []string{path}, &programFlags{}, false) != nil {
+	if aside.ship(ctx, request, []string{path}, &programFlags{}, false) != nil {
 		return fmt.Errorf("the installed agents could not be recorded: see `fleetwave history %s`", fleet.AgentService)
 	}
 	return nil
+}
+
+// checkPresence refuses a first upgrade that would only wait for silent hosts.
+func checkPresence(hosts []*api.HostStatus) error {
+	var silent []*api.Node
+	counted := 0
+	for _, h := range hosts {
+		if h.Node.ExcludedBecause != "" {
+			continue
+		}
+		if counted++; !h.Present {
+			silent = append(silent, h.Node)
+		}
+	}
+	if len(silent) <= fleet.MayBeMissing(counted) {
+		return nil
+	}
+	return fmt.Errorf("a first upgrade must record the installed agents, but nothing is heard from %s. Bring them back, or see `fleetwave hosts exclude`",
+		nameSome(silent))
 }
 
 // describeVersions says which agent a host runs, and which supervisors if any of them differs.

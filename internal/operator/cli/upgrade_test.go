@@ -37,3 +37,14 @@ func TestAnUpgradeNamesTheHostsThatNoBinaryIsFor(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstUpgradeNamesTheSilentHostsThatItWouldWaitFor(t *testing.T) {
+	hosts := []*api.HostStatus{{Node: &api.Node{Name: "here"}, Present: true}, {Node: &api.Node{Name: "gone"}}}
+	if err := checkPresence(hosts); !strings.Contains(fmt.Sprint(err), "1 host: gone") {
+		t.Errorf("got %v", err)
+	}
+	hosts[1].Node.ExcludedBecause = "it is in repair"
+	if err := checkPresence(hosts); err != nil {
+		t.Error(err)
+	}
+}
