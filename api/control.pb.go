@@ -2098,7 +2098,7 @@ type ApproveRequest struct {
 	Stage string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	// The order is about the oldest waiting release that has no approval, and that has this build, has this commit and
 	// succeeded in this rollout. Each of the three may be empty, or a prefix. A commit names only a release that was made to ship it.
-	// An obsolete release is approved only if build or rollout is set.
+	// An obsolete release is approved only if build is set.
 	Build         string `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
 	Commit        string `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
 	Rollout       string `protobuf:"bytes,6,opt,name=rollout,proto3" json:"rollout,omitempty"`

@@ -94,6 +94,8 @@ type Command struct {
 	LiftBars []string `protobuf:"bytes,82,rep,name=lift_bars,json=liftBars,proto3" json:"lift_bars,omitempty"`
 	// With apply_service and set_secret: the new settings are to roll out by themselves.
 	RollOut bool `protobuf:"varint,90,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
+	// With restart_soak: how many failures of the release the stage before has reported so far.
+	SoakFailures uint32 `protobuf:"varint,175,opt,name=soak_failures,json=soakFailures,proto3" json:"soak_failures,omitempty"`
 	// The version of the rules by which the entry is to be applied: state.Rules of the leader that wrote it. Version 0.1.0 wrote none.
 	// It stops at an entry that has this field, and so cannot come to disagree with a newer controller.
 	Rules uint32 `protobuf:"varint,8,opt,name=rules,proto3" json:"rules,omitempty"`
@@ -159,6 +161,7 @@ type Command struct {
 	//	*Command_EnterStage
 	//	*Command_RegroupStages
 	//	*Command_RestartSoak
+	//	*Command_BranchRead
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -255,6 +258,13 @@ func (x *Command) GetRollOut() bool {
 		return x.RollOut
 	}
 	return false
+}
+
+func (x *Command) GetSoakFailures() uint32 {
+	if x != nil {
+		return x.SoakFailures
+	}
+	return 0
 }
 
 func (x *Command) GetRules() uint32 {
@@ -778,6 +788,15 @@ func (x *Command) GetRestartSoak() uint32 {
 	return 0
 }
 
+func (x *Command) GetBranchRead() *Done {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_BranchRead); ok {
+			return x.BranchRead
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1012,6 +1031,11 @@ type Command_RestartSoak struct {
 	RestartSoak uint32 `protobuf:"varint,173,opt,name=restart_soak,json=restartSoak,proto3,oneof"`
 }
 
+type Command_BranchRead struct {
+	// A builder has read the branch since the thaw, and the controllers know all that it found.
+	BranchRead *Done `protobuf:"bytes,174,opt,name=branch_read,json=branchRead,proto3,oneof"`
+}
+
 func (*Command_BeginTerm) isCommand_Kind() {}
 
 func (*Command_MergeMemberList) isCommand_Kind() {}
@@ -1119,6 +1143,8 @@ func (*Command_EnterStage) isCommand_Kind() {}
 func (*Command_RegroupStages) isCommand_Kind() {}
 
 func (*Command_RestartSoak) isCommand_Kind() {}
+
+func (*Command_BranchRead) isCommand_Kind() {}
 
 // A leader's first command.
 type BeginTerm struct {
@@ -2580,6 +2606,8 @@ type ServiceRecord struct {
 	// floor_settles_ms, which is just after the thaw. That is zero if no build has been withdrawn since version 0.1.0.
 	FloorSeq       uint64 `protobuf:"varint,36,opt,name=floor_seq,json=floorSeq,proto3" json:"floor_seq,omitempty"`
 	FloorSettlesMs int64  `protobuf:"varint,37,opt,name=floor_settles_ms,json=floorSettlesMs,proto3" json:"floor_settles_ms,omitempty"`
+	// The fleet time of that thaw, until a builder has read the branch since. The floor follows the head until then too.
+	UnreadSinceMs int64 `protobuf:"varint,38,opt,name=unread_since_ms,json=unreadSinceMs,proto3" json:"unread_since_ms,omitempty"`
 	// The webhooks that have yet to be delivered, oldest first.
 	Outbox []*Notice `protobuf:"bytes,17,rep,name=outbox,proto3" json:"outbox,omitempty"`
 	// Counts the changes to the run section of spec.
@@ -2799,6 +2827,13 @@ func (x *ServiceRecord) GetFloorSeq() uint64 {
 func (x *ServiceRecord) GetFloorSettlesMs() int64 {
 	if x != nil {
 		return x.FloorSettlesMs
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetUnreadSinceMs() int64 {
+	if x != nil {
+		return x.UnreadSinceMs
 	}
 	return 0
 }
@@ -3133,8 +3168,10 @@ type WaitingRelease struct {
 	FailedSoak bool `protobuf:"varint,4,opt,name=failed_soak,json=failedSoak,proto3" json:"failed_soak,omitempty"`
 	// What had made it obsolete when an approval let it pass all the same.
 	ApprovedDespite string `protobuf:"bytes,5,opt,name=approved_despite,json=approvedDespite,proto3" json:"approved_despite,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How many of its failures in the stage before came before this soak, as far as the log knows.
+	FailuresBefore uint32 `protobuf:"varint,6,opt,name=failures_before,json=failuresBefore,proto3" json:"failures_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WaitingRelease) Reset() {
@@ -3200,6 +3237,13 @@ func (x *WaitingRelease) GetApprovedDespite() string {
 		return x.ApprovedDespite
 	}
 	return ""
+}
+
+func (x *WaitingRelease) GetFailuresBefore() uint32 {
+	if x != nil {
+		return x.FailuresBefore
+	}
+	return 0
 }
 
 // Starts the rollout of a release that has passed a stage's gate.
@@ -4022,7 +4066,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x8a\x1c\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xe8\x1c\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -4032,7 +4076,8 @@ const file_log_proto_rawDesc = "" +
 	"\adrained\x18\x06 \x03(\v2\x19.fleetwave.v1.PermitScopeR\adrained\x129\n" +
 	"\x0eunknown_caller\x18\a \x01(\v2\x12.fleetwave.v1.NodeR\runknownCaller\x12\x1b\n" +
 	"\tlift_bars\x18R \x03(\tR\bliftBars\x12\x19\n" +
-	"\broll_out\x18Z \x01(\bR\arollOut\x12\x14\n" +
+	"\broll_out\x18Z \x01(\bR\arollOut\x12$\n" +
+	"\rsoak_failures\x18\xaf\x01 \x01(\rR\fsoakFailures\x12\x14\n" +
 	"\x05rules\x18\b \x01(\rR\x05rules\x12%\n" +
 	"\x0erollout_pinned\x18T \x01(\bR\rrolloutPinned\x12:\n" +
 	"\vstores_away\x18\x9a\x03 \x01(\v2\x18.fleetwave.v1.StoresAwayR\n" +
@@ -4102,7 +4147,9 @@ const file_log_proto_rawDesc = "" +
 	"\venter_stage\x18\xab\x01 \x01(\v2\x18.fleetwave.v1.EnterStageH\x00R\n" +
 	"enterStage\x12<\n" +
 	"\x0eregroup_stages\x18\xac\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\rregroupStages\x12$\n" +
-	"\frestart_soak\x18\xad\x01 \x01(\rH\x00R\vrestartSoakB\x06\n" +
+	"\frestart_soak\x18\xad\x01 \x01(\rH\x00R\vrestartSoak\x126\n" +
+	"\vbranch_read\x18\xae\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\n" +
+	"branchReadB\x06\n" +
 	"\x04kind\"\xb8\x01\n" +
 	"\tBeginTerm\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
@@ -4253,7 +4300,7 @@ const file_log_proto_rawDesc = "" +
 	"\vstores_away\x18\x9a\x03 \x01(\v2\x18.fleetwave.v1.StoresAwayR\n" +
 	"storesAway\x129\n" +
 	"\vkey_records\x18\x10 \x01(\v2\x18.fleetwave.v1.KeyRecordsR\n" +
-	"keyRecords\"\xea\f\n" +
+	"keyRecords\"\x92\r\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -4282,7 +4329,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12\x1b\n" +
 	"\tfloor_seq\x18$ \x01(\x04R\bfloorSeq\x12(\n" +
-	"\x10floor_settles_ms\x18% \x01(\x03R\x0efloorSettlesMs\x12,\n" +
+	"\x10floor_settles_ms\x18% \x01(\x03R\x0efloorSettlesMs\x12&\n" +
+	"\x0funread_since_ms\x18& \x01(\x03R\runreadSinceMs\x12,\n" +
 	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\x12+\n" +
 	"\x11settings_revision\x18( \x01(\rR\x10settingsRevision\x126\n" +
 	"\achanges\x18) \x03(\v2\x1c.fleetwave.v1.SettingsChangeR\achanges\x12.\n" +
@@ -4318,7 +4366,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12)\n" +
 	"\x04good\x18\x02 \x03(\v2\x15.fleetwave.v1.ReleaseR\x04good\x126\n" +
 	"\awaiting\x18\x03 \x03(\v2\x1c.fleetwave.v1.WaitingReleaseR\awaiting\x12\x1a\n" +
-	"\breverted\x18\x04 \x03(\x04R\breverted\"\xd9\x01\n" +
+	"\breverted\x18\x04 \x03(\x04R\breverted\"\x82\x02\n" +
 	"\x0eWaitingRelease\x12/\n" +
 	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12)\n" +
 	"\x05since\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x05since\x12\x1f\n" +
@@ -4326,7 +4374,8 @@ const file_log_proto_rawDesc = "" +
 	"approvedBy\x12\x1f\n" +
 	"\vfailed_soak\x18\x04 \x01(\bR\n" +
 	"failedSoak\x12)\n" +
-	"\x10approved_despite\x18\x05 \x01(\tR\x0fapprovedDespite\">\n" +
+	"\x10approved_despite\x18\x05 \x01(\tR\x0fapprovedDespite\x12'\n" +
+	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\">\n" +
 	"\n" +
 	"EnterStage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1a\n" +
@@ -4530,75 +4579,76 @@ var file_log_proto_depIdxs = []int32{
 	63,  // 47: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
 	25,  // 48: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
 	64,  // 49: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	40,  // 50: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	41,  // 51: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 52: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	40,  // 53: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	65,  // 54: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	38,  // 55: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	66,  // 56: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	32,  // 57: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	38,  // 58: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	33,  // 59: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	67,  // 60: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	34,  // 61: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	35,  // 62: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	14,  // 63: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	36,  // 64: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	38,  // 65: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	38,  // 66: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	68,  // 67: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	69,  // 68: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 69: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	38,  // 70: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	40,  // 71: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 72: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	41,  // 73: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	20,  // 74: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	30,  // 75: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	70,  // 76: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	70,  // 77: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	50,  // 78: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	71,  // 79: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 80: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	31,  // 81: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	48,  // 82: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	72,  // 83: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	73,  // 84: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	74,  // 85: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	53,  // 86: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	29,  // 87: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	75,  // 88: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 89: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	28,  // 90: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	18,  // 91: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	27,  // 92: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	17,  // 93: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	76,  // 94: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	16,  // 95: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	77,  // 96: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	26,  // 97: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	23,  // 98: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	21,  // 99: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	78,  // 100: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	37,  // 101: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	78,  // 102: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	79,  // 103: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	24,  // 104: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	79,  // 105: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	38,  // 106: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	76,  // 107: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	77,  // 108: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	67,  // 109: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	38,  // 110: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	80,  // 111: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	76,  // 112: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	79,  // 113: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	64,  // 50: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	40,  // 51: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	41,  // 52: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 53: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	40,  // 54: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	65,  // 55: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	38,  // 56: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	66,  // 57: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	32,  // 58: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	38,  // 59: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	33,  // 60: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	67,  // 61: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	34,  // 62: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	35,  // 63: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	14,  // 64: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	36,  // 65: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	38,  // 66: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	38,  // 67: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	68,  // 68: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	69,  // 69: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 70: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	38,  // 71: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	40,  // 72: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 73: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	41,  // 74: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	20,  // 75: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	30,  // 76: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	70,  // 77: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	70,  // 78: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	50,  // 79: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	71,  // 80: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 81: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	31,  // 82: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	48,  // 83: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	72,  // 84: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	73,  // 85: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	74,  // 86: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	53,  // 87: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	29,  // 88: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	75,  // 89: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 90: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	28,  // 91: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	18,  // 92: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	27,  // 93: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	17,  // 94: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	76,  // 95: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	16,  // 96: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	77,  // 97: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	26,  // 98: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	23,  // 99: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	21,  // 100: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	78,  // 101: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	37,  // 102: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	78,  // 103: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	79,  // 104: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	24,  // 105: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	79,  // 106: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	38,  // 107: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	76,  // 108: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	77,  // 109: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	67,  // 110: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	38,  // 111: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	80,  // 112: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	76,  // 113: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	79,  // 114: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	115, // [115:115] is the sub-list for method output_type
+	115, // [115:115] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -4664,6 +4714,7 @@ func file_log_proto_init() {
 		(*Command_EnterStage)(nil),
 		(*Command_RegroupStages)(nil),
 		(*Command_RestartSoak)(nil),
+		(*Command_BranchRead)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -45,6 +45,7 @@ type watcher struct {
 	read    atomic.Value              // time.Time: when the controllers were last found to know the whole branch
 	failure atomic.Value              // string: why the last poll failed, or ""
 	polling atomic.Pointer[time.Time] // when the running poll began
+	frozen  atomic.Bool               // whether the service was frozen when it was last listed
 	nudged  chan struct{}
 	stop    context.CancelFunc
 }
@@ -76,6 +77,10 @@ func (b *builder) updateWatchers(ctx context.Context, listed map[string]*api.Get
 func (w *watcher) update(listed *api.GetServiceResponse) {
 	w.head.Store(listed.Head)
 	w.bases.Store(listed.Bases)
+	// After a thaw, commits may be waiting for a fresh look at the branch.
+	if frozen := listed.FrozenBecause != ""; w.frozen.Swap(frozen) && !frozen {
+		wait.Nudge(w.nudged)
+	}
 }
 
 // fetchBases fetches up to so many of the builds that a service's outputs should be uploaded against, unless it has them.
@@ -186,6 +191,7 @@ func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
 		return err
 	}
 	w.head.Store(tip)
+	w.read.Store(began)
 	return nil
 }
 

@@ -23,3 +23,7 @@ None, by reasoning. A command that lost a race with another entry is repeated at
 ## Tests
 
 `rollout.TestTheLeaderDecidesNothingForADeletedService` and `rollout.TestARejectedCommandBacksOffAndDoesNotPutOffTheEnding`.
+
+## Attacked
+
+Held in random histories, which now also force-push (back to dropped commits too), freeze, approve by build and lose git.

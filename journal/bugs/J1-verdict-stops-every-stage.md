@@ -24,3 +24,8 @@ None. No format changes, though a stage's list may now have one release twice.
 
 `state.TestAWithdrawalLeavesEachStageOnItsNewestReleaseWithoutTheFault` (two and three stages, A-B-A-B, and a rollback of the middle
 stage), `state.TestARecordThatLacksAnEarlierSuccessGetsItBack` and `state.TestARepeatOfTheStableReleaseIsNotItsFallback`.
+
+## Attacked
+
+Held in random histories, which now also force-push (back to dropped commits too), freeze, approve by build and lose git. The state has no separate refusal of an entry that empties the last
+stage: by reading, `fault.covers` cannot reach the release that a stage returns to, and a refused verdict would leave the bad build running.

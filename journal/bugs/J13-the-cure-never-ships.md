@@ -21,3 +21,7 @@ wait for `rollout.every`, since the changes would not have.
 ## Tests
 
 `rollout.TestTheCureOfAnIncidentGoesAheadOfAWaitingChange`.
+
+## Attacked
+
+Held in random histories, which now also force-push (back to dropped commits too), freeze, approve by build and lose git.

@@ -21,3 +21,7 @@ One more rollout for a revert that was withdrawn with the settings.
 ## Tests
 
 `state.TestARejectedSecretLeavesEveryStage`, and the stories with the setting `y` in `state.TestAWithdrawalLeavesEachStageOnItsNewestReleaseWithoutTheFault`.
+
+## Attacked
+
+Held in random histories, which now also force-push (back to dropped commits too), freeze, approve by build and lose git.

@@ -15,11 +15,21 @@ then it stays, whatever happens to the bar. The replicated state lets nothing be
 planned for it. A fix may be pushed a moment before the thaw, so the floor goes on rising for one poll and 2 s, and nothing starts
 meanwhile. After a withdrawal by 0.1.0 the floor is derived from the bar and the thaw.
 
+That alone was not enough (see below). If the fleet has a builder, the floor also follows the head until one reports a reading of the branch that began after the
+thaw, and the leader has logged that. An `abort` of the train's new build sets a floor too. A trial does not run a parent that is below the floor, and no commit up to the floor is reverted.
+
 ## Cost
 
-By reasoning: nothing starts for 3 s after such a thaw (with the default `poll`; 62 s at most), and the train then waits for the head's build.
-If the head is bad, older commits wait for its fix. `ServiceRecord` has two new fields.
+By reasoning: nothing starts for 3 s after such a thaw (with the default `poll`; 62 s at most). Commits wait for the builder's report, which is up to 5 s more, and for as long
+as git or every builder is down; `ship` and settings do not. The train then waits for the head's build.
+If the head is bad, older commits wait for a person's fix. `ServiceRecord` has three new fields, and the log one new command.
 
 ## Tests
 
-`rollout.TestNothingOlderThanTheHeadAtAThawShips`.
+`rollout.TestNothingOlderThanTheHeadAtAThawShips`, `rollout.TestAnAbortedCommitDoesNotGoAgainAheadOfItsFix`, `rollout.TestATrialBringsNoAbortedCommitBackToTheCanaries`,
+`rollout.TestSettingsNeedNoReadingOfTheBranchAfterAThaw` and `state.TestWhatMayBeTheFixAfterARollbackIsNotReverted`.
+
+## Attacked
+
+Five histories broke the first fix, and are mended: a fix that builders saw a minute late; a thaw of a service that 0.1.0 had frozen; `abort` in place of `rollback`;
+a trial whose control was the aborted commit; and a fix that did not build, whose automatic revert then shipped with the fault.

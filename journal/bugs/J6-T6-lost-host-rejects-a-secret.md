@@ -22,3 +22,7 @@ excluded, or the change is replaced or aborted. `status` and `doctor` name the h
 ## Tests
 
 `rollout.TestAChangeThatGetsNoAnswerIsTriedAgain` and `rollout.TestACommitDoesNotWaitForTheSecondTryOfAChange`.
+
+## Attacked
+
+Held in random histories, which now also force-push (back to dropped commits too), freeze, approve by build and lose git.

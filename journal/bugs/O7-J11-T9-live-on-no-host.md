@@ -21,3 +21,7 @@ After a ship by hand, the forge is sent a new status for each commit that the bu
 ## Tests
 
 `rollout.TestACommitIsLiveOnlyWhileTheStableReleaseHasIt`.
+
+## Attacked
+
+Held in random histories, which now also force-push (back to dropped commits too), freeze, approve by build and lose git. They include ships by hand with stages, and check every answer of "live".

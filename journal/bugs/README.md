@@ -43,3 +43,13 @@ The checks also listed what they had only read, or seen once. Each was looked at
 | `doctor` says ok during an outage of the bucket | True by reading, and fixed: X-bucket. |
 | A failed removal from S3 is not tried again | Tried on versitygw. The fix of A3 had mended it. |
 | An offer of a part that does not exist holds its place for ever | Not tried. The fix of S14 refuses such an offer. |
+
+## Suspicions about the deciding code
+
+| Suspicion | What came of it |
+|---|---|
+| An ignored host moves to another stage, and counts again. | Reproduced and fixed: X-ignored. One that is made a canary by its labels leaves the count for good, by reading. |
+| A new leader exceeds `max_unavailable`. | Reproduced and fixed: X-turns. |
+| A culprit over `max_reverts_per_hour` is reverted an hour later. | Reproduced and fixed: X-limit. |
+| A new leader forgets the failures of a soak. | Reproduced and fixed: X-soak. |
+| A new leader forgets a comparison's one bad result. | Not tried. By reading, the wave still needs a good result after its bake, so this only delays a verdict, unless `pass_if_missing` is set and the data then stops. |

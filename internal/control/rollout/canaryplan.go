@@ -98,7 +98,7 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 
 // commitsMustWait reports whether the service is frozen, or has only just been thawed.
 func (k *canaries) commitsMustWait(svc *state.Service) bool {
-	return svc.FrozenBecause != "" || k.now() < svc.FloorSettles()
+	return svc.FrozenBecause != "" || k.now() < svc.FloorSettles() || svc.UnreadSinceMs != 0
 }
 
 func ready(svc *state.Service, e *state.Entry) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func thawOrder() *api.Command {
@@ -47,6 +48,19 @@ func (r *rig) bringToLastGate(ids ...string) {
 	}
 }
 
+// forgetFloor restarts the controllers on a snapshot such as version 0.1.0 wrote.
+func (r *rig) forgetFloor() {
+	r.Svc().FloorSeq, r.Svc().FloorSettlesMs = 0, 0
+	snapshot, _ := r.Snapshot()
+	r.State, _ = state.Restore(snapshot)
+	r.elect()
+}
+
+// readBranch has a builder say that the controllers knew the whole branch, so long ago.
+func (r *rig) readBranch(ago time.Duration) {
+	r.leader.NoteBranches(r.Stamp(), "builder", &api.ClaimCommitRequest{ReadMsAgo: map[string]int64{service: ago.Milliseconds()}})
+}
+
 func TestNothingOlderThanTheHeadAtAThawShips(t *testing.T) {
 	for name, mend := range map[string]func(*rig){
 		"a fix":                              func(r *rig) { r.Merge("fix"); r.Must(thawOrder()) },
@@ -56,13 +70,23 @@ func TestNothingOlderThanTheHeadAtAThawShips(t *testing.T) {
 			r.observe(&api.ObserveCommitsRequest{Commits: []*api.Commit{{Id: "fix"}, {Id: "docs", Ignored: true}}})
 			r.Must(thawOrder())
 		},
-		"a fix, after a rollback by version 0.1.0": func(r *rig) {
-			r.Svc().FloorSeq, r.Svc().FloorSettlesMs = 0, 0
-			r.Merge("fix")
+		"a fix that builders see a minute late": func(r *rig) {
+			r.Enrol(api.Role_ROLE_BUILDER, &api.Node{Name: "builder"})
 			r.Must(thawOrder())
-			snapshot, _ := r.Snapshot()
-			r.State, _ = state.Restore(snapshot)
+			r.readBranch(time.Second)
+			r.runFor(30 * time.Second)
 			r.elect()
+			r.runFor(30 * time.Second)
+			r.Merge("fix")
+			r.readBranch(0)
+		},
+		"a fix and a thaw, in version 0.1.0":    func(r *rig) { r.Merge("fix"); r.Must(thawOrder()); r.forgetFloor() },
+		"a revert and a thaw, in version 0.1.0": func(r *rig) { r.mergeRevert("fix", "bad"); r.Must(thawOrder()); r.forgetFloor() },
+		"a fix that is seen just after the thaw, and a rollback by version 0.1.0": func(r *rig) {
+			r.forgetFloor()
+			r.Must(thawOrder())
+			r.runFor(2 * time.Second)
+			r.Merge("fix")
 		},
 	} {
 		for _, canaries := range []bool{false, true} {
@@ -93,6 +117,56 @@ func TestNothingOlderThanTheHeadAtAThawShips(t *testing.T) {
 	}
 }
 
+func (r *rig) abortRolloutOf(id string) *api.Rollout {
+	r.land(id)
+	r.runUntil("its rollout", func() bool { return r.Svc().Running() != nil })
+	aborted := r.Svc().Running()
+	r.Must(&api.Command{By: "ann", Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: aborted.Id, Action: api.SteerRequest_ACTION_ABORT}}})
+	return aborted
+}
+
+func TestAnAbortedCommitDoesNotGoAgainAheadOfItsFix(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{BakeMs: 5000})
+	r.shipEach("base")
+	aborted := r.abortRolloutOf("bad")
+	r.Merge("fix")
+	r.Must(thawOrder())
+	if r.runFor(time.Minute); r.Svc().Latest().Id != aborted.Id {
+		t.Fatalf("%s went out while the fix was being built", r.Svc().Latest().Release.Commit)
+	}
+	r.Built("fix")
+	r.untilShipped("fix")
+}
+
+func TestATrialBringsNoAbortedCommitBackToTheCanaries(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.abortRolloutOf("bad")
+	r.runFor(10 * time.Second)
+	r.crashes = is("fix")
+	r.afterStep = func() {
+		r.Reproduce()
+		for _, h := range r.hosts {
+			if h.serving.GetBuild() == statetest.BuildID("bad") {
+				t.Fatalf("%s runs the aborted commit", h.Name)
+			}
+		}
+	}
+	r.land("fix")
+	r.Must(thawOrder())
+	r.runFor(2 * time.Minute)
+	r.shipEach("better")
+}
+
+func TestSettingsNeedNoReadingOfTheBranchAfterAThaw(t *testing.T) {
+	r := newGateRig(t, &api.RolloutStage{})
+	r.Enrol(api.Role_ROLE_BUILDER, &api.Node{Name: "builder"})
+	r.shipEach("bad")
+	r.Must(rollback())
+	r.Must(thawOrder())
+	r.applyMode("new")
+	r.runUntil("the settings in the last stage", func() bool { return r.Svc().StableIn(2).Run.Env["MODE"] == "new" })
+}
+
 func approveCommit(id string) *api.Command {
 	return &api.Command{By: "ann", Kind: &api.Command_Approve{Approve: &api.ApproveRequest{Commit: id}}}
 }
@@ -120,7 +194,8 @@ func TestAnApprovalOfACommitLetsInNoOtherRelease(t *testing.T) {
 		t.Error("a second approval of a build approved the settings behind it")
 	}
 	r.awaitStages("newest", "newest", "newest")
-	r.Must(approveCommit(""))
+	refused("newest", "with only new settings left")
+	r.Must(approve("newest")) // Only the settings have that build now.
 }
 
 func TestAGateHoldsAReleaseWithACommitThatWasTakenBack(t *testing.T) {
@@ -155,8 +230,9 @@ func TestOnlyAnApprovalThatNamesAnObsoleteReleaseLetsItPass(t *testing.T) {
 	if r.runFor(time.Minute); !r.stagesRun("harm", "harm", "base") {
 		t.Fatal("an approval from before the revert let the release pass")
 	}
-	if r.Do(approveCommit("harm")).Err == nil || r.Do(approveCommit("")).Err == nil {
-		t.Fatal("an approval that names no release was accepted")
+	asTheDashboardDoes := &api.Command{By: "ann", Kind: &api.Command_Approve{Approve: &api.ApproveRequest{Rollout: r.Svc().StableIn(1).Rollout}}}
+	if r.Do(approveCommit("harm")).Err == nil || r.Do(approveCommit("")).Err == nil || r.Do(asTheDashboardDoes).Err == nil {
+		t.Fatal("an approval that names no build was accepted")
 	}
 	r.Must(approve("harm"))
 	r.awaitStages("harm", "harm", "harm")
@@ -173,4 +249,39 @@ func TestAGateKnowsOfARevertInsideAMergeAndThousandsOfCommitsLater(t *testing.T)
 	if r.runFor(90 * time.Second); r.Svc().StableIn(2).Commit != "base" {
 		t.Errorf("the last stage runs %s", r.Svc().StableIn(2).Commit)
 	}
+}
+
+func TestAGateKnowsOfARevertInABuildThatWasShippedByItsID(t *testing.T) {
+	r := newGateRig(t, &api.RolloutStage{SoakMs: 60_000})
+	r.Merge("harm")
+	r.ship("harm")
+	r.awaitStages("harm", "harm", "base")
+	r.Built("harm")
+	r.mergeRevert("fix", "harm")
+	if r.runFor(90 * time.Second); !r.stagesRun("harm", "harm", "base") {
+		t.Fatal("the last stage got the reverted commit")
+	}
+}
+
+func TestAGateHoldsABuildThatHasSinceFailedOnCanaries(t *testing.T) {
+	r := newGateRig(t, &api.RolloutStage{SoakMs: 30_000})
+	r.bringToLastGate("doubtful")
+	ended := func(result api.CanaryRun_Result, region string) {
+		release := r.Svc().Stable()
+		r.Svc().CanaryRuns = append(r.Svc().CanaryRuns, &api.CanaryRun{
+			Commit: release.Commit, Build: release.Build, Settings: fleet.ReleaseID("", release.Run), Control: true, Round: 1,
+			Result: result, Regions: []string{region}, Started: r.Stamp(), Opened: r.Stamp(), Ended: r.Stamp(),
+		})
+		snapshot, _ := r.Snapshot()
+		r.State, _ = state.Restore(snapshot)
+		r.elect()
+	}
+	ended(api.CanaryRun_RESULT_PASSED, "a")
+	ended(api.CanaryRun_RESULT_FAILED, "c")
+	if r.runFor(90 * time.Second); !r.stagesRun("doubtful", "doubtful", "base") {
+		t.Fatal("it went on to further hosts")
+	}
+	ended(api.CanaryRun_RESULT_PASSED, "c")
+	ended(api.CanaryRun_RESULT_FAILED, "c") // It has passed there, so this says more about the region.
+	r.awaitStages("doubtful", "doubtful", "doubtful")
 }

@@ -51,6 +51,7 @@ type history struct {
 	// outage has the regions in which every program fails. With needsCure, so does every build but the last commit's.
 	outage    string
 	needsCure bool
+	gitIsDown bool
 
 	// These are as they were at the last check.
 	stable            []*api.Release
@@ -65,6 +66,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 	}
 	h.rig = newRig(t, oneOf(h, 3, 6, 9, 12), nil)
 	h.crashes = h.fails
+	h.Enrol(api.Role_ROLE_BUILDER, &api.Node{Name: "builder"})
 	h.afterStep = func() {
 		h.Time += 150 * time.Millisecond // Longer steps make the test faster.
 		for _, host := range h.hosts {
@@ -167,8 +169,27 @@ func (h *history) merge(build string, reverts ...string) {
 	h.observe(&api.ObserveCommitsRequest{Commits: []*api.Commit{{Id: id, Reverts: reverts}}})
 }
 
+// forcePush replaces the last few commits, with a new one or with one that an earlier force push has dropped from the same place.
+func (h *history) forcePush() {
+	svc := h.Svc()
+	fork := recent(h, slices.DeleteFunc(slices.Clone(svc.Commits), (*api.Commit).GetDropped))
+	if fork == nil || fork.Id == svc.Head {
+		return
+	}
+	pushed := &api.Commit{Id: h.name("commit")}
+	h.bytesOf[pushed.Id] = h.someBuild()
+	if old := svc.Commit(fork.Seq + 1); svc.CommitByID(old.Id).Dropped && oneOf(h, false, true) {
+		pushed = &api.Commit{Id: old.Id, Reverts: old.Reverts}
+	}
+	h.note("a force push puts %s, with the build %s, after %s", pushed.Id, h.bytesOf[pushed.Id], fork.Id)
+	h.observe(&api.ObserveCommitsRequest{Rewritten: true, Fork: fork.Id, Commits: []*api.Commit{pushed}})
+}
+
 // build plays a builder. A commit that is built without others is sound.
 func (h *history) build() {
+	if !h.gitIsDown {
+		h.readBranch(0)
+	}
 	switch _, c := h.leader.Claim(h.Stamp(), "builder"); {
 	case c == nil:
 	case len(c.Without) > 0:
@@ -241,6 +262,15 @@ func (h *history) act() {
 
 	add(16, func() { h.merge(h.someBuild()) })
 	add(2, func() { h.merge(h.someBuild(), commit) })
+	add(3, h.forcePush)
+	add(2, func() {
+		h.try(&api.Command{Kind: &api.Command_Approve{Approve: &api.ApproveRequest{Stage: stage, Build: recent(h, svc.Rollouts).GetRelease().GetBuild()}}})
+	})
+	order(1, &api.Command{Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "a holiday"}}})
+	add(1, func() {
+		h.gitIsDown = !h.gitIsDown
+		h.note("git is down: %t", h.gitIsDown)
+	})
 	add(2, func() {
 		build := h.someBuild()
 		h.Publish(build)
@@ -283,7 +313,7 @@ func (h *history) act() {
 
 // putRight ends the faults, though sometimes only a new commit can cure the programs. People then thaw and approve until all has shipped.
 func (h *history) putRight() {
-	h.outage, h.needsCure = "", h.random.IntN(3) == 0
+	h.outage, h.gitIsDown, h.needsCure = "", false, h.random.IntN(3) == 0
 	h.note("people put things right; a cure is needed: %t", h.needsCure)
 	for _, host := range h.hosts {
 		host.dead, host.failed = false, ""

@@ -237,6 +237,9 @@ func (s *service) decide(svc *state.Service) (d decision) {
 	if ignore := s.silence.decide(svc); ignore != nil && (d.command == nil || d.command.GetSucceed() != nil) {
 		d.command = ignore
 	}
+	if d.command == nil && svc.UnreadSinceMs != 0 {
+		d.command = s.train.noteBranchRead(svc)
+	}
 	if held := s.rejections.holdsBack(s.now(), svc, d.command); held.what != "" {
 		d.command, d.wait = nil, held
 	}

@@ -45,7 +45,10 @@ func (s *service) watchSoaks(svc *state.Service) (restart *api.Command) {
 		for _, w := range gate.Waiting {
 			key := releaseAtGate{stage, w.Release.Sequence, w.Since.FleetMs}
 			seen, known := earlier[key]
-			if !known || !s.hadTimeForReports() {
+			switch {
+			case !known && fleet.Millis(w.Since.FleetMs) < s.began: // Failures since then may have found no leader.
+				seen = soak{s.now(), w.FailuresBefore}
+			case !known || !s.hadTimeForReports() && fleet.Millis(w.Since.FleetMs) >= s.began:
 				seen = soak{cmp.Or(seen.seenAt, s.now()), failures}
 			}
 			if s.soaks == nil {
@@ -55,8 +58,8 @@ func (s *service) watchSoaks(svc *state.Service) (restart *api.Command) {
 			// While the stage keeps failing, the soak starts again before it can end.
 			due := !w.FailedSoak || s.now() > seen.seenAt+fleet.Millis(svc.Spec.Stages[stage].SoakMs)/2
 			failing := int(failures)-int(seen.failuresBefore) > count(hosts)/flakyOneIn || due && s.tooManyFailingIn(svc, stage-1) != nil
-			if failing && w.Release.Sequence == stable.GetSequence() {
-				restart = &api.Command{Kind: &api.Command_RestartSoak{RestartSoak: uint32(stage)}}
+			if failing && s.hadTimeForReports() && w.Release.Sequence == stable.GetSequence() {
+				restart = &api.Command{SoakFailures: failures, Kind: &api.Command_RestartSoak{RestartSoak: uint32(stage)}}
 			}
 		}
 	}
@@ -142,6 +145,9 @@ func (s *service) heldAtGate(svc *state.Service, stage int, w *api.WaitingReleas
 		incident = wait{} // It may be the cure, and so gets one try.
 	}
 	if held := cmp.Or(s.train.cannotStart(svc, stage), incident); held.what != "" {
+		return held
+	}
+	if held := unreadBranch(svc); held.what != "" && w.Release.Commit != "" && w.Release.Build != svc.StableIn(stage).GetBuild() {
 		return held
 	}
 	if pause := pauseBeforeReentry(svc, stage, w.Release); s.now() < pause.ends {

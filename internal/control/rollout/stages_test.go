@@ -2,6 +2,7 @@ package rollout_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -336,4 +337,47 @@ func TestABadBuildIsNotTriedOverAndOverWhileALaterStagesIncidentCannotBeProbed(t
 	}
 	r.land("fix")
 	r.runUntil("the fix in the second stage", func() bool { return r.Svc().StableIn(1).Commit == "fix" })
+}
+
+func TestAFailureDuringAnElectionRestartsASoakOnce(t *testing.T) {
+	r := newStagesRig(t, &api.RolloutStage{SoakMs: 300_000}, &api.RolloutStage{})
+	shipped := r.ship("v2")
+	r.awaitStages("v2", "v1", "v1")
+	r.runFor(200 * time.Second)
+	r.elect()
+	r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return h.Region == "a" })].fail(shipped.Release)
+	if r.runFor(180 * time.Second); !r.stagesRun("v2", "v1", "v1") {
+		t.Fatal("the new leader did not count the failure")
+	}
+	r.elect()
+	if r.runFor(200 * time.Second); r.Svc().StableIn(1).Id != shipped.Release.Id {
+		t.Errorf("the next leader counted it again: the service waits for %s", r.waitingFor())
+	}
+}
+
+func TestAnIgnoredHostStaysInTheStageWhoseRolloutMayCountItAgain(t *testing.T) {
+	r := newRig(t, 9, ignoring(1))
+	r.ending(r.ship("v1"))
+	spec := proto.CloneOf(r.Svc().Spec)
+	early := &api.Selector{Labels: map[string]*api.Values{"ring": {AnyOf: []string{"early"}}}}
+	spec.Stages = []*api.RolloutStage{{Name: "early", Hosts: early}, {Name: "late", Approval: true}}
+	spec.Policy.BakeMs, spec.Policy.DeadlineMs = 20_000, 120_000
+	r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	label := func(h *host, ring string) {
+		change := &api.ChangeNodeRequest{Name: h.Name, Action: api.ChangeNodeRequest_ACTION_LABEL, SetLabels: map[string]string{"ring": ring}}
+		r.Must(&api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: change}})
+	}
+	for _, h := range r.hosts[:4] {
+		label(h, "early")
+	}
+	away := r.hosts[0]
+	away.dead = true
+	r.runFor(70 * time.Second)
+	next := r.ship("v2")
+	label(away, "late")
+	r.runFor(5 * time.Second)
+	away.dead = false
+	if ending := r.ending(next); ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
+		t.Error(ending)
+	}
 }

@@ -68,7 +68,7 @@ func (t *train) departWithCure(svc *state.Service) *api.Command {
 			endedMs = incident.Ended.GetFleetMs()
 		}
 	}
-	if endedMs == 0 || endedMs <= svc.Latest().GetAccepted().GetFleetMs() || t.cannotStart(svc, 0).what != "" {
+	if endedMs == 0 || endedMs <= svc.Latest().GetAccepted().GetFleetMs() || cmp.Or(t.cannotStart(svc, 0), unreadBranch(svc)).what != "" {
 		return nil
 	}
 	for _, e := range slices.Backward(svc.Line()) {
@@ -92,7 +92,7 @@ func (t *train) departFromQueue(svc *state.Service) decision {
 	} else if headWasTried && t.failedBesideAnIncident(svc) {
 		incident = cmp.Or(incident, waitf("a new commit, or the end of an incident in a later stage"))
 	}
-	if held := cmp.Or(t.cannotStart(svc, 0), incident); held.what != "" {
+	if held := cmp.Or(t.cannotStart(svc, 0), unreadBranch(svc), incident); held.what != "" {
 		return decision{wait: held}
 	}
 	if free := gapEnds(svc); t.now() < free {
@@ -140,6 +140,22 @@ func (t *train) cannotStart(svc *state.Service, stage int) wait {
 		return waitf("hosts to return or be excluded: %s", shortage)
 	}
 	return wait{}
+}
+
+// unreadBranch holds every commit back after a thaw, until it is known whether the branch has a newer one with the fix.
+func unreadBranch(svc *state.Service) wait {
+	if svc.UnreadSinceMs == 0 {
+		return wait{}
+	}
+	return waitf("a builder to read the branch, and see whatever was merged before the thaw")
+}
+
+// noteBranchRead returns the command that ends that wait, or nil.
+func (t *train) noteBranchRead(svc *state.Service) *api.Command {
+	if ago := t.builds.BranchReadMsAgo(t.stamp, svc); ago == nil || t.stamp.FleetMs-*ago < svc.UnreadSinceMs {
+		return nil
+	}
+	return &api.Command{Kind: &api.Command_BranchRead{BranchRead: &api.Done{}}}
 }
 
 // pauseBeforeSettingsRetry returns the wait that must be over before a change is tried again, if its last rollout gave no answer about it.

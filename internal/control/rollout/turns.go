@@ -21,10 +21,11 @@ const (
 	turnGapPerHost = 25 * time.Microsecond
 )
 
-// turnTooSoon reports whether the goal has changed so recently that hosts may still be waiting for their permits.
+// turnTooSoon reports whether the goal has changed so recently that hosts may still be waiting for their permits, or
+// the leader is too new to know which hosts are down.
 func (t *term) turnTooSoon(svc *state.Service) bool {
 	gap := turnGap + turnGapPerHost*time.Duration(count(t.state.Members(svc)))
-	return t.now() < t.service(svc.Name()).permits.publishedAt+gap
+	return !t.hadTimeForReports() || t.now() < t.service(svc.Name()).permits.publishedAt+gap
 }
 
 // chooseTurns picks as many of the candidates as the policy lets switch besides those that are switching already. It takes

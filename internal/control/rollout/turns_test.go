@@ -159,3 +159,19 @@ func TestAHostThatLeavesCannotTurnItsFailureIntoASuccess(t *testing.T) {
 		})
 	}
 }
+
+func TestANewLeaderGivesNoTurnBeforeItKnowsWhichHostsAreDown(t *testing.T) {
+	r, most := newTurnsRig(t, &api.Policy{MaxUnavailable: &api.Amount{Hosts: 1}})
+	next, down := r.ship("next"), r.hosts[39]
+	r.runUntil("the first switch", func() bool { return r.serving(next.Release) == 1 })
+	down.serving, down.slow = nil, true
+	r.runFor(20 * time.Second)
+	r.elect()
+	down.dead = true // Its relay has yet to reach the new leader.
+	r.runFor(2700 * time.Millisecond)
+	down.dead = false
+	r.runFor(20 * time.Second)
+	if total, _ := most(); total != 1 {
+		t.Errorf("%d hosts were down at once", total)
+	}
+}

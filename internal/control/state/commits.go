@@ -251,6 +251,9 @@ func (svc *Service) worthRebuilding(c *api.Commit) bool {
 // sourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings. With other
 // paths, the commits that have been ignored since the last build may matter after all.
 func (s *State) sourceChanged(svc *Service, next *api.Source) {
+	if next == nil {
+		svc.UnreadSinceMs = 0 // There is no branch to read.
+	}
 	if next.GetBuildCommand() == "" {
 		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs) // No builder could show that any more.
 	}

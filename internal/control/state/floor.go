@@ -10,14 +10,15 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// This file keeps a fault that people have dealt with from going any further. A build that an operator or a later stage has rejected
+// This file keeps a fault that people have dealt with from going any further. A build that an operator or a later stage has stopped
 // has a fault that the first checks may not see. By thawing the service, the operator says that the branch has the fix. So the head
 // at the thaw is a floor: no older commit departs, runs on canaries or passes a gate.
 
 const (
 	// untilThawed is the time at which the floor settles, for as long as the service is frozen.
 	untilThawed = math.MaxInt64
-	// A fix may have been pushed just before the thaw. Builders get one poll to see it, up to longestPoll, and fetchMargin more.
+	// A fix may have been pushed just before the thaw, so the floor settles only once a builder has read the branch since. A report
+	// of that can be late, and so it also waits for one poll, up to longestPoll, and fetchMargin more.
 	longestPoll = time.Minute
 	fetchMargin = 2 * time.Second
 )
@@ -32,16 +33,37 @@ func (svc *Service) FloorSettles() time.Duration {
 
 // raiseFloor has the floor follow the head, until it has settled.
 func (s *State) raiseFloor(svc *Service) {
-	if head := svc.line.Head(); head != nil && s.now() < svc.FloorSettles() {
+	if head := svc.line.Head(); head != nil && (s.now() < svc.FloorSettles() || svc.UnreadSinceMs != 0) {
 		svc.FloorSeq = max(svc.FloorSeq, head.Seq)
+	}
+}
+
+// startFloor follows an order or a verdict that has stopped a new build and frozen the service.
+func (svc *Service) startFloor() {
+	if svc.Spec.Source != nil {
+		svc.FloorSettlesMs, svc.UnreadSinceMs = untilThawed, 0
 	}
 }
 
 // settleFloor follows a thaw.
 func (s *State) settleFloor(svc *Service) {
-	if svc.FloorSettlesMs == untilThawed {
-		svc.FloorSettlesMs = (s.now() + min(fleet.Millis(svc.Spec.Source.GetPollMs()), longestPoll) + fetchMargin).Milliseconds()
+	if svc.FloorSettlesMs != untilThawed && svc.unrecordedFloor == 0 {
+		return
 	}
+	svc.FloorSettlesMs = (s.now() + min(fleet.Millis(svc.Spec.Source.GetPollMs()), longestPoll) + fetchMargin).Milliseconds()
+	if svc.Spec.Source != nil && slices.ContainsFunc(s.Nodes(), func(n *api.Node) bool { return n.Role == api.Role_ROLE_BUILDER }) {
+		svc.UnreadSinceMs = s.data.Now.FleetMs
+	}
+}
+
+// belowFloor reports whether a waiting commit may have a fault that was stopped, and lack the fix.
+func (svc *Service) belowFloor(c *api.Commit) bool {
+	return c.Seq > svc.ShippedSeq && c.Seq < svc.Floor()
+}
+
+// mayBeTheFix reports whether a waiting commit could be what the operator thawed the service for.
+func (svc *Service) mayBeTheFix(c *api.Commit) bool {
+	return c.Seq > svc.ShippedSeq && c.Seq <= svc.Floor()
 }
 
 // deriveUnrecordedFloor finds the floor after a withdrawal by version 0.1.0, which recorded only the bar and the thaw.
@@ -92,7 +114,7 @@ func (svc *Service) deriveReversals() {
 }
 
 // Obsolete says why a waiting release should not pass its gate, or is empty. That is so if it would bring the stage a commit that has
-// since been taken back, or is below the floor. A later release carries its sound commits.
+// since been taken back or a build that has since failed on canaries, or is below the floor. A later release carries its sound commits.
 func (svc *Service) Obsolete(stage int, w *api.WaitingRelease) string {
 	if why := svc.obsoleteBecause(stage, w.Release); why != w.ApprovedDespite {
 		return why
@@ -102,12 +124,18 @@ func (svc *Service) Obsolete(stage int, w *api.WaitingRelease) string {
 
 func (svc *Service) obsoleteBecause(stage int, release *api.Release) string {
 	stable := svc.StableIn(stage)
-	if release.Commit == "" || release.Build == stable.GetBuild() || len(svc.Commits) == 0 {
+	if release.Build == stable.GetBuild() || len(svc.Commits) == 0 {
 		return ""
 	}
+	if svc.failsInUntriedRegion(release) {
+		return "its build has since failed on canaries, in a region where it has never passed"
+	}
 	offered, running := svc.ContentsOf(release), svc.ContentsOf(stable)
+	if release.Commit == "" && offered.tip == nil {
+		return ""
+	}
 	if offered.tip.GetDropped() {
-		return fmt.Sprintf("a force push took commit %s off the branch", fleet.Short(release.Commit))
+		return fmt.Sprintf("a force push took commit %s off the branch", fleet.Short(offered.tip.Id))
 	}
 	for _, r := range svc.reversals {
 		if r.bySeq > offered.tip.GetSeq() && offered.Has(r.cameWith) && !running.Has(r.cameWith) {
@@ -119,4 +147,27 @@ func (svc *Service) obsoleteBecause(stage int, release *api.Release) string {
 		return fmt.Sprintf("it may have the fault that was rolled back, since it is older than commit %s", fleet.Short(floor.Id))
 	}
 	return ""
+}
+
+// failsInUntriedRegion reports whether a release, since it set out, has failed on canaries in a region where it has never passed, and has
+// not passed again. That happens to the control of a trial. Its success in an earlier stage says nothing about that region.
+func (svc *Service) failsInUntriedRegion(release *api.Release) bool {
+	var passedIn []string
+	var failed *api.CanaryRun
+	settings := settingsDigest(release.Run)
+	for _, run := range svc.runsOf[release.Build] {
+		passedThere := slices.ContainsFunc(run.Regions, func(region string) bool { return slices.Contains(passedIn, region) })
+		switch {
+		case run.Settings != settings:
+		case run.Result == api.CanaryRun_RESULT_PASSED:
+			passedIn, failed = append(passedIn, run.Regions...), nil
+		case run.Result == api.CanaryRun_RESULT_FAILED && run.Commit != "" && !passedThere: // A run with no commit tests the hosts.
+			failed = run
+		}
+	}
+	at := failed.GetEnded().GetFleetMs()
+	return failed != nil && !svc.pastIncidentExplains(api.Incident_KIND_PROGRAMS, at, at) &&
+		slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
+			return r.Release.Sequence == release.Sequence && r.StageIndex == 0 && r.Accepted.FleetMs <= at
+		})
 }

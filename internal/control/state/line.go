@@ -258,6 +258,7 @@ func (w *walk) next(c *api.Commit) *Entry {
 	case !e.Failing():
 	case e.Convicted || !slices.ContainsFunc(w.faults, sameTest):
 		e.Suspect = !e.Convicted && e.failedWhereItsParentDidNot() && !(w.svc.BuildsElsewhere() && e.Status == BuildFailed) && !e.lostToEarlierBuild()
+		e.Suspect = e.Suspect && !(e.Status == Failed && w.svc.belowFloor(e.Parent.Commit)) // A trial would run the parent.
 		e.Fixed = c.Seq <= w.svc.ShippedSeq
 		if e.Suspect && e.Status == Failed {
 			e.Control = w.controlFor(e, w.leftOutBefore)

@@ -32,7 +32,7 @@ func (s *State) showReverts(svc *Service) {
 			e.Revert = nil
 		case len(e.Revert.GetRefusedOn()) == 0 && !e.Fixed:
 			old := e.Revert
-			e.Revert = &api.Revert{Decided: cmp.Or(old.GetDecided(), s.data.Now), ProvedBy: e.CulpritProvedBy}
+			e.Revert = &api.Revert{Decided: cmp.Or(old.GetDecided(), s.data.Now), ProvedBy: e.CulpritProvedBy, Refusal: old.GetRefusal()}
 			if e.Revert.Refusal = s.whyNotRevert(svc, e); e.Revert.Refusal != "" && old.GetRefusal() == "" {
 				s.announceRefusal(svc, e.Commit)
 			}
@@ -42,6 +42,7 @@ func (s *State) showReverts(svc *Service) {
 
 func (s *State) whyNotRevert(svc *Service, e *Entry) string {
 	limit, recent := int(svc.Spec.Source.MaxRevertsPerHour), 0
+	overTheLimit := fmt.Sprintf("the limit of %d reverts an hour (source.max_reverts_per_hour) has been reached", limit)
 	for _, c := range svc.Commits {
 		pushed := c.Revert.GetCommit() != "" && s.now()-fleet.Millis(c.Revert.Decided.FleetMs) < time.Hour
 		if pushed || c.Seq < e.Seq && svc.RevertPending(c) {
@@ -57,8 +58,10 @@ func (s *State) whyNotRevert(svc *Service, e *Entry) string {
 		return "only a trial can convict a commit, and this one can have none: revert it yourself if it is at fault"
 	case slices.ContainsFunc(e.Reverts, func(id string) bool { return svc.CommitByID(id).GetRevertedWith() != "" }):
 		return "it reverts another culprit, which undoing it would bring back"
-	case recent >= limit:
-		return fmt.Sprintf("the limit of %d reverts an hour (source.max_reverts_per_hour) has been reached", limit)
+	case svc.mayBeTheFix(e.Commit):
+		return "it may be the fix for a build that was rolled back, whose fault undoing it would bring back: merge a fix"
+	case recent >= limit || e.Revert.Refusal == overTheLimit: // People have been told to deal with it, so time does not change this.
+		return overTheLimit
 	}
 	return ""
 }

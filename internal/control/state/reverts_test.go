@@ -718,3 +718,41 @@ func TestAnotherBadCommitDoesNotHideTheFixBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatMayBeTheFixAfterARollbackIsNotReverted(t *testing.T) {
+	l := reverting(t, 10)
+	takeThroughRollout(l, "sound")
+	l.Merge("bad")
+	l.Built("bad")
+	takeThroughRollout(l, "bad")
+	l.Must(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
+	l.Merge("unrelated", "fix")
+	l.Built("unrelated")
+	l.Must(&api.Command{By: "ann", Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
+	l.Time += time.Minute
+	l.Broke("fix")
+	if pending(l, "fix") || !strings.Contains(refusal(l, "fix"), "may be the fix") {
+		t.Errorf("the fix is %v", l.Svc().CommitByID("fix"))
+	}
+}
+
+func takeThroughRollout(l *Log, id string) {
+	rollout := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: l.Svc().CommitByID(id).Seq}}}).Rollout
+	l.Must(open(rollout, 0))
+	l.Must(succeed(rollout, 3))
+}
+
+func TestACulpritOverTheLimitOfRevertsGoesOnWaitingForAPerson(t *testing.T) {
+	l := reverting(t, 1)
+	l.Merge("first")
+	l.Broke("first")
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"first"}})
+	l.Built("revert")
+	l.Merge("second")
+	l.Broke("second")
+	l.Time += 2 * time.Hour
+	l.Merge("later")
+	if pending(l, "second") || !strings.Contains(refusal(l, "second"), "max_reverts_per_hour") {
+		t.Errorf("the second culprit is %v", l.Svc().CommitByID("second"))
+	}
+}

@@ -233,8 +233,8 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 			s.cancelRound(svc, round, fmt.Sprintf("rollout %s was %s", w.bad.Id, why))
 		}
 		svc.stopTrain(w.bad, why)
-		if newBuild && svc.Spec.Source != nil {
-			svc.FloorSettlesMs = untilThawed
+		if newBuild {
+			svc.startFloor()
 		}
 	}
 	svc.Next = nil

@@ -478,6 +478,9 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 		if r.ChosenBecause != "" {
 			svc.stopTrain(r, reason)
 		}
+		if r.ChosenBecause != "" && r.Release.Build != r.Previous.GetBuild() {
+			svc.startFloor()
+		}
 	default:
 		return nil, reject(Invalid, "say what to do with rollout %s: pause, resume, promote or abort", r.Id)
 	}

@@ -183,7 +183,7 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	svc.dropReleases(func(*api.Release) bool { return true })
 	svc.Deleted, svc.Builds, svc.FrozenBecause = true, nil, ""
 	svc.Commits, svc.Head, svc.Next, svc.Forge = nil, "", nil, nil
-	svc.ShippedSeq, svc.ThawedSeq, svc.FloorSeq, svc.FloorSettlesMs = 0, 0, 0, 0
+	svc.ShippedSeq, svc.ThawedSeq, svc.FloorSeq, svc.FloorSettlesMs, svc.UnreadSinceMs = 0, 0, 0, 0, 0
 	svc.CanaryGroups, svc.CanaryRounds, svc.DoubtedHosts, svc.Incidents = nil, nil, nil, nil
 	svc.setCanaryRuns(nil)
 	svc.Outbox, svc.Changes, svc.Recalls = nil, nil, nil
@@ -203,8 +203,8 @@ func (s *State) freeze(svc *Service, by, reason string) error {
 func (s *State) thaw(svc *Service, by, reason string) {
 	if svc.FrozenBecause != "" {
 		svc.ThawedSeq = at(svc.Commits, len(svc.Commits)-1).GetSeq()
+		s.settleFloor(svc)
 	}
 	svc.FrozenBecause = ""
-	s.settleFloor(svc)
 	s.record(by, "thawed %s%s", svc.Name(), suffix(": ", reason))
 }

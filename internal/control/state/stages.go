@@ -98,12 +98,12 @@ func (s *State) countableIn(svc *Service, stage int) *roaring.Bitmap {
 }
 
 // placedIn returns the hosts that a stage should have now, for any stage but the last. They are those that its selector
-// matches, except that a host which the given rollout counts may neither join nor leave.
+// matches, except that a host which the given rollout counts, or will when it reports again, may neither join nor leave.
 func (s *State) placedIn(svc *Service, stage int, counting *api.Rollout) *roaring.Bitmap {
 	s.Members(svc)
 	moving := roaring.Xor(Hosts(svc.Stages[stage].Hosts), svc.selected[stage])
 	if !moving.IsEmpty() {
-		moving.And(Hosts(counting.GetCountedHosts()))
+		moving.And(roaring.Or(Hosts(counting.GetCountedHosts()), Hosts(counting.GetIgnoredHosts())))
 	}
 	return roaring.Xor(svc.selected[stage], moving)
 }
@@ -244,13 +244,13 @@ func (svc *Service) recordSuccess(r *api.Rollout) {
 	svc.Stages[stage].Reverted = svc.withRevertedCommits(svc.goodIn(stage))
 	svc.leaveGate(r)
 	if stage < svc.lastStage() {
-		svc.joinGate(stage+1, r.Release, r.Ending.Ended)
+		svc.joinGate(stage+1, r.Release, r.Ending.Ended).FailuresBefore = OpenWave(r).GetFailuresBefore()
 	}
 }
 
 // joinGate makes a release wait at a gate. It must be newer than those that wait there already. Any of those that failed its
 // soak can never finish it now, and leaves.
-func (svc *Service) joinGate(stage int, release *api.Release, since *api.Stamp) {
+func (svc *Service) joinGate(stage int, release *api.Release, since *api.Stamp) *api.WaitingRelease {
 	gate := svc.Stages[stage]
 	gate.Waiting = slices.DeleteFunc(gate.Waiting, (*api.WaitingRelease).GetFailedSoak)
 	obsolete := slices.IndexFunc(gate.Waiting, func(w *api.WaitingRelease) bool { return svc.Obsolete(stage, w) != "" })
@@ -268,15 +268,16 @@ func (svc *Service) joinGate(stage int, release *api.Release, since *api.Stamp) 
 		gate.Waiting = slices.Delete(gate.Waiting, drop, drop+1)
 	}
 	gate.Waiting = append(gate.Waiting, &api.WaitingRelease{Release: release, Since: since})
+	return gate.Waiting[len(gate.Waiting)-1]
 }
 
 // restartSoak starts the soak of the newest release at a gate again. The older ones that have not finished theirs have been soaking
 // as a part of it.
-func (s *State) restartSoak(svc *Service, stage int) error {
+func (s *State) restartSoak(svc *Service, stage int, failures uint32) error {
 	waiting := at(svc.Stages, stage).GetWaiting()
 	for i, w := range waiting {
 		if i == len(waiting)-1 || s.data.Now.FleetMs < svc.SoakEndsMs(stage, w) {
-			w.Since, w.FailedSoak = s.data.Now, true
+			w.Since, w.FailedSoak, w.FailuresBefore = s.data.Now, true, failures
 		}
 	}
 	return nil
@@ -353,10 +354,10 @@ func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *a
 		w := at(gate.Waiting, slices.IndexFunc(gate.Waiting, func(w *api.WaitingRelease) bool {
 			needed := svc.NeedsApproval(i, w)
 			if svc.Obsolete(i, w) != "" {
-				needed = req.Build != "" || req.Rollout != ""
+				needed = req.Build != ""
 			}
-			// To name a build is to say nothing about new settings that follow it.
-			needed = needed && (req.Build == "" || req.Rollout != "" || !svc.onlyChangesSettings(i, w))
+			// To name a build is to say nothing about new settings that wait behind it.
+			needed = needed && (req.Build == "" || req.Rollout != "" || !svc.waitsBehindItsBuild(i, w))
 			return needed && (commit == nil || svc.madeToShip(w.Release, commit)) &&
 				strings.HasPrefix(w.Release.Build, req.Build) && strings.HasPrefix(w.Release.Rollout, req.Rollout)
 		}))
@@ -383,12 +384,13 @@ func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *a
 	return stage, found, nil
 }
 
-// onlyChangesSettings reports whether a waiting release is a rollout of new settings, on a build that its stage runs or is about to get.
-func (svc *Service) onlyChangesSettings(stage int, w *api.WaitingRelease) bool {
+// waitsBehindItsBuild reports whether a waiting release is a rollout of new settings, on a build that its stage has yet to get from an
+// earlier release at the gate.
+func (svc *Service) waitsBehindItsBuild(stage int, w *api.WaitingRelease) bool {
 	ahead := func(other *api.WaitingRelease) bool {
 		return other.Release.Build == w.Release.Build && other.Release.Sequence < w.Release.Sequence && svc.Obsolete(stage, other) == ""
 	}
-	return (svc.StableIn(stage).GetBuild() == w.Release.Build || slices.ContainsFunc(svc.Stages[stage].Waiting, ahead)) &&
+	return svc.StableIn(stage).GetBuild() != w.Release.Build && slices.ContainsFunc(svc.Stages[stage].Waiting, ahead) &&
 		slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Release.Sequence == w.Release.Sequence && r.SettingsOnly })
 }
 

@@ -305,6 +305,9 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_RegroupStages:
 		s.regroup(svc, svc.Running())
 		return nil, nil
+	case *api.Command_BranchRead:
+		svc.UnreadSinceMs = 0
+		return nil, nil
 	case *api.Command_LiftBar:
 		return nil, s.liftBarOnOrder(svc, cmd.By, kind.LiftBar)
 	case *api.Command_Steer:
@@ -318,7 +321,7 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_EndCanaryRound:
 		return nil, s.endCanaryRound(svc, cmd, kind.EndCanaryRound)
 	case *api.Command_RestartSoak:
-		return nil, s.restartSoak(svc, int(kind.RestartSoak))
+		return nil, s.restartSoak(svc, int(kind.RestartSoak), cmd.SoakFailures)
 	case *api.Command_LetSwitch:
 		return nil, s.letSwitch(svc, kind.LetSwitch)
 	case *api.Command_IgnoreHosts:

@@ -241,7 +241,7 @@ func (c *maintainer) restore(ctx context.Context) error {
 		for _, s := range c.bed.Scenario.Services {
 			if err == nil {
 				o := &operator{Service: c.bed.Service(s.Name), bed: c.bed}
-				err = errors.Join(o.Converge(ctx, recoveryTimeout), o.thaw(ctx),
+				err = errors.Join(o.ComeToRest(ctx, recoveryTimeout), o.thaw(ctx),
 					testbed.Retry(ctx, recoveryTimeout, "the rollouts", func() error { return o.RefreshRollouts(ctx) }))
 			}
 		}

@@ -218,9 +218,10 @@ func (o *operator) finish(ctx context.Context) error {
 		}
 		return nil
 	})
-	if err = errors.Join(err, o.Converge(ctx, recoveryTimeout)); err != nil {
+	if err = errors.Join(err, o.ComeToRest(ctx, recoveryTimeout)); err != nil {
 		return fmt.Errorf("P6: %w", err)
 	}
+	o.untidy.allowForRestores()
 	if err := testbed.Retry(ctx, recoveryTimeout, "good settings for "+o.Name, func() error { return o.untidy.mend(ctx) }); err != nil {
 		return fmt.Errorf("P10: %w", err)
 	}
@@ -230,6 +231,7 @@ func (o *operator) finish(ctx context.Context) error {
 		return err
 	}
 	err = testbed.Retry(ctx, recoveryTimeout, "a sound build of "+o.Name+" to succeed after the healing", func() error {
+		o.unbarInnocentHead(ctx)
 		last := o.Rollouts(0)[len(o.Rollouts(0))-1]
 		isOurs := o.endsJourney(last.Rollout)
 		if !isOurs || testbed.Outcome(last.Rollout) != scenario.Succeeded {

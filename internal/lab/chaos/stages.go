@@ -47,6 +47,21 @@ func (o *operator) keepApproving(ctx context.Context) {
 	}
 }
 
+// unbarInnocentHead does what `status` advises if the head of the branch has been withdrawn only because an older, bad release ahead
+// of it has failed in a later stage. A bar that the head has earned itself stays.
+func (o *operator) unbarInnocentHead(ctx context.Context) {
+	if len(o.Stages) == 0 || !o.HasSource() {
+		return
+	}
+	service, _ := o.bed.API.GetService(ctx, &api.GetServiceRequest{Service: o.Name})
+	for _, bar := range service.GetBarred() {
+		isHead := func(r testbed.Rollout) bool { return r.Release.Build == bar.Build && o.isHead(r.Release.Commit) }
+		if strings.HasPrefix(bar.Reason, "withdrawn because it came after") && slices.ContainsFunc(o.Rollouts(0), isHead) {
+			o.untidy.liftBar(ctx, bar.Build)
+		}
+	}
+}
+
 // endsJourney reports whether a rollout takes the head of the branch, or the build of the last shipment, to the service's last stage.
 func (o *operator) endsJourney(r *api.Rollout) bool {
 	switch {

@@ -34,6 +34,8 @@ type untidyOperator struct {
 	// ordersLeft more orders have been given.
 	badSettings, badSecret bool
 	ordersLeft             int
+	// everBadSettings and everBadSecret say that any such change was bad.
+	everBadSettings, everBadSecret bool
 }
 
 // act may give an order, and reports whether it did.
@@ -64,6 +66,7 @@ func (u *untidyOperator) changeSettings(ctx, _ context.Context) error {
 	change := u.drawChange()
 	refused := u.ChangeSettings(ctx, change) != nil
 	u.badSettings = change.Bad || u.badSettings && refused
+	u.everBadSettings = u.everBadSettings || change.Bad
 	return nil
 }
 
@@ -71,7 +74,15 @@ func (u *untidyOperator) changeSecret(ctx, _ context.Context) error {
 	change := u.drawChange()
 	refused := u.ChangeSecret(ctx, change) != nil
 	u.badSecret = change.Bad || u.badSecret && refused
+	u.everBadSecret = u.everBadSecret || change.Bad
 	return nil
+}
+
+// allowForRestores has the next mend replace whatever has ever been bad, if a restore may have undone an earlier mend.
+func (u *untidyOperator) allowForRestores() {
+	if slices.Contains(u.Tasks, "restore") {
+		u.badSettings, u.badSecret = u.everBadSettings, u.badSecret || u.everBadSecret
+	}
 }
 
 // mend replaces a bad secret, and then bad settings. The secret goes first, since applying a service takes its newest version.
@@ -103,11 +114,15 @@ func (u *untidyOperator) unbar(ctx, _ context.Context) error {
 	if u.rng.IntN(3) == 0 {
 		build = pick(u.rng, service.Barred).Build
 	}
+	u.liftBar(ctx, build)
+	return nil
+}
+
+func (u *untidyOperator) liftBar(ctx context.Context, build string) {
 	_ = testbed.PlainOrder(ctx, func(key string) error {
 		_, err := u.bed.API.LiftBar(ctx, &api.LiftBarRequest{Key: key, Service: u.Name, Build: build, Reason: "chaos"})
 		return err
 	})
-	return nil
 }
 
 // freeze holds the service for a few seconds, during which a commit is merged if it has a repository.

@@ -278,9 +278,11 @@ func (r *record) failedCanaryRunsAreFinal() {
 			if borrowed && (o.OrderedBy != "train" || r.incidentMayHaveEnded(run, o)) {
 				continue // A borrowed host is no canary. An operator may ship during an incident, and the train tries again after it.
 			}
-			// The failure of a sound build is forgotten with its cause, so an earlier pass still counts.
+			// The failure of a sound build is forgotten with its cause, so an earlier pass still counts. So is one that bad settings
+			// caused, unless the rollout has bad ones too.
 			since := r.openedAfter(run)
-			if ended, trusted := r.momentOf(run.Ended); !isBad {
+			ownFault := isBad && (!r.ranWithBadSettings(run) || slices.ContainsFunc(r.harmsOn(r.hostsIn(o), run.Build, o.seen, o.running), ofBadSettings))
+			if ended, trusted := r.momentOf(run.Ended); !ownFault {
 				since = r.began
 			} else if trusted {
 				since = ended - stampError
@@ -347,6 +349,14 @@ func (r *record) hasBaked(run *canaryRun, from, until moment) bool {
 			return p.Build == run.Build && p.started >= from && p.ready+bake <= min(until, p.failed+detectionTime, p.signalled)
 		})
 	})
+}
+
+func ofBadSettings(e excuse) bool { return e.name == badSettings }
+
+// ranWithBadSettings reports whether bad settings kept a run's build from starting on every host on which it is said to have failed.
+func (r *record) ranWithBadSettings(run *canaryRun) bool {
+	harms := slices.DeleteFunc(r.excuseFailedRun(run), func(e excuse) bool { return !ofBadSettings(e) })
+	return len(harms) > 0 && distinctHosts(harms) >= len(run.FailedOn)
 }
 
 // excuseFailedRun returns the harms that can have made a sound build fail a run. Every host on which it is said to have failed needs

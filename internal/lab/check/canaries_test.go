@@ -343,6 +343,19 @@ func TestOnlyTheStableBuildRollsOutAfterItHasFailedOnCanaries(t *testing.T) {
 	wantViolations(t, "and was then accepted", map[string]*story{"the stable build": stable}, map[string]*story{"another": rollsOut("bad")})
 }
 
+func TestOnlyBadSettingsLetAnEarlierPassOfABadBuildCount(t *testing.T) {
+	failsWith := func(mark string) *story {
+		s := newCanaryStory().add(1, history.Event{Settings: &history.Settings{Service: "web", Mark: "wrong", Bad: true}}).runs(2, "bad", canary)
+		from := len(s.events)
+		for _, e := range s.logs(11, history.Started, "bad", canary).logs(11.5, history.Crashed, "bad", canary).events[from:] {
+			e.Process.Settings = mark
+		}
+		s.tries("bad", 12, api.CanaryRun_RESULT_FAILED).accepts(20, "later", "bad")
+		return s.timesOut(21, "later")
+	}
+	wantViolations(t, "and was then accepted", map[string]*story{"bad settings": failsWith("wrong")}, map[string]*story{"sound ones": failsWith("")})
+}
+
 func TestTheTrainTakesWhatFailedOnABorrowedHostOnlyAfterAFreshPass(t *testing.T) {
 	failsOn := func(host string) *story {
 		return newCanaryStory().runs(11, "bad", host).showsCommit(12, &api.Commit{Id: "bad", Canary: &api.CanaryRun{

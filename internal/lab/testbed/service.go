@@ -285,6 +285,16 @@ func (s *Service) explain(ending *api.Ending) string {
 
 // Converge waits until no rollout is running and every host answers probes with the goal's program.
 func (s *Service) Converge(ctx context.Context, timeout time.Duration) error {
+	return s.converge(ctx, timeout, false)
+}
+
+// ComeToRest is like Converge, for a branch whose last commits may be bad. An obsolete release may then stay at its gate, and every
+// host must serve the release of its own stage.
+func (s *Service) ComeToRest(ctx context.Context, timeout time.Duration) error {
+	return s.converge(ctx, timeout, true)
+}
+
+func (s *Service) converge(ctx context.Context, timeout time.Duration, mayBeObsolete bool) error {
 	return Retry(ctx, timeout, "every host of "+s.Name+" to be on its goal", func() error {
 		answer, err := s.bed.API.GetService(ctx, &api.GetServiceRequest{Service: s.Name})
 		if err != nil {
@@ -293,10 +303,16 @@ func (s *Service) Converge(ctx context.Context, timeout time.Duration) error {
 		if answer.ActiveRollout != "" {
 			return fmt.Errorf("rollout %s is running: %s", answer.ActiveRollout, s.explain(nil))
 		}
+		held := false
 		for _, stage := range answer.Stages {
-			if len(stage.Waiting) > 0 {
-				return fmt.Errorf("stage %s is waiting for %s", stage.Name, stage.Waiting[0].WaitingFor)
+			for _, gate := range stage.Waiting {
+				if held = true; !mayBeObsolete || !strings.HasPrefix(gate.WaitingFor, "a later release") {
+					return fmt.Errorf("stage %s is waiting for %s", stage.Name, gate.WaitingFor)
+				}
 			}
+		}
+		if held {
+			return s.eachStageAnswers(ctx, answer.Stages)
 		}
 		goal := answer.GetGoal().GetStable()
 		if goal == nil {
@@ -310,8 +326,28 @@ func (s *Service) Converge(ctx context.Context, timeout time.Duration) error {
 		if s.bed.driving() {
 			return s.allReport(ctx, goal.Build)
 		}
-		return s.allAnswerWith(ctx, want)
+		return s.allAnswerWith(ctx, s.Hosts(), want)
 	})
+}
+
+// eachStageAnswers checks that the hosts of each stage serve its stable release. Canaries serve that of the first.
+func (s *Service) eachStageAnswers(ctx context.Context, stages []*api.StageStatus) error {
+	for i, stage := range stages {
+		want, known := s.recipeOf(&api.Release{Build: stage.StableBuild, Commit: stage.StableCommit})
+		if !known {
+			return fmt.Errorf("stage %s has build %s, which the lab never made", stage.Name, stage.StableBuild)
+		}
+		hosts := slices.DeleteFunc(s.Hosts(), func(n *Node) bool {
+			if n.CanaryOf != "" {
+				return i > 0
+			}
+			return n.Region != s.Stages[i].Region
+		})
+		if err := s.allAnswerWith(ctx, hosts, want); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // recipeOf returns the program that a release should be. A release that leaves out some commits names a commit of the branch, but
@@ -327,10 +363,10 @@ func (s *Service) recipeOf(release *api.Release) (recipe program.Recipe, known b
 	return recipe, known
 }
 
-func (s *Service) allAnswerWith(ctx context.Context, want program.Recipe) error {
+func (s *Service) allAnswerWith(ctx context.Context, hosts []*Node, want program.Recipe) error {
 	var mu sync.Mutex
 	var wrong []string
-	Each(s.Hosts(), func(n *Node) error {
+	Each(hosts, func(n *Node) error {
 		p := s.ask(ctx, n, "/")
 		// A host that cannot keep its goal alive is right to run the fallback, and to try the goal again.
 		doomed := !want.Behaviour.Sound() && program.Applies(want.Behaviour, want.Hosts, n.Name, n.Region)

@@ -32,6 +32,8 @@ type builderNode struct {
 	repository Repository
 	// idle counts the free places for jobs. While there is one, the builder has one request for work under way.
 	idle int
+	// read has, by service, when the leader was last found to know the whole branch.
+	read map[string]time.Duration
 }
 
 // A Job is a builder's claim on one commit.
@@ -56,6 +58,7 @@ type Job struct {
 func (w *World) AddBuilder(p *Process, repository Repository, services []string) {
 	b := &builderNode{Process: p, repository: repository}
 	p.onStart = func() {
+		b.read = map[string]time.Duration{}
 		for _, service := range services {
 			b.After(time.Duration(p.Random.Int64N(int64(pollEvery))), func() { b.watch(service) })
 		}
@@ -74,15 +77,18 @@ func (b *builderNode) watch(service string) {
 	var informed *Term
 	known := ""
 	b.While(pollEvery, func() bool {
-		branch := b.repository.Branch(service)
-		if b.Lacks(scenario.OfGit) || head(branch) == known && informed == b.World.Log.Leader() {
-			return true
+		branch, began := b.repository.Branch(service), b.Now()
+		switch {
+		case b.Lacks(scenario.OfGit):
+		case head(branch) == known && informed == b.World.Log.Leader():
+			b.read[service] = began
+		default:
+			b.report(service, branch, func(t *Term, upToDate bool) {
+				if upToDate {
+					informed, known, b.read[service] = t, head(branch), began
+				}
+			})
 		}
-		b.report(service, branch, func(t *Term, upToDate bool) {
-			if upToDate {
-				informed, known = t, head(branch)
-			}
-		})
 		return true
 	})
 }
@@ -123,8 +129,12 @@ func (b *builderNode) describe(service string, ids []string) (commits []*api.Com
 }
 
 func (b *builderNode) claim() {
-	life := b.life
+	life, branches := b.life, &api.ClaimCommitRequest{ReadMsAgo: map[string]int64{}}
+	for service, at := range b.read {
+		branches.ReadMsAgo[service] = (b.Now() - at).Milliseconds()
+	}
 	b.call(func(t *Term, reply func(func())) {
+		t.driver.Leader.NoteBranches(t.stamp(), b.Name, branches)
 		giveUpAt := t.Now() + claimWait
 		t.While(2*t.World.StepEvery, func() bool {
 			if t.over || b.life != life {
