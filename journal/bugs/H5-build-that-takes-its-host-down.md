@@ -30,4 +30,4 @@ bar a sound build. `Record` has two new fields.
 
 ## Attacked
 
-The reproduction was run again, and the code was read against restarts and reboots. Nothing broke.
+The reproduction was run again. On real processes, three orderly reboots of both hosts of a first wave counted against nothing, and the rollout succeeded.

@@ -29,4 +29,4 @@ is empty in data of version 0.1.0, so the rule holds from the next success.
 
 ## Attacked
 
-The code was read against a withdrawal that brings an older release back, and against builds without a commit. Nothing broke.
+The reproduction was run again, and the code was read against a withdrawal that brings an older release back, and against builds without a commit. Nothing broke.
