@@ -2,7 +2,7 @@ export CGO_ENABLED ?= 0
 # With one set of flags for the package, the tests and the programs that tests build, everything is compiled only once.
 export GOFLAGS := $(shell go env GOFLAGS) -trimpath
 
-.PHONY: build deb release freeze freeze-api freeze-data breaking demo test test-gitea test-all race planted lint generate clean
+.PHONY: build deb release freeze freeze-api freeze-data breaking demo test test-gitea test-all race check known-bugs planted lint generate clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -52,9 +52,9 @@ test-all: build
 	$(TEST) ./...
 
 # The tests of cmd/fleetwave-lab only drive programs that are built apart, which the detector cannot see into. Those of
-# rollout and explore play thousands of runs in virtual time, each on a single goroutine, so it would only slow them down.
+# state, rollout and explore play thousands of runs in virtual time, each on a single goroutine, so it would only slow them down.
 race:
-	CGO_ENABLED=1 $(TEST) -race $$(go list ./... | grep -vE '/cmd/fleetwave-lab|/control/rollout|/lab/explore')
+	CGO_ENABLED=1 $(TEST) -race $$(go list ./... | grep -vE '/cmd/fleetwave-lab|/control/(state|rollout)|/lab/explore')
 
 # Tests against a real Gitea. The first run builds one from its Go module, which takes some minutes.
 GITEA_VERSION = v1.27.3
@@ -69,6 +69,15 @@ $(GITEA)/gitea:
 	cp -r "$$(go env GOMODCACHE)/code.gitea.io/gitea@$(GITEA_VERSION)" $(GITEA)
 	chmod -R u+w $(GITEA)
 	cd $(GITEA) && go build -buildvcs=false -o gitea .
+
+# Needs root. Runs both checks from outside, the second even if the first fails.
+SEED ?= 1
+check: build
+	check/fleet/run.py bin/fleetwave --seed $(SEED); fleet=$$?; check/trains/run.py bin/fleetwave --seed $(SEED) && exit $$fleet
+
+# Needs root. Runs the reproductions of the open bugs, which are expected to fail.
+known-bugs:
+	knownbugs/run
 
 # Needs root. Each planted bug is built apart from bin/, and must be caught.
 planted: build

@@ -143,3 +143,28 @@ func TestGuaranteesCiteOnlyScenariosThatExist(t *testing.T) {
 		}
 	}
 }
+
+func TestEachKnownIssueHasAReproductionAndEachReproductionAnIssue(t *testing.T) {
+	_, issues, _ := strings.Cut(readFile(t, "README.md"), "\n## Known issues\n")
+	described := captures(`(?m)^\| ([A-Z]\d+(?:, [A-Z]\d+)*) \|`, issues)
+	listed := captures(`(?m)^([A-Z][A-Z\d=]+) +(?:always|usually)$`, readFile(t, "knownbugs/list.txt"))
+	if strings.ReplaceAll(strings.Join(described, " "), ", ", "=") != strings.Join(listed, " ") {
+		t.Errorf("the README has %q, and knownbugs/list.txt has %q", described, listed)
+	}
+
+	var reproduced []string
+	_ = fs.WalkDir(repository, "knownbugs", func(name string, _ fs.DirEntry, _ error) error {
+		reproduced = append(reproduced, captures(`^(?:BUG_)?([A-Z]\d+)[-_]`, strings.ToUpper(path.Base(name)))...)
+		return nil
+	})
+	for _, ids := range listed {
+		before := len(reproduced)
+		reproduced = slices.DeleteFunc(reproduced, func(id string) bool { return slices.Contains(strings.Split(ids, "="), id) })
+		if len(reproduced) == before {
+			t.Errorf("%s has no reproduction", ids)
+		}
+	}
+	if len(reproduced) > 0 {
+		t.Errorf("knownbugs/list.txt lacks %q", reproduced)
+	}
+}
