@@ -140,4 +140,5 @@ day and a 10 GB program.
 | [rivals](rivals.md) | Tuning libtorrent, so that the comparison is fair. |
 | [last-check](last-check.md) | Independent checks of the promises: what they found, and what was not checked. |
 | [second-check](second-check.md) | A check from outside of faults that are never healed, and of the newer features in combination. |
+| [outside-checks](outside-checks.md) | Each run of the two checks from outside, and the bug behind each scenario that failed. |
 | [bugs-found](bugs-found.md) | Each bug that a fault test or a check found, and its fix. |
