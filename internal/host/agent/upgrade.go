@@ -348,8 +348,7 @@ func (u *upgrader) confirm() {
 	}
 	record, stable := u.record, u.goal.Stable
 	record.Confirmed = slices.DeleteFunc(slices.Clone(record.Confirmed), func(a launcher.Agent) bool {
-		r := programOf(a).Release
-		return r.Sequence > stable.GetSequence() || slices.Contains(u.goal.Withdrawn, r.Build)
+		return isWithdrawn(programOf(a).Release, u.goal)
 	})
 	succeeded := u.self.Release.Id == stable.GetId() || u.self.Release.Id == u.goal.Fallback.GetId()
 	if succeeded && u.self.Phase == api.Program_PHASE_SERVING && !slices.ContainsFunc(record.Confirmed, u.self.is) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -16,6 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
@@ -113,4 +115,16 @@ func TestAnAgentThatIsWithdrawnWhileTheRecordCannotBeWrittenIsNotStartedAgain(t 
 			t.Errorf("looking for the %s binary: %v", sum, err)
 		}
 	}
+}
+
+func TestAHostThatBootsLearnsWhichAgentsHaveBeenWithdrawn(t *testing.T) {
+	f, home, abroad := twoRelays(t)
+	old, bad := agentOf("old", 1), agentOf("bad", 2)
+	goal := f.Sign(&api.Goal{Service: fleet.AgentService, Epoch: 3, Stable: programOf(old).Release, Withdrawn: []string{"bad"}})
+	home.greetWith(&api.RelayToHost{Goals: []*api.Signed{goal}})
+	abroad.greetWith(&api.RelayToHost{Goals: []*api.Signed{goal}})
+	id := f.Identity(&api.Node{Name: "h1", Role: api.Role_ROLE_HOST, Region: "east", Number: 1})
+	supervisortest.Eventually(t, "only the bad agent is found withdrawn", func() bool {
+		return slices.Equal(Withdrawn(t.Context(), id, []launcher.Agent{bad, old}), []string{"bad"})
+	})
 }

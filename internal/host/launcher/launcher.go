@@ -1,6 +1,6 @@
 // Package launcher is the way back from a bad upgrade of the agent. It is the part of the installed binary that runs a rolled-out
 // agent as its child, and starts the one before if that exits, stops making progress or gets no permit. It is not upgraded by a
-// rollout, so it decides as little as it can: it talks to no other node, and writes nothing.
+// rollout, so it decides as little as it can: it writes nothing, and asks the fleet only one question, when it starts.
 //
 // While the installed agent is the one to run there is no launcher. That agent becomes one by executing itself again.
 package launcher
@@ -49,7 +49,9 @@ type Config struct {
 	Env []string
 	// Progress returns the function to call whenever the agent has made progress.
 	Progress func() func()
-	Log      *slog.Logger
+	// Withdrawn, if set, returns the SHA-256 of each of these agents that the fleet has withdrawn. It may block for some seconds.
+	Withdrawn func([]Agent) []string
+	Log       *slog.Logger
 }
 
 // Enter is the first thing that `fleetwave agent` does. If this process is to be the agent, it returns a Client at once. Otherwise it
@@ -64,6 +66,9 @@ func Enter(ctx context.Context, c Config) (*Client, error) {
 	l := &launcher{Config: c}
 	var first Handover
 	if !takeEnv(handoverEnv, &first) {
+		if c.Withdrawn != nil && l.fallback().SHA256 != "" {
+			l.avoid = c.Withdrawn(c.Folder.Read().Confirmed)
+		}
 		if first.To = l.fallback(); first.To.SHA256 == "" {
 			client.Agent = first.To
 			return client, nil

@@ -117,3 +117,16 @@ func TestWithoutAnOlderPackageThereIsNoLauncher(t *testing.T) {
 		t.Errorf("got %+v and %v, but want this process to be the agent", client, err)
 	}
 }
+
+func TestAnAgentThatWasWithdrawnWhileTheHostWasOffIsPassedOver(t *testing.T) {
+	r := newRig(t)
+	bad := r.agent("2.0.0", stops)
+	r.must(r.folder.Write(Record{Confirmed: []Agent{bad}}))
+	client, err := Enter(t.Context(), Config{
+		Folder: r.folder, Version: "1.0.0", Log: slog.New(slog.DiscardHandler), Progress: func() func() { return func() {} },
+		Withdrawn: func([]Agent) []string { return []string{bad.SHA256} },
+	})
+	if err != nil || client == nil {
+		t.Errorf("got %+v and %v, but want this process to be the agent", client, err)
+	}
+}

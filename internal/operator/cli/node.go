@@ -16,6 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/builder"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/agent"
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
@@ -54,6 +55,13 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 			n.launcher, err = launcher.Enter(ctx, launcher.Config{
 				Folder: launcher.FolderIn(n.dataDir), Version: version(), Env: []string{tokenEnv + "=" + token}, Log: slog.Default(),
 				Progress: func() func() { return feedWatchdog(ctx, slog.Default()) },
+				Withdrawn: func(agents []launcher.Agent) []string {
+					id, err := identity.Load(cmp.Or(a.identityDir, os.Getenv(identityEnv)))
+					if err != nil {
+						return nil // The agent will say what is wrong.
+					}
+					return agent.Withdrawn(ctx, id, agents)
+				},
 			})
 			if n.launcher == nil {
 				return err

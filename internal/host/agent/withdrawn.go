@@ -1,0 +1,111 @@
+package agent
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/failover"
+	"github.com/fleetwave/fleetwave/internal/host/launcher"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+const (
+	// askAtBootFor is how long a launcher holds its agent back for want of an answer. It delays the programs of a host that is cut off.
+	askAtBootFor = fleet.SearchAfter + fleet.RelayStepTimeout
+	// A further relay is asked each nextRelayAfter, or sooner if there are too many to try them all in fleet.SearchAfter.
+	nextRelayAfter = 500 * time.Millisecond
+)
+
+// isWithdrawn reports whether a goal has taken back a release of the agent that had succeeded.
+func isWithdrawn(r *api.Release, goal *api.Goal) bool {
+	return r.Sequence > goal.Stable.GetSequence() || slices.Contains(goal.Withdrawn, r.Build)
+}
+
+// Withdrawn asks the relays which of a host's confirmed agents the fleet has withdrawn, as it may have while the host was off. It returns
+// the SHA-256 of each. It waits for a permit, which shows that the goal is the present one. Without that it goes only by the lists of withdrawn builds.
+func Withdrawn(ctx context.Context, id *identity.Identity, confirmed []launcher.Agent) (sums []string) {
+	ctx, cancel := context.WithTimeout(ctx, askAtBootFor)
+	defer cancel()
+	var mu sync.Mutex
+	heard := func(goal *api.Goal, present bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, a := range confirmed {
+			if r := programOf(a).Release; present && isWithdrawn(r, goal) || slices.Contains(goal.Withdrawn, r.Build) {
+				sums = append(sums, a.SHA256)
+			}
+		}
+		if present {
+			cancel()
+		}
+	}
+	link := failover.Link{Config: failover.Config{Host: id.Node(), Relays: func() []*api.Node { return id.Servers(api.Role_ROLE_RELAY) }}}
+	relays := link.Preferred()
+	var asking sync.WaitGroup
+	for i, relay := range relays {
+		if i > 0 && !wait.Sleep(ctx, min(nextRelayAfter, fleet.SearchAfter/time.Duration(len(relays)))) {
+			break
+		}
+		asking.Go(func() {
+			// The network may not be up yet.
+			for askForAgentGoal(ctx, id, relay, heard); wait.Sleep(ctx, nextRelayAfter); {
+				askForAgentGoal(ctx, id, relay, heard)
+			}
+		})
+	}
+	asking.Wait()
+	slices.Sort(sums)
+	return slices.Compact(sums)
+}
+
+// askForAgentGoal passes on each goal of the agent that a relay has, and passes it on again as the present one if a permit comes for it.
+// It returns after the first answer to an ask.
+func askForAgentGoal(ctx context.Context, id *identity.Identity, relay *api.Node, heard func(goal *api.Goal, present bool)) {
+	conn, err := wire.Dial(ctx, id, relay, wire.HostLink)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	var goal *api.Goal
+	var scope fleet.Scope
+	nonce := make([]byte, fleet.NonceBytes)
+	_, _ = rand.Read(nonce) // It cannot fail.
+	for {
+		m := new(api.RelayToHost)
+		if conn.Receive(m, fleet.MaxRelayToHostBytes) != nil {
+			return
+		}
+		if m.MemberList != nil {
+			_ = id.AdoptMemberList(m.MemberList) // If it was needed, no goal can be opened.
+		}
+		for _, signed := range m.Goals {
+			next := new(api.Goal)
+			if id.Open(signed, next) != nil || next.Service != fleet.AgentService {
+				continue
+			}
+			goal = next
+			heard(goal, false)
+			assigned := fleet.Assign(goal, id.Node())
+			stable, _ := fleet.Good(goal, assigned)
+			scope = fleet.Scope{Group: assigned.Group, Release: stable.GetId()}
+			activation := &api.Activation{Service: goal.Service, Group: scope.Group, Release: scope.Release, Epoch: fleet.GroupEpoch(goal, scope.Group)}
+			if conn.Send(&api.HostToRelay{Ask: &api.Ask{Nonce: nonce, Activation: activation}}) != nil {
+				return
+			}
+		}
+		if grant := new(api.Grant); goal != nil && m.Permit != nil {
+			if id.Open(m.Permit.Grant, grant) == nil && fleet.Answers(grant, nonce, m.Permit.Path) && fleet.Life(grant, goal, scope) > 0 {
+				heard(goal, true)
+			}
+			return
+		}
+	}
+}
