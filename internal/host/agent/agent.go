@@ -145,6 +145,9 @@ func Run(ctx context.Context, config Config) error {
 		Identity: config.Identity, Cache: builds, Log: log,
 		Listener: server.Stream(wire.Swarm, api.Role_ROLE_HOST, api.Role_ROLE_STORE),
 	}), builds, programs, log)
+	if config.Launcher != nil {
+		supervisor.Origin = originOf(config.Launcher.Agent)
+	}
 	hearsLeader := new(atomic.Bool)
 	upgrades := newUpgrader(dir, config.Launcher, hearsLeader.Load, log)
 	host := Host{

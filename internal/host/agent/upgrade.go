@@ -44,10 +44,11 @@ const (
 //   - To start a release is to copy its binary to where the launcher finds it. It is then ready, although nothing runs yet.
 //   - To switch to it is to hand over to that binary, which is on trial until its rollout has succeeded.
 //   - An agent on trial begins by showing itself as ready, and the one before it as still serving. So it is switched to once more,
-//     which takes a permit, and proves that it reaches a relay and the leader.
+//     which takes a permit, and proves that it reaches a relay and the leader. It then rehearses running a program.
 //
 // One goroutine does all the work.
 type upgrader struct {
+	dataDir  string
 	folder   launcher.Folder
 	launcher *launcher.Client
 	log      *slog.Logger
@@ -103,7 +104,8 @@ func (p *agentProgram) fail(fault api.Program_Fault, why string) {
 func newUpgrader(dataDir string, client *launcher.Client, hearsLeader func() bool, log *slog.Logger) *upgrader {
 	const maxQueuedOrders = 256
 	return &upgrader{
-		folder: launcher.FolderIn(dataDir), launcher: client, hearsLeader: hearsLeader, log: log.With("service", fleet.AgentService),
+		dataDir: dataDir, folder: launcher.FolderIn(dataDir), launcher: client, hearsLeader: hearsLeader,
+		log:    log.With("service", fleet.AgentService),
 		orders: make(chan *api.SupervisorOrder, maxQueuedOrders), goals: make(chan *api.Goal, 1),
 	}
 }
@@ -130,7 +132,11 @@ func (u *upgrader) run(ctx context.Context, tell func(*api.SupervisorState)) {
 			return
 		case <-rewrite:
 			u.writeOrWarn(u.record)
-		case u.goal = <-u.goals:
+		case goal := <-u.goals:
+			isNew := goal.Epoch != u.goal.GetEpoch()
+			if u.goal = goal; isNew {
+				u.replaceWithdrawnSupervisors()
+			}
 		case order := <-u.orders:
 			done = order.Number
 			u.carryOut(ctx, order)
@@ -209,7 +215,17 @@ func (u *upgrader) carryOut(ctx context.Context, order *api.SupervisorOrder) {
 	if start := order.GetStart(); start != nil {
 		u.start(ctx, start)
 	} else if i := find(order.GetSwitch().GetProgram()); i >= 0 && order.GetSwitch() != nil {
+		onTrial := u.self.Phase == api.Program_PHASE_READY
 		u.switchTo(u.programs[i], time.Duration(order.GetSwitch().ByNs))
+		if !onTrial || u.self.Phase != api.Program_PHASE_SERVING {
+			return
+		}
+		// Nobody is told that this agent serves until it has passed.
+		if err := u.rehearse(ctx); err != nil && ctx.Err() == nil {
+			u.log.Error("this agent cannot run programs, although the one before it can", "error", err)
+			os.Exit(1) // The launcher goes back, and the agent before reports the failure.
+		}
+		u.self.serve()
 	} else if i := find(order.GetStop()); i >= 0 && order.GetStop() != 0 {
 		u.stop(u.programs[i])
 	}

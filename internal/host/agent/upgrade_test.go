@@ -19,6 +19,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
 )
 
 func agentOf(build string, sequence uint64) launcher.Agent {
@@ -118,10 +119,13 @@ func TestAnAgentThatIsWithdrawnWhileTheRecordCannotBeWrittenIsNotStartedAgain(t 
 }
 
 func TestAHostThatBootsLearnsWhichAgentsHaveBeenWithdrawn(t *testing.T) {
-	f, home, abroad := twoRelays(t)
+	t.Parallel()
+	f := identitytest.NewFleet(t)
+	home, abroad := newFakeRelay(t, f, "home", "east"), newFakeRelay(t, f, "abroad", "west")
+	f.SetServers(home.node, abroad.node)
+	home.with(func() { home.mute = true })
 	old, bad := agentOf("old", 1), agentOf("bad", 2)
 	goal := f.Sign(&api.Goal{Service: fleet.AgentService, Epoch: 3, Stable: programOf(old).Release, Withdrawn: []string{"bad"}})
-	home.greetWith(&api.RelayToHost{Goals: []*api.Signed{goal}})
 	abroad.greetWith(&api.RelayToHost{Goals: []*api.Signed{goal}})
 	id := f.Identity(&api.Node{Name: "h1", Role: api.Role_ROLE_HOST, Region: "east", Number: 1})
 	supervisortest.Eventually(t, "only the bad agent is found withdrawn", func() bool {

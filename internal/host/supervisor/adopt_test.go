@@ -203,3 +203,29 @@ func TestNoRecordIsWrittenToAPlaceThatAnotherUserHasMade(t *testing.T) {
 		t.Error("the record was written")
 	}
 }
+
+func TestSupervisorsAreReplacedByTheirOrigin(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	p := r.serve(supervisortest.Command("v1"))
+	KillByOrigin(filepath.Dir(r.dir), func(origin string) bool { return origin == Origin })
+	r.awaitAdoption(p)
+}
+
+func TestARehearsalShowsWhetherABinaryCanRunPrograms(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	r := Rehearsal{Dir: filepath.Join(dir, "rehearsal"), Program: filepath.Join(dir, "program")}
+	script := fmt.Sprintf("#!/bin/sh\nexec /proc/%d/exe \"$@\"\n", os.Getpid())
+	syscall.ForkLock.RLock() // A child that had the file open for writing would keep it from being executed.
+	err := os.WriteFile(r.Program, []byte(script), 0o755)
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := r.Run(t.Context(), selfPath); err != nil {
+		t.Error(err)
+	}
+	if r.Run(t.Context(), "/bin/false") == nil {
+		t.Error("a binary that runs nothing has passed")
+	}
+}

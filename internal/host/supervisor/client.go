@@ -41,6 +41,7 @@ var errNoSupervisor = errors.New("no supervisor is running")
 // is a program to start. While there is none it answers as an empty supervisor would.
 type Client struct {
 	dir     string
+	binary  string // what supervisors are started from
 	kept    keptSockets
 	onState func(*api.SupervisorState)
 	last    *api.SupervisorState // what onState was last called with
@@ -51,7 +52,11 @@ type Client struct {
 // Connect returns the client of the supervisor in dir. Until the context ends, onState is called with each new state, one call
 // at a time and the first as soon as it is known. The supervisor and its programs outlive the context.
 func Connect(ctx context.Context, dir string, onState func(*api.SupervisorState)) *Client {
-	c := &Client{dir: dir, onState: onState, orders: make(chan *api.SupervisorOrder, maxQueuedOrders)}
+	return connect(ctx, dir, selfPath, onState)
+}
+
+func connect(ctx context.Context, dir, binary string, onState func(*api.SupervisorState)) *Client {
+	c := &Client{dir: dir, binary: binary, onState: onState, orders: make(chan *api.SupervisorOrder, maxQueuedOrders)}
 	go c.run(ctx)
 	return c
 }
@@ -311,13 +316,13 @@ func (c *Client) spawn() (*net.UnixConn, error) {
 	defer closeAll(fronts)
 
 	supervisor := &exec.Cmd{
-		Path: selfPath,
+		Path: c.binary,
 		Args: []string{"fleetwave", "supervisor", "serve", c.dir},
 		Dir:  "/",
 		// The agent's environment may hold a token.
 		Env: []string{
 			"PATH=" + os.Getenv("PATH"), "HOME=" + os.Getenv("HOME"), "GOMAXPROCS=" + os.Getenv("GOMAXPROCS"),
-			runDirEnv + "=" + runDir, fmt.Sprint(frontsEnv, "=", len(fronts)),
+			runDirEnv + "=" + runDir, fmt.Sprint(frontsEnv, "=", len(fronts)), originEnv + "=" + Origin,
 		},
 		ExtraFiles:  append([]*os.File{socketFD - 3: socket, lockFD - 3: dir, runLockFD - 3: home}, fronts...),
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},

@@ -58,6 +58,8 @@ func Main(args []string) int {
 		err = makeSocket(args[1])
 	case len(args) == 1 && args[0] == "init":
 		return initMain()
+	case len(args) == 1 && args[0] == "understudy":
+		err = understudy()
 	default:
 		err = errors.New(`this command is the agent's own: run "fleetwave agent" instead`)
 	}

@@ -82,16 +82,39 @@ func kill(dir string) {
 		held, err := os.Stat(fmt.Sprintf("%s/fd/%d", process, fd))
 		return err == nil && os.SameFile(held, folder)
 	}
+	killEach("", func(path string) bool { return holds(path, lockFD, dir) || holds(path, runLockFD, runDirOf(dir)) })
+}
+
+// Origin names the agent that this process is. Each supervisor that it starts carries that name. Set it before the first Connect.
+var Origin string
+
+const originEnv = "ORIGIN"
+
+// KillByOrigin kills the supervisors of the folders within parent whose Origin matches. Their clients start successors, which adopt the programs.
+func KillByOrigin(parent string, matches func(origin string) bool) {
+	killEach(parent+"/", func(path string) bool {
+		environment, _ := os.ReadFile(path + "/environ")
+		for variable := range strings.SplitSeq(string(environment), "\x00") {
+			if origin, ok := strings.CutPrefix(variable, originEnv+"="); ok {
+				return matches(origin)
+			}
+		}
+		return false
+	})
+}
+
+// killEach kills each supervisor whose folder begins with a prefix, and whose path in /proc matches.
+func killEach(prefix string, matches func(path string) bool) {
 	processes, _ := filepath.Glob("/proc/[0-9]*")
 	for _, path := range processes {
-		if line, _ := os.ReadFile(path + "/cmdline"); !strings.HasPrefix(string(line), "fleetwave\x00supervisor\x00serve\x00") {
+		if line, _ := os.ReadFile(path + "/cmdline"); !strings.HasPrefix(string(line), "fleetwave\x00supervisor\x00serve\x00"+prefix) {
 			continue
 		}
 		// The process handle is taken before the check, so that the signal cannot reach a later process with the same
 		// id.
 		pid, _ := strconv.Atoi(filepath.Base(path))
 		process, _ := os.FindProcess(pid)
-		if holds(path, lockFD, dir) || holds(path, runLockFD, runDirOf(dir)) {
+		if matches(path) {
 			_ = process.Kill()
 		}
 		_ = process.Release()

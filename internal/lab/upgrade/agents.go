@@ -31,6 +31,11 @@ var faultyAgents = map[string]agent{
 		Old:  "	defer timer.Stop()\n",
 		New:  "	defer timer.Stop()\n	time.AfterFunc(10*time.Second, func() { l.post(func() { time.Sleep(time.Hour) }) })\n",
 	}}},
+	"no-programs": {"900.4.0", []mutation.Edit{{
+		File: "internal/host/supervisor/starter.go",
+		Old:  "syscall.Exec(path, ",
+		New:  "syscall.Exec(path+\"-planted\", ",
+	}}},
 	"no-connection": {"900.3.0", []mutation.Edit{{
 		File: "internal/host/agent/conn.go",
 		Old:  "relay, wire.HostLink)",

@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/launcher"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor"
+)
+
+// Supervisors outlive agents, so no bake shows whether a new agent can run programs, and its rollback alone would leave its supervisors behind.
+
+// rehearsal keeps its folder among the binaries, where an agent of any version removes what it does not need.
+func (u *upgrader) rehearsal() supervisor.Rehearsal {
+	r := supervisor.Rehearsal{Dir: filepath.Join(string(u.folder), "rehearsal"), Program: u.folder.Binary(u.self.binary.SHA256)}
+	if os.Geteuid() == 0 {
+		r.UsersDir = filepath.Join(u.dataDir, usersDir)
+	}
+	return r
+}
+
+// rehearse returns an error if this agent cannot run a program here, both before and after the agent that it replaces has done so.
+func (u *upgrader) rehearse(ctx context.Context) error {
+	if u.self.binary.SHA256 == "" {
+		return nil // The installed agent is the last resort in any case.
+	}
+	r, before := u.rehearsal(), fmt.Sprintf("/proc/%d/exe", os.Getppid()) // The launcher is the installed binary.
+	if sum := u.fallback().SHA256; sum != "" {
+		before = u.folder.Binary(sum)
+	}
+	if r.Run(ctx, r.Program) == nil {
+		return nil
+	}
+	if err := r.Run(ctx, before); err != nil {
+		u.log.Warn("cannot tell whether this agent can run programs, since the one before it cannot either", "error", err)
+		return nil
+	}
+	return r.Run(ctx, r.Program)
+}
+
+// originOf is what an agent's supervisors are known by. Those of the installed agent have no name.
+func originOf(a launcher.Agent) string {
+	if a.SHA256 == "" {
+		return ""
+	}
+	r := programOf(a).Release
+	return fmt.Sprintf("%s %s %d", a.SHA256, r.Build, r.Sequence)
+}
+
+// replaceWithdrawnSupervisors has supervisors of this binary take over from those that a withdrawn agent started.
+func (u *upgrader) replaceWithdrawnSupervisors() {
+	if u.goal.GetStable() == nil || u.goal.Deleted || isWithdrawn(u.self.Release, u.goal) {
+		return
+	}
+	supervisor.KillByOrigin(filepath.Join(u.dataDir, servicesDir), func(origin string) bool {
+		var sum string
+		r := new(api.Release)
+		_, err := fmt.Sscan(origin, &sum, &r.Build, &r.Sequence)
+		withdrawn := err == nil && sum != u.self.binary.SHA256 && isWithdrawn(r, u.goal)
+		if withdrawn {
+			u.log.Info("replacing a supervisor that a withdrawn agent started")
+		}
+		return withdrawn
+	})
+}
