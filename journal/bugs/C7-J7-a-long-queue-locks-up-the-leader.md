@@ -26,3 +26,7 @@ that service still takes 30 ms, a dry run 60 to 110 ms, and `status` or `where` 
 
 `rollout.TestIdleBuildersDoNotGoThroughTheWaitingCommits` (50,000 commits, 24 builders and canaries), `rollout.TestALongQueueIsNotGoneThroughAtEveryStep`
 and `rollout.TestAServiceWithTheLongestQueueStillShips`.
+
+## Attacked
+
+Somebody else read the fix, and reran its reproduction in Go or on real processes. Nothing broke. No variant was written for it.

@@ -19,3 +19,7 @@ It gets the version of the newest good release that has another. If there is non
 ## Tests
 
 `state.TestARejectedSecretStaysOutWhenItsVariableComesBack`.
+
+## Attacked
+
+Somebody else read the fix, and reran its reproduction in Go or on real processes. Nothing broke. No variant was written for it.

@@ -19,3 +19,7 @@ By reasoning: one more bake when an early wave loses over a tenth of its hosts f
 ## Tests
 
 `rollout.TestAnEarlyBakeStartsAgainWhenItsHostsAreLost`.
+
+## Attacked
+
+Somebody else read the fix, and reran its reproduction. By reading, no wave opens while the one before lacks healthy hosts, so only a death in the last 3 s of a bake, while the last report still holds, goes unseen.

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `rollout.TestNoReportIsAVerdictBeforeTheFirstWave` and `rollout.TestARejectedCommandBacksOffAndDoesNotPutOffTheEnding`.
+
+## Attacked
+
+Somebody else read the fix, and reran its reproduction in Go or on real processes. Nothing broke. No variant was written for it.

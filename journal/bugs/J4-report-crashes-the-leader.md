@@ -20,3 +20,7 @@ None.
 ## Tests
 
 `rollout.TestNoMixtureOfFactsCrashesTheLeaderOrKeepsARolloutFromEnding` and `rollout.TestARolloutGoesOnWhenItsOnlyFailedHostIsExcluded`.
+
+## Attacked
+
+Somebody else read the fix, and reran its reproduction in Go or on real processes. Nothing broke. No variant was written for it.

@@ -19,3 +19,7 @@ One more failed first wave, if the correction misses the fault.
 ## Tests
 
 `state.TestAVerdictTakesALaterFileOnlyIfThatHasAllThatFailed`.
+
+## Attacked
+
+Somebody else read the fix, and reran its reproduction in Go or on real processes. Nothing broke. No variant was written for it.

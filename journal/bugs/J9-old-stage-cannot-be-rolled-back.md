@@ -19,3 +19,7 @@ A few more rollouts in the state: at most one for each good release in each stag
 ## Tests
 
 `state.TestAStageCanBeRolledBackHoweverManyRolloutsOthersHaveHad`.
+
+## Attacked
+
+Somebody else read the fix, and reran its reproduction in Go or on real processes. Nothing broke. No variant was written for it.

@@ -19,3 +19,7 @@ A bad commit that no trial can convict is called `failed` only once those change
 ## Tests
 
 `rollout.TestACommitHasNotFailedWhileTheSettingsThatItRanUnderAreUntried`.
+
+## Attacked
+
+Somebody else read the fix, and reran its reproduction in Go or on real processes. Nothing broke. No variant was written for it.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `rollout.TestHeldSettingsWaitForOtherBytes`.
+
+## Attacked
+
+Somebody else read the fix, and reran its reproduction in Go or on real processes. Nothing broke. No variant was written for it.

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `rollout.TestACommitIsNotStagedUntilABuildWithItHasPassedTheCanaries`.
+
+## Attacked
+
+Somebody else read the fix, and reran its reproduction in Go or on real processes. Nothing broke. No variant was written for it.
