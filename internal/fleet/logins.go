@@ -17,6 +17,9 @@ var loginInURL = regexp.MustCompile(`(?is)^(\s*(?:http|ftp)s?://)(?:[^/]*[:@].*|
 
 func hideLogin(address string) string { return loginInURL.ReplaceAllString(address, "$1***@") }
 
+// HasLogin reports whether an address has a user or a password.
+func HasLogin(address string) bool { return hideLogin(address) != address }
+
 // SpecWithoutLogins returns a copy of a service's file in which the login of every address is hidden.
 func SpecWithoutLogins(spec *api.Service) *api.Service {
 	spec = proto.CloneOf(spec)
@@ -34,7 +37,7 @@ func SpecWithoutLogins(spec *api.Service) *api.Service {
 
 // PolicyWithoutLogins hides the logins of a policy's comparisons, in a copy. If there are none, it returns the policy itself.
 func PolicyWithoutLogins(policy *api.Policy) *api.Policy {
-	hasLogin := func(c *api.Comparison) bool { return hideLogin(c.Prometheus) != c.Prometheus }
+	hasLogin := func(c *api.Comparison) bool { return HasLogin(c.Prometheus) }
 	if !slices.ContainsFunc(policy.GetComparisons(), hasLogin) {
 		return policy
 	}

@@ -24,5 +24,5 @@ One new field in the snapshot. Whoever could see a login before still knows it, 
 
 ## Attacked
 
-A backup still had every login in the clear. It is now encrypted as a whole (`breakin.TestABackupShowsNoLogin`), with the fleet's first key, so that an identity folder from the first day can still restore it.
-The cost is that a rotation does not keep a thief of older keys from reading the service files in a later backup, and that 0.1.0 cannot restore one. By reading, no other message has a policy, and a comparison's errors have no address.
+A backup still had every login in the clear. Such addresses, and those of webhooks, are now encrypted where they stand, so the format is unchanged (the script `restore-day-one`, `breakin.TestABackupShowsNoLogin`), with the fleet's first key, so that an identity folder from the first day can still restore it.
+The cost is that a rotation does not keep a thief of older keys from reading them in a later backup, and that 0.1.0 restores them as addresses that lead nowhere. By reading, no other message has a policy, and a comparison's errors have no address.

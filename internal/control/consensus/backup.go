@@ -26,9 +26,17 @@ type backupHeader struct {
 
 var backupMagic = [16]byte([]byte("fleetwave backup"))
 
-// encryptedMark comes before the snapshot, which is encrypted because service files have logins in their addresses. Version 0.1.0
-// did not encrypt it. That version reads the mark as a format that it does not know.
-var encryptedMark = []byte("AES-256-GCM/HKDF")
+// A rewrite changes the FSM's own part of a snapshot.
+type rewrite func(state []byte) ([]byte, error)
+
+func (change rewrite) apply(snapshot []byte) ([]byte, error) {
+	size := binary.Size(stateHeader{})
+	if change == nil || len(snapshot) < size {
+		return snapshot, nil
+	}
+	state, err := change(snapshot[size:])
+	return slices.Concat(snapshot[:size], state), err
+}
 
 // Backup returns the state, with all that was committed before the call, once all of it is durable. It holds none of
 // the fleet's keys: those are in a controller's identity.
@@ -52,10 +60,9 @@ func (t *Term) Backup(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the snapshot: %w", err)
 	}
-	if snapshot, err = t.r.id.Authority().EncryptBackup(snapshot, t.r.id.MemberList().GetKeys()); err != nil {
+	if snapshot, err = t.r.toBackup.apply(snapshot); err != nil {
 		return nil, err
 	}
-	backup.Write(encryptedMark)
 	backup.Write(snapshot)
 	if size := backup.Len() + sha256.Size; size > t.r.maxBackupBytes {
 		return nil, fmt.Errorf("the backup would have %d bytes, and none of over %d can be restored: "+
@@ -96,10 +103,8 @@ func (n *Node) Restore(backup []byte, afterTerm uint64) (voters []string, err er
 		if from, state, err = parseBackup(backup, n.id.FleetFingerprint()); err != nil {
 			return nil, err
 		}
-		if encrypted, ok := bytes.CutPrefix(state, encryptedMark); ok {
-			if state, err = n.id.Authority().DecryptBackup(encrypted, n.id.MemberList().GetKeys()); err != nil {
-				return nil, err
-			}
+		if state, err = n.fromBackup.apply(state); err != nil {
+			return nil, fmt.Errorf("the backup cannot be read: %w", err)
 		}
 	}
 	errLed := errors.New("the controllers have a leader, and a restore would undo what it has decided: " +

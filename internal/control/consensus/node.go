@@ -40,6 +40,8 @@ type Config struct {
 	// Foreign, if set, reports whether a store of the member list belongs to another log, as when this one was founded by mistake.
 	// A leader leaves such a store's mark alone, since that is what tells the controllers to wait for the other log.
 	Foreign func(store string) bool
+	// ToBackup, if set, changes a snapshot of the FSM as it goes into a backup. FromBackup undoes that.
+	ToBackup, FromBackup func(state []byte) ([]byte, error)
 }
 
 // A Node is one controller's member of the Raft cluster.
@@ -73,6 +75,8 @@ type resources struct {
 	terms chan *Term
 	// foreign is Config.Foreign.
 	foreign func(store string) bool
+	// These are Config.ToBackup and Config.FromBackup.
+	toBackup, fromBackup rewrite
 
 	mu    sync.Mutex
 	links map[linkKey]*guardcall.Client
@@ -131,7 +135,8 @@ func newNode(cfg Config, d *disk, dial guardcall.Dialer, tune tuning) (*Node, er
 	}
 	n := &Node{dial: dial, fsm: m, connected: cfg.Links, overrides: make(chan override), lifecycle: wait.NewMutex()}
 	n.resources = &resources{name: cfg.Identity.Node().Name, id: cfg.Identity, log: cfg.Log, disk: d, tuning: tune,
-		terms: make(chan *Term), foreign: cfg.Foreign, links: map[linkKey]*guardcall.Client{}}
+		terms: make(chan *Term), foreign: cfg.Foreign, toBackup: cfg.ToBackup, fromBackup: cfg.FromBackup,
+		links: map[linkKey]*guardcall.Client{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.configuration.Store(d.configuration())
 	n.waiting.Store(new("asking the other controllers what this one may have forgotten"))

@@ -93,6 +93,7 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 	c.raft, err = consensus.Open(consensus.Config{
 		Identity: cfg.Identity, Dir: filepath.Join(cfg.DataDir, "raft"), RuntimeDir: cfg.RuntimeDir,
 		Server: server, FSM: c.machine, Log: cfg.Log, Links: c.linked.names, Foreign: c.machine.foreign,
+		ToBackup: c.encryptAddresses, FromBackup: c.decryptAddresses,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the log in %s: %w", cfg.DataDir, err)

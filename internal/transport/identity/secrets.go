@@ -83,25 +83,25 @@ func (id *Identity) OpenSecret(service, secretID string, encrypted []byte) ([]by
 
 var backupLabel = []byte("fleetwave backup")
 
-// EncryptBackup uses the fleet's first key, which every later one leads to. So any copy of a controller's identity can read any
+// EncryptForBackup uses the fleet's first key, which every later one leads to. So any copy of a controller's identity can read any
 // backup, even a copy that was put away on the first day.
-func (a *Authority) EncryptBackup(state []byte, keys *api.Keys) ([]byte, error) {
+func (a *Authority) EncryptForBackup(value []byte, keys *api.Keys) ([]byte, error) {
 	all, err := a.secretKeys(keys)
 	if err != nil {
 		return nil, err
 	}
-	return newAEAD(all[:secretKeyBytes]).Seal(nil, nil, state, backupLabel), nil
+	return newAEAD(all[:secretKeyBytes]).Seal(nil, nil, value, backupLabel), nil
 }
 
-// DecryptBackup undoes EncryptBackup.
-func (a *Authority) DecryptBackup(encrypted []byte, keys *api.Keys) ([]byte, error) {
+// DecryptFromBackup undoes EncryptForBackup.
+func (a *Authority) DecryptFromBackup(encrypted []byte, keys *api.Keys) ([]byte, error) {
 	all, err := a.secretKeys(keys)
 	if err != nil {
 		all = a.secretKey() // The member list tells of a rotation that this controller has missed.
 	}
 	for key := range slices.Chunk(all, secretKeyBytes) {
-		if state, err := newAEAD(key).Open(nil, nil, encrypted, backupLabel); err == nil {
-			return state, nil
+		if value, err := newAEAD(key).Open(nil, nil, encrypted, backupLabel); err == nil {
+			return value, nil
 		}
 	}
 	return nil, errors.Join(errors.New("this controller's keys do not decrypt the backup"), err)
