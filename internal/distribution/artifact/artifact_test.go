@@ -187,6 +187,20 @@ func TestCutRefusesAFileThatIsStillOpenForWriting(t *testing.T) {
 	check(t, err)
 }
 
+// However the two are timed, the first half alone must not become a build.
+func TestCutNoticesAWriterThatFinishesWhileItIsWaitedFor(t *testing.T) {
+	dir := writeTree(t, map[string][]byte{"server": random(1, 1000)})
+	download, err := os.OpenFile(dir+"/server", os.O_WRONLY|os.O_APPEND, 0)
+	check(t, err)
+	time.AfterFunc(200*time.Millisecond, func() {
+		download.Write(random(2, 1000))
+		download.Close()
+	})
+	if s, err := CutFinished(dir); err == nil && s.Manifest.Size() != 2000 {
+		t.Errorf("the build has %d of the file's 2000 bytes", s.Manifest.Size())
+	}
+}
+
 func TestManifestStaysInItsFolder(t *testing.T) {
 	link := func(path, target string) File { return File{Path: path, Kind: Symlink, Target: target} }
 	folder := func(path string) File { return File{Path: path, Kind: Folder} }

@@ -25,6 +25,7 @@ type Source struct {
 	root     string
 	open     func(path string) (*os.File, error)
 	sums     []Checksum // of each chunk, to notice a file that changes after it was hashed
+	found    []entry    // the files as they were before they were hashed
 	// singleFile means that the build was made from one file in root, and not from root itself.
 	singleFile bool
 
@@ -47,6 +48,10 @@ func CutFinished(path string) (*Source, error) {
 		if file := filepath.Join(s.root, f.Path); f.Mode().IsRegular() && staysOpenForWriting(file) {
 			return nil, fmt.Errorf("cannot make a build of %s: %s is still open for writing; ship it again once it is finished", path, f.Path)
 		}
+	}
+	// A writer that has just closed a file may have added to it since it was hashed.
+	if err := s.checkUnchanged(path); err != nil {
+		return nil, fmt.Errorf("cannot make a build of %s: %w", path, err)
 	}
 	return s, nil
 }
@@ -118,7 +123,7 @@ func cut(path string, open func(string) (*os.File, error), chunkBytesFor func(si
 	if !ok {
 		return nil, fmt.Errorf("its manifest would be over the limit of %d bytes", MaxManifestBytes)
 	}
-	s := &Source{Manifest: &Manifest{Files: files, layout: l}, root: root, open: open, sums: make([]Checksum, l.NumChunks())}
+	s := &Source{Manifest: &Manifest{Files: files, layout: l}, root: root, open: open, found: entries, sums: make([]Checksum, l.NumChunks())}
 	if whole, err := filepath.Abs(path); err == nil {
 		s.singleFile = whole != root
 	}
@@ -135,13 +140,20 @@ func cut(path string, open func(string) (*os.File, error), chunkBytesFor func(si
 	if err != nil {
 		return nil, err
 	}
-	if _, now, err := list(path, open); err != nil {
+	if err := s.checkUnchanged(path); err != nil {
 		return nil, err
-	} else if !slices.Equal(now, entries) {
-		return nil, errors.New("it changed while it was being hashed; ship it again once it is finished")
 	}
 	s.Manifest, err = parseManifest(append(appendHeader(nil, files, l.chunkBytes), hashes...))
 	return s, err
+}
+
+// checkUnchanged fails unless the files at path are as they were before they were hashed.
+func (s *Source) checkUnchanged(path string) error {
+	_, now, err := list(path, s.open)
+	if err == nil && !slices.Equal(now, s.found) {
+		err = errors.New("it changed while it was being hashed; ship it again once it is finished")
+	}
+	return err
 }
 
 // An entry is a file as it was found. It changes whenever the file is written or replaced.
