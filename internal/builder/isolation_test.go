@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -227,5 +228,22 @@ func TestABuildWithItsOwnNetworkReachesTheMachinesServers(t *testing.T) {
 	fetch := fmt.Sprintf(`python3 -c 'import urllib.request; print(len(urllib.request.urlopen("%s").read()))' > out`, mirror.URL)
 	if got := w.buildAs(b, "web", w.script(fetch)); got != fmt.Sprint(20<<20) {
 		t.Errorf("the build gave %q", got)
+	}
+}
+
+// A build gets a UDP port of the machine by sending one datagram from it, and then hears all that is sent there.
+func TestABuildSendsNoDatagramsToTheMachinesPorts(t *testing.T) {
+	w := newWorld(t)
+	b := w.isolatingBuilder(t.TempDir())
+	w.needsOwnNetwork(b)
+	another, err := net.ListenUDP("udp4", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer another.Close()
+	listen := fmt.Sprintf(`python3 -c 'import socket; socket.socket(type=socket.SOCK_DGRAM).bind(("127.0.0.1", %d)); print("its own")' > out`,
+		another.LocalAddr().(*net.UDPAddr).Port)
+	if got := w.buildAs(b, "web", w.script(listen)); got != "its own" {
+		t.Errorf("the port leads to the machine: the build gave %q", got)
 	}
 }

@@ -25,4 +25,5 @@ One pass over a relay's facts for each summary, with no operation on a set.
 
 ## Attacked
 
-The reproduction passes, and the fix was read against the variants in the report. No further attack was run.
+A relay that connected again after each message had dozens decoded at once, and the leader grew by 1.4 GB. A peer's new link is now read only once its last has ended (`breakin.TestAStolenRelayCannotHaveManyMessagesDecodedAtOnce`).
+The largest messages that are allowed, of a million empty fields or 32 million packed numbers, sent without a pause on one link, make the leader grow by up to 500 MB.

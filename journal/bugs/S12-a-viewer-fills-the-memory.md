@@ -25,4 +25,6 @@ CI jobs that sign in under one name share 1,024 connections to each node, and 16
 ## Attacked
 
 `GetRollout` was exempt from the line of reads, and 1,920 unread answers made the leader grow by 537 MB. Calls that follow a rollout now have 64 MiB of unsent answers for each name, and 30 s to send one.
-Beyond that the client is told to ask again (`breakin.TestRolloutsThatNobodyReadsTakeLittleOfAControllersMemory`). `WatchStatus` has the same bound, with no test of its own.
+Beyond that the client is told to ask again (`breakin.TestRolloutsThatNobodyReadsTakeLittleOfAControllersMemory`).
+Through a follower, unread streams of `WatchStatus` made it grow by 677 MB, since it waited on five bytes that were not counted. It now counts every part, and takes in only 128 KiB of each stream ahead
+(`breakin.TestStatusesThatNobodyReadsTakeLittleOfAFollowersMemory`). The same calls at the leader or at a relay took about 110 MB, and `GetRollout` through a follower 55 MB.

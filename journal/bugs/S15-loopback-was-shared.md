@@ -22,3 +22,8 @@ the builder's own servers can be reached only at `127.0.0.1` and `::1`. A servic
 ## Tests
 
 `builder.TestABuildCannotAnswerAnotherServicesBuildOrTakeItsPort`, `builder.TestABuildWithItsOwnNetworkReachesTheMachinesServers` and `breakin.TestAProgramCannotConnectToAPortThatWasDrawnForAnotherService`.
+
+## Attacked
+
+A build that sent one datagram from a port got that port on the machine, and then heard what another build sent to it on loopback. The machine's UDP ports are no longer passed on, but for the resolver's
+(`builder.TestABuildSendsNoDatagramsToTheMachinesPorts`). A resolver on loopback was tried with the same options of `pasta`, and answered. The filter on `connect` was only read.

@@ -20,3 +20,7 @@ One more process, once for each address that a supervisor opens. A socket that a
 ## Tests
 
 `breakin.TestAnInheritedSocketGivesNoWayToAnotherServicesPorts`, for IPv4 and IPv6, with a socket that was opened under another front.
+
+## Attacked
+
+Somebody else read the fix and its test, and found nothing. No new case was run.

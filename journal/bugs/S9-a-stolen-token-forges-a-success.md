@@ -1,5 +1,7 @@
 # S9. A stolen token for hosts forged a success, and got the secrets of another region
 
+Partly fixed: until the fleet's first success, a token that was made without `--hosts` still enrols any number of hosts.
+
 ## How it showed
 
 With one token a thief made up 600 hosts beside 3 real ones, and a program that exits at once "succeeded on 600 of 603 hosts". A token for `tier=web` chose the region `eu-west`, and got its secret.
@@ -25,3 +27,8 @@ To add more than 198 hosts to a working fleet with one token, give `--hosts`. A 
 ## Tests
 
 `breakin.TestAStolenTokenCannotMakeUpEnoughHostsToOutvoteARealOne`, `breakin.TestATokenHasItsNumberOfHostsAtATime` and `breakin.TestATokenWithLabelsGetsNoSecretByWhatItLeavesOpen`.
+
+## Attacked
+
+A token that was stolen before the fleet's first success made up 210 hosts, which is enough to outvote a real one. Counting those too would stop every new fleet of over 198 hosts that is set up as 0.1.0's guide says.
+By reading, the lab's `swell` enrols its hosts before any success, and so needs no number. The testbed's larger number weakens no check.

@@ -19,3 +19,7 @@ A chunk that two services share is uploaded for each. By reasoning.
 ## Tests
 
 `cache.TestAStoreDoesNotShowWhetherAnotherServiceHasAChunk`.
+
+## Attacked
+
+By reading, naming another service's build as the base does not help, since a store ignores a base that the publisher may not read. SECURITY.md still admitted the guess at a chunk, and now admits only that at a whole build.

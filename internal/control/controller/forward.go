@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -40,11 +41,11 @@ func (c *controller) termForCall(ctx context.Context) *term {
 // A forwarder passes calls to the leader, so that a client, curl included, needs to reach only one controller.
 type forwarder struct {
 	*controller
-	transport http.RoundTripper
+	transport, streams http.RoundTripper
 }
 
 func newForwarder(c *controller) *forwarder {
-	return &forwarder{c, wire.HTTPClient(c.Identity, api.Role_ROLE_CONTROLLER).Transport}
+	return &forwarder{c, wire.HTTPClient(c.Identity, api.Role_ROLE_CONTROLLER).Transport, wire.StreamTransport(c.Identity)}
 }
 
 func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, who *api.Node) {
@@ -78,6 +79,10 @@ func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, who *api.Nod
 				writeError(w, r, refusal(fmt.Errorf("the leader %s cannot be reached: %w", leader.Name, err)))
 			}
 		},
+	}
+	if r.URL.Path == apiconnect.StatusWatchStatusProcedure {
+		proxy.Transport = f.streams
+		wire.PassStreamOn(w)
 	}
 	proxy.ServeHTTP(w, r.WithContext(ctx))
 }

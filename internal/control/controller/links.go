@@ -36,19 +36,28 @@ func (l *link) Close(reason error) { l.hangUp(reason) }
 func (c *controller) acceptLinks(ctx context.Context, listener *wire.Listener) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	// Each peer gets one connection, which bounds the messages that it can have in memory here.
-	latest := map[string]*wire.Conn{}
+	// Each peer gets one connection, which is read only once its last has ended. That bounds the messages that it can have in memory here.
+	type served struct {
+		conn  *wire.Conn
+		ended chan struct{}
+	}
+	latest := map[string]*served{}
 	for {
 		conn, err := listener.AcceptConn()
 		if err != nil {
 			return
 		}
 		peer := conn.Peer().Name
-		if old := latest[peer]; old != nil {
-			old.Close()
+		old, ended := latest[peer], make(chan struct{})
+		if old != nil {
+			old.conn.Close()
 		}
-		latest[peer] = conn
+		latest[peer] = &served{conn, ended}
 		running.Go(func() {
+			defer close(ended)
+			if old != nil {
+				<-old.ended
+			}
 			if err := c.serveLink(ctx, conn); errors.Is(err, leaderdriver.ErrBadSummary) {
 				c.Log.Warn("disconnected a relay", "relay", peer, "err", err)
 			} else {

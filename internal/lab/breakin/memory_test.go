@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -47,11 +48,15 @@ const strangersPadding, membersPadding = 1700, 7000
 
 // beginCall sends a call's headers, with some bytes of padding.
 func beginCall(framer *http2.Framer, stream uint32, procedure string, padding int) {
+	contentType := "application/proto"
+	if procedure == apiconnect.StatusWatchStatusProcedure {
+		contentType = "application/connect+proto"
+	}
 	var block strings.Builder
 	encoder := hpack.NewEncoder(&block)
 	for _, field := range [][2]string{
 		{":method", "POST"}, {":scheme", "https"}, {":authority", "controller"}, {":path", procedure},
-		{"content-type", "application/proto"}, {"padding", strings.Repeat("a", padding)},
+		{"content-type", contentType}, {"padding", strings.Repeat("a", padding)},
 	} {
 		encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
 	}
@@ -210,6 +215,21 @@ func TestAnswersThatNobodyReadsTakeLittleOfAHostsMemory(t *testing.T) {
 
 // A call that follows a rollout does not wait its turn among the reads, and its answer has the release's settings.
 func TestRolloutsThatNobodyReadsTakeLittleOfAControllersMemory(t *testing.T) {
+	f := newTargetWithLargeSettings(t)
+	rollout := must(f.admin.ListRollouts(t.Context(), &api.ListRolloutsRequest{}))(t).Rollouts[0].Id
+	f.leaveUnread(f.leader(), apiconnect.ControlGetRolloutProcedure, must(proto.Marshal(&api.GetRolloutRequest{Rollout: rollout}))(t))
+}
+
+// A follower goes on receiving the leader's stream while it waits to pass on the first few bytes.
+func TestStatusesThatNobodyReadsTakeLittleOfAFollowersMemory(t *testing.T) {
+	f := newTargetWithLargeSettings(t)
+	leader, all := f.leader(), f.Of(controller)
+	follower := all[slices.IndexFunc(all, func(n *api.Node) bool { return n.Name != leader.Name })]
+	emptyRequest := make([]byte, 5)
+	f.leaveUnread(follower, apiconnect.StatusWatchStatusProcedure, emptyRequest)
+}
+
+func newTargetWithLargeSettings(t *testing.T) *target {
 	f, env := newTarget(t), map[string]string{}
 	for i := range 25 {
 		env[fmt.Sprint("V", i)] = strings.Repeat("x", 10_000)
@@ -218,26 +238,47 @@ func TestRolloutsThatNobodyReadsTakeLittleOfAControllersMemory(t *testing.T) {
 		Name: service, Run: &api.Run{Command: []string{"./run"}, User: devtest.Me(t), Env: env},
 	}}))(t)
 	f.ship("v1")
-	rollout := must(f.admin.ListRollouts(t.Context(), &api.ListRolloutsRequest{}))(t).Rollouts[0].Id
-	request, viewer := must(proto.Marshal(&api.GetRolloutRequest{Rollout: rollout}))(t), f.steal(view)
-	leader, before := f.leader(), f.residentBytes()
+	return f
+}
+
+// leaveUnread makes nearly as many calls as a viewer may, and takes no answer. The controllers must stay small, and go on working.
+func (f *target) leaveUnread(at *api.Node, procedure string, request []byte) {
+	viewer, before := f.steal(view), f.residentBytes()
 	for range 8 {
-		conn := must(tls.Dial("tcp", leader.Address, &tls.Config{
+		conn := must(tls.Dial("tcp", at.Address, &tls.Config{
 			InsecureSkipVerify: true, NextProtos: []string{"h2"}, Certificates: []tls.Certificate{*viewer.Certificate()},
-		}))(t)
+		}))(f.t)
 		defer conn.Close()
 		io.WriteString(conn, http2.ClientPreface)
 		framer := http2.NewFramer(conn, conn)
 		framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
 		// Each call waits for the headers of the last one's answer, so that only what is held adds up.
 		for call := range uint32(240) {
-			beginCall(framer, 2*call+1, apiconnect.ControlGetRolloutProcedure, 0)
+			beginCall(framer, 2*call+1, procedure, 0)
 			framer.WriteData(2*call+1, true, request)
 			for answered := false; !answered; {
-				_, answered = must(framer.ReadFrame())(t).(*http2.HeadersFrame)
+				frame := must(framer.ReadFrame())(f.t)
+				_, answered = frame.(*http2.HeadersFrame)
+				answered = answered || frame.Header().Type == http2.FrameRSTStream && frame.Header().StreamID == 2*call+1
 			}
 		}
 	}
 	f.wantLittleGrowthSince(before)
 	f.ship("v2")
+}
+
+// An empty aggregate takes two bytes to send, and over a hundred once it is decoded, which takes far longer than connecting again.
+func TestAStolenRelayCannotHaveManyMessagesDecodedAtOnce(t *testing.T) {
+	f := newTarget(t)
+	f.Halt(f.Of(relay)[0])
+	thief, leader, before := f.steal(relay), f.leader(), f.residentBytes()
+	lie := must(wire.Frame(&api.ToLeader{Summary: &api.Summary{Aggregates: slices.Repeat([]*api.Aggregate{{}}, 250_000)}}))(t)
+	for range 300 {
+		conn := must(wire.Dial(t.Context(), thief, leader, wire.LeaderLink))(t)
+		defer conn.Close()
+		conn.Write(lie)
+		if f.wantLittleGrowthSince(before); t.Failed() {
+			return
+		}
+	}
 }

@@ -22,7 +22,7 @@ const (
 	// NoNetwork reaches nothing.
 	NoNetwork
 	// OwnNetwork has a loopback and ports of its own, which nothing outside can reach. The program pasta passes on its connections to
-	// other machines, and to the ports that the machine itself listens on at loopback. See CheckOwnNetwork.
+	// other machines, and to the TCP ports that the machine itself listens on at loopback. See CheckOwnNetwork.
 	OwnNetwork
 )
 
@@ -57,9 +57,10 @@ func (n Network) open() (namespace *os.File, err error) {
 	if n == NoNetwork {
 		return namespace, nil
 	}
-	// Once it is ready, pasta goes into the background. It ends with the reaper's PID namespace.
+	// Once it is ready, pasta goes into the background. It ends with the reaper's PID namespace. For a datagram that leaves, it opens
+	// the sender's port on the machine. So the machine's UDP ports may be another command's, and are not passed on.
 	pasta := exec.Command("pasta", "--quiet", "--config-net", "--runas", "0", "--netns", "/proc/self/fd/3", "--no-netns-quit", "--no-map-gw",
-		"--tcp-ports", "none", "--udp-ports", "none", "--tcp-ns", "auto", "--udp-ns", "auto")
+		"--tcp-ports", "none", "--udp-ports", "none", "--tcp-ns", "auto", "--udp-ns", "none")
 	settings, _ := os.ReadFile(resolverFile)
 	forwarded := withForwardedResolver(settings)
 	if forwarded != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 // A call that follows a rollout may wait for a long time, so it cannot stand in line with the reads. Its answers are bounded as they are
@@ -35,6 +36,7 @@ type followersWriter struct {
 	// status is held back until the first write, so that it can still become a refusal.
 	status         int
 	begun, refused bool
+	passesOn       bool // see PassStreamOn
 }
 
 func (w *followersWriter) WriteHeader(status int) { w.status = status }
@@ -48,8 +50,26 @@ func (w *followersWriter) begin() {
 }
 
 func (w *followersWriter) Write(data []byte) (n int, err error) {
-	if len(data) >= smallAnswerBytes && !w.refused {
-		charge := max(len(data), minChargeBytes)
+	if !w.send(len(data), func() { n, err = w.ResponseWriter.Write(data) }) {
+		return 0, errUnread
+	}
+	return n, err
+}
+
+// Flush leaves the status for the first write, or for the end of the call.
+func (w *followersWriter) Flush() {
+	if w.begun {
+		w.send(0, func() { _ = http.NewResponseController(w.ResponseWriter).Flush() })
+	}
+}
+
+// send counts so many bytes against the member while write runs. It reports false if the call has been refused instead.
+func (w *followersWriter) send(size int, write func()) bool {
+	if (size >= smallAnswerBytes || w.passesOn) && !w.refused {
+		charge := max(size, minChargeBytes)
+		if w.passesOn {
+			charge *= 2 // The leader holds the next answer too.
+		}
 		w.usage.change(w.member, func(a *account) { a.unsentBytes, w.refused = a.unsentBytes+charge, a.unsentBytes >= maxUnreadBytes })
 		defer w.usage.change(w.member, func(a *account) { a.unsentBytes -= charge })
 	}
@@ -60,23 +80,28 @@ func (w *followersWriter) Write(data []byte) (n int, err error) {
 			w.status = http.StatusServiceUnavailable
 		}
 		w.begin()
-		return 0, errUnread
+		return false
 	}
-	w.send(func() { n, err = w.ResponseWriter.Write(data) })
-	return n, err
-}
-
-// Flush leaves the status for the first write, or for the end of the call.
-func (w *followersWriter) Flush() {
-	if w.begun {
-		w.send(func() { _ = http.NewResponseController(w.ResponseWriter).Flush() })
-	}
-}
-
-func (w *followersWriter) send(write func()) {
 	w.begin()
 	controller := http.NewResponseController(w.ResponseWriter)
 	_ = controller.SetWriteDeadline(time.Now().Add(sendTimeout))
 	write()
 	_ = controller.SetWriteDeadline(time.Time{})
+	return true
+}
+
+// StreamTransport returns a transport for passing on the leader's streams, which takes in only a little more of each than has been
+// passed on. See PassStreamOn.
+func StreamTransport(id *identity.Identity) http.RoundTripper {
+	transport := HTTPClient(id, api.Role_ROLE_CONTROLLER).Transport.(*http.Transport)
+	transport.HTTP2.MaxReceiveBufferPerStream = minChargeBytes / 2
+	return transport
+}
+
+// PassStreamOn says that an answer is a stream from StreamTransport. More of that arrives while even the smallest part waits to be sent,
+// so every part counts against the caller.
+func PassStreamOn(w http.ResponseWriter) {
+	if bounded, ok := w.(*followersWriter); ok {
+		bounded.passesOn = true
+	}
 }
