@@ -39,7 +39,10 @@ and 45 to 80 s for one that fails on hosts, and the parent's whole bake adds up 
 began only after the first revert, and its build without the first was made only after it had failed as it was.
 
 Now a commit on top of a fault that has recurred goes straight to its build without the suspect. If that fails where its parent's does not, it has its trial at once, and is named when the first has been reverted
-(`TestASecondCulpritHasItsTrialBeforeTheFirstIsReverted`, `TestACommitThatOnlyNeedsASuspectIsNotBlamedIfThatIsCleared`). In seeds 1 to 3, the misses fell from 6 of 46 to 3.
+(`TestASecondCulpritHasItsTrialBeforeTheFirstIsReverted`, `TestACommitThatOnlyNeedsASuspectIsNotBlamedIfThatIsCleared`).
+
+That is not enough. In seeds 0 to 4 the misses fell from 9 of 82 to 5, but seeds 0 to 8 still have 14 of 162 (8.6%), with no wrong revert or bar. We did not run all 25 again. Six of the 14 met an outage.
+The others lay on top of one or two other culprits: only one culprit is tried ahead at a time, and the canaries are busy with the commits before it. One, in seed 3, was never named.
 
 ## Tests
 
