@@ -103,6 +103,7 @@ func logStateOfApp(ts *testscript.TestScript) {
 	for _, command := range []string{"status", "commits", "history"} {
 		ts.Exec("fleetwave", command, "app")
 	}
+	ts.Exec("fleetwave", "hosts")
 	ts.Exec("tail", "-n", "40", inWork(ts, "world/starts"))
 }
 

@@ -80,8 +80,19 @@ func startFleet(ts *testscript.TestScript, _ bool, args []string) {
 	fleet, err := dev.Start(context.Background(), config)
 	ts.Check(err)
 	ts.Defer(func() { ts.Check(fleet.Stop()) })
+	ts.Defer(func() { logHosts(ts, fleet) })
 	*fleetOf(ts) = *fleet
 	ts.Setenv("FLEETWAVE_IDENTITY", fleet.Admin())
+}
+
+// logHosts adds the end of each host's log to the script's, which is shown if the script fails.
+func logHosts(ts *testscript.TestScript, fleet *dev.Fleet) {
+	const lines = 15
+	for _, host := range fleet.Of(api.Role_ROLE_HOST) {
+		text, _ := os.ReadFile(filepath.Join(fleet.LogDir(), host.Name+".log"))
+		all := slices.Collect(strings.Lines(string(text)))
+		ts.Logf("The log of %s, at %s, ends:\n%s", host.Name, host.Address, strings.Join(all[max(len(all)-lines, 0):], ""))
+	}
 }
 
 // signal SIGNAL NODE...

@@ -359,6 +359,9 @@ func (a attempt) makeOutputInSlot(ctx context.Context) (output *artifact.Source,
 	if err = cmp.Or(placeholders.check(), err); err != nil {
 		return nil, err
 	}
+	if err := placeholders.checkCopies(output); err != nil {
+		return nil, err
+	}
 	if err := a.runVerifyCommand(ctx); err != nil {
 		return nil, err
 	}

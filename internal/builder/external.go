@@ -1,9 +1,11 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,6 +14,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
 // Submodules and Git LFS keep files outside the repository. A checkout has only an empty folder or a pointer in their place, since a
@@ -20,10 +24,14 @@ import (
 // lfsPointerStart is how every pointer of Git LFS begins.
 const lfsPointerStart = "version https://git-lfs.github.com/spec/"
 
+// maxPointerBytes is the limit that the specification sets.
+const maxPointerBytes = 1024
+
 // An externalFile is a submodule, or else a file of Git LFS.
 type externalFile struct {
 	path      string
 	submodule bool
+	pointer   string // what a file of Git LFS has in the checkout
 }
 
 // externalFiles lists the placeholders in a new checkout that a service's paths cover.
@@ -47,7 +55,7 @@ func (c checkout) externalFiles(ctx context.Context, paths []string) (files []ex
 	for entry := range strings.SplitSeq(entries, "\x00") {
 		_, path, found := strings.Cut(entry, "\t")
 		if submodule := strings.HasPrefix(entry, "160000 "); found && (submodule || inLFS[path]) {
-			files = append(files, externalFile{path, submodule})
+			files = append(files, externalFile{path: path, submodule: submodule})
 		}
 	}
 	if err != nil {
@@ -59,7 +67,14 @@ func (c checkout) externalFiles(ctx context.Context, paths []string) (files []ex
 	}
 	defer root.Close()
 	// A file that was committed before LFS came to cover it is there in full.
-	return slices.DeleteFunc(files, func(file externalFile) bool { return !file.isPlaceholder(root) }), nil
+	files = slices.DeleteFunc(files, func(file externalFile) bool { return !file.isPlaceholder(root) })
+	for i, file := range files {
+		if info, err := root.Lstat(file.path); err == nil && info.Mode().IsRegular() && info.Size() <= maxPointerBytes {
+			text, _ := root.ReadFile(file.path)
+			files[i].pointer = string(text)
+		}
+	}
+	return files, nil
 }
 
 // placeholders follows what a build does with some external files. One that nothing opens is not needed, and does no harm. The kernel
@@ -84,7 +99,10 @@ func (p placeholders) close() {
 // check fails the commit if a placeholder has been opened, and has been neither filled nor replaced. Hashing the
 // output opens all that is in it, so that comes first.
 func (p placeholders) check() error {
-	unopened, unfilled, undeleted := p.opened.untouched(), p.filled.untouched(), p.deleted.untouched()
+	unopened, noOpens := p.opened.untouched()
+	unfilled, noFills := p.filled.untouched()
+	undeleted, noDeletions := p.deleted.untouched()
+	blind := cmp.Or(noOpens, noFills, noDeletions)
 	root, err := os.OpenRoot(p.dir)
 	if err != nil {
 		return err
@@ -93,78 +111,120 @@ func (p placeholders) check() error {
 	_, noLFS := root.Lstat(".git/lfs/objects")
 	for _, file := range p.files {
 		_, missing := root.Lstat(file.path)
+		if missing == nil && blind != nil && !file.isPlaceholder(root) {
+			continue
+		} else if blind != nil { // That is no fault of the commit's.
+			return fmt.Errorf("cannot tell whether the build needs %q, which it has not fetched: raise the limits in fs.inotify (%w)", file.path, blind)
+		}
 		// What git-lfs has put in a pointer's place may have been moved since.
 		replaced := !undeleted[file.path] && (missing == nil || !file.submodule && noLFS == nil)
 		if unopened[file.path] || (!unfilled[file.path] || replaced) && !file.isPlaceholder(root) {
 			continue
 		}
-		what := "a pointer of Git LFS"
-		if file.submodule {
-			what = "an empty submodule"
-		}
-		return badCommit("%q is %s, which builders do not fetch, and the build has read it: have source.build fetch it or, "+
-			"if the build does not need it, exclude it in source.paths", file.path, what)
+		return file.failure()
 	}
 	return nil
 }
 
-// A fileWatch waits for the first of some events on each of some files. It is nil if the kernel has refused.
+// checkCopies fails the commit if its output has a copy of a pointer, which was made before the pointer was replaced.
+func (p placeholders) checkCopies(output *artifact.Source) error {
+	pointers, sizes := map[string]externalFile{}, map[int64]bool{}
+	for _, file := range p.files {
+		if file.pointer != "" {
+			pointers[file.pointer], sizes[int64(len(file.pointer))] = file, true
+		}
+	}
+	var offset int64
+	for _, f := range output.Manifest.Files {
+		if f.Mode().IsRegular() && sizes[f.Size] {
+			text := make([]byte, f.Size)
+			if _, err := output.ReadAt(text, offset); err != nil {
+				return err
+			}
+			if file, found := pointers[string(text)]; found {
+				return file.failure()
+			}
+		}
+		offset += f.Size
+	}
+	return nil
+}
+
+func (e externalFile) failure() error {
+	what := "a pointer of Git LFS"
+	if e.submodule {
+		what = "an empty submodule"
+	}
+	return badCommit("%q is %s, which builders do not fetch, and the build has read it: have source.build fetch it or, "+
+		"if the build does not need it, exclude it in source.paths", e.path, what)
+}
+
+// watchesPerQueue keeps a queue from overflowing. A watch causes two events at most, and by default a queue holds 16,384.
+const watchesPerQueue = 8000
+
+// A fileWatch waits for the first of some events on each of some files.
 type fileWatch struct {
-	inotify int
-	waiting map[uint32]string // paths, by the number of their watch
+	queues map[int]map[uint32]string // by instance of inotify, the paths by the number of their watch
+	err    error                     // why some file is not watched
 }
 
 func watchFiles(dir string, files []externalFile, events uint32) *fileWatch {
-	if len(files) == 0 {
-		return nil
-	}
-	inotify, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
-	if err != nil {
-		return nil
-	}
-	w := &fileWatch{inotify, map[uint32]string{}}
-	for _, file := range files {
-		if n, err := unix.InotifyAddWatch(inotify, filepath.Join(dir, file.path), events|unix.IN_ONESHOT|unix.IN_DONT_FOLLOW); err == nil {
-			w.waiting[uint32(n)] = file.path
+	w := &fileWatch{queues: map[int]map[uint32]string{}}
+	for some := range slices.Chunk(files, watchesPerQueue) {
+		var inotify, n int
+		if inotify, w.err = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK); w.err != nil {
+			return w
+		}
+		w.queues[inotify] = map[uint32]string{}
+		for _, file := range some {
+			if n, w.err = unix.InotifyAddWatch(inotify, filepath.Join(dir, file.path), events|unix.IN_ONESHOT|unix.IN_DONT_FOLLOW); w.err != nil {
+				return w
+			}
+			w.queues[inotify][uint32(n)] = file.path
 		}
 	}
 	return w
 }
 
-// untouched returns the paths that have certainly had no event.
-func (w *fileWatch) untouched() map[string]bool {
-	if w == nil {
-		return nil
+// untouched returns the paths that have had no event, or an error if the kernel's limits keep that from being known.
+func (w *fileWatch) untouched() (map[string]bool, error) {
+	paths := map[string]bool{}
+	for inotify, waiting := range w.queues {
+		if err := dropTouched(inotify, waiting); err != nil {
+			return nil, err
+		}
+		for _, path := range waiting {
+			paths[path] = true
+		}
 	}
+	return paths, w.err
+}
+
+func dropTouched(inotify int, waiting map[uint32]string) error {
 	buffer := make([]byte, 64<<10)
 	for {
-		n, err := unix.Read(w.inotify, buffer)
+		n, err := unix.Read(inotify, buffer)
 		if errors.Is(err, unix.EAGAIN) {
-			break
-		} else if err != nil {
 			return nil
+		} else if err != nil {
+			return err
 		}
 		for rest := buffer[:n]; len(rest) > 0; {
 			var event unix.InotifyEvent
 			if _, err := binary.Decode(rest, binary.NativeEndian, &event); err != nil || event.Mask&unix.IN_Q_OVERFLOW != 0 {
-				return nil
+				return errors.New("events have been lost")
 			}
 			if event.Mask&unix.IN_IGNORED == 0 { // That says only that the watch has ended, as it does with its file.
-				delete(w.waiting, uint32(event.Wd))
+				delete(waiting, uint32(event.Wd))
 			}
 			rest = rest[unix.SizeofInotifyEvent+event.Len:]
 		}
 	}
-	paths := map[string]bool{}
-	for _, path := range w.waiting {
-		paths[path] = true
-	}
-	return paths
 }
 
 func (w *fileWatch) close() {
-	if w != nil {
-		_ = unix.Close(w.inotify)
+	for inotify := range w.queues {
+		_ = unix.Close(inotify)
 	}
 }
 

@@ -38,7 +38,7 @@ func (m *mirror) findProposal(ctx context.Context, job *api.RevertJob, tip strin
 	if err != nil {
 		return target, nil, err
 	}
-	switch genuine, err := m.onlyReverts(ctx, job, tip, found.GetCommit()); {
+	switch genuine, err := m.isLoneRevert(ctx, job, tip, found.GetCommit()); {
 	case err != nil:
 		return target, nil, err
 	case !genuine && known.Commit == "": // Somebody else has got to the branch first.
@@ -54,6 +54,16 @@ func (m *mirror) findProposal(ctx context.Context, job *api.RevertJob, tip strin
 	}
 	return target, nil, refuse("%s has come to conflict with %s, and has somebody's work, which a new revert would replace: "+
 		"resolve the conflict there and merge it, or merge a fix", known.Branch, src.Branch)
+}
+
+// isLoneRevert is onlyReverts for a commit that brings no merge with it. A merge can have any files, and would be built after a fast-forward.
+func (m *mirror) isLoneRevert(ctx context.Context, job *api.RevertJob, tip, id string) (bool, error) {
+	if id != "" && id != job.Proposal.Commit {
+		if merges, err := m.log(ctx, "--merges", id, "^"+tip); err != nil || len(merges) > 0 {
+			return false, err
+		}
+	}
+	return m.onlyReverts(ctx, job, tip, id)
 }
 
 // onlyReverts reports whether a commit, which may be "", adds nothing to the service's branch but the revert that Fleetwave would

@@ -178,6 +178,16 @@ func TestSomebodysRevertIsTheProposalOnlyIfFleetwaveWouldHaveMadeIt(t *testing.T
 			w.service.Source.Paths = []string{"a.txt"}
 			w.editProposal(&api.Proposal{Commit: culprit}, func() { revert(w, culprit, "") })
 		},
+		"it stands on a merge that adds a file, which a fast-forward would have built": func(w revertWorld, culprit string) {
+			w.editProposal(&api.Proposal{Commit: culprit}, func() {
+				w.write("hidden.txt", "hidden\n")
+				w.git("add", "-A")
+				merge := w.git("commit-tree", strings.TrimSpace(w.git("write-tree")), "-p", culprit, "-p", culprit+"^", "-m", "Merge")
+				w.git("reset", "--hard", strings.TrimSpace(merge))
+				w.git("rm", "hidden.txt")
+				revert(w, culprit, "")
+			})
+		},
 		"it meets the branch in two places, and undoes one": func(w revertWorld, culprit string) {
 			w.git("checkout", "-b", "topic", culprit+"^")
 			w.write("c.txt", "sound too\n")

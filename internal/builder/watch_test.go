@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -209,6 +210,8 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 		{"gzip model.bin; mv model.bin.gz out", "", pointer},
 		{"cat model.bin; rm -r model.bin lib; mkdir lib; touch lib/file; echo done > model.bin; cp model.bin out", "", "built: done"},
 		{"mkdir -p .git/lfs/objects; cat model.bin; rm model.bin; echo done > model.bin; mv model.bin out", "", "built: done"},
+		{"mkdir out; echo done > out/a; cp model.bin out; echo fetched > model.bin", "", pointer},
+		{"mkdir -p .git/lfs/objects; cp model.bin out; rm model.bin", "", pointer},
 		// A build that does not need them is sound.
 		{"cp old.bin out", "", "built: done"},
 		{"git status; echo done > out", "", "built: done"},
@@ -218,6 +221,32 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 		if got := w.outcome(b, w.script(step.script)); !strings.HasPrefix(got, step.want) {
 			t.Errorf("%q gave %q, want %q", step.script, got, step.want)
 		}
+	}
+}
+
+func TestABuildThatFetchesThousandsOfFilesMayLeaveOneThatItDoesNotNeed(t *testing.T) {
+	dir := t.TempDir()
+	files := make([]externalFile, 9000)
+	write := func(i int, text string) {
+		files[i].path = fmt.Sprint(i)
+		if err := os.WriteFile(filepath.Join(dir, files[i].path), []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := range files {
+		write(i, lfsPointerStart)
+	}
+	watched := checkout{dir: dir}.watchPlaceholders(files)
+	defer watched.close()
+	for i := range len(files) - 1 {
+		write(i, strings.Repeat("fetched", 10))
+	}
+	if failure, _ := commitFailure(watched.check()); failure != "" {
+		t.Error(failure)
+	}
+	watched.opened.err = syscall.ENOSPC
+	if failure, own := commitFailure(watched.check()); own == nil {
+		t.Errorf("a builder that has run out of watches should let the commit go, and said %q", failure)
 	}
 }
 

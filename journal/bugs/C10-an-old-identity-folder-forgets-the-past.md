@@ -37,3 +37,5 @@ A fleet is founded up to 3 s later, and never later than its keys are old. Each 
 It held with read-only identity folders. It broke in two ways for a fleet founded by mistake. After a few dozen orders its member list had the higher version,
 and it served the old fleet. And once restarted with the old list, it overwrote the stores' marks. Versions no longer count here, and a leader marks no store that its log
 cannot know (`State.Foreign`). `founded-by-mistake.txtar` has both.
+On a very busy machine the wait for greetings made the guide's first command give up before there was a leader. A client that has never seen a leader's member list now waits four times as long,
+if a controller answers it: `client.TestTheFirstCommandWaitsLongerForAFleetThatIsBeingFounded`.

@@ -34,3 +34,6 @@ A pointer that the build moved into its output still shipped, and so did a submo
 could be reverted. The builder now has inotify tell it which placeholders the build or the hashing opens, and only those count; without inotify all do. Deleting one after
 reading it no longer passes for fetching it, so `rm -r` of an empty submodule fails too. A build that fails while its mirror is replaced now blames nobody: `builder.TestABuildWhoseMirrorIsReplacedMeanwhileBlamesNobody`.
 The two failing cases of `TestAPlaceholderNeverShipsInPlaceOfItsFiles` now read their placeholders, and it has ten more.
+A third person broke that twice. A pointer that was copied before it was fetched or deleted still shipped, so the output is now searched for the pointers too. And once a build had touched over 8,192 placeholders,
+events were lost, and a sound commit failed for one that it never opened. Each queue now has fewer watches than can fill it, and a builder that the kernel refuses a watch lets the commit go:
+`builder.TestABuildThatFetchesThousandsOfFilesMayLeaveOneThatItDoesNotNeed`. The changed test was read, and is stricter than before.

@@ -26,3 +26,4 @@ By reasoning, a few more git commands when a proposal's branch has changed.
 Three more reverts of a stranger's were taken for the proposal: a criss-cross merge that also undid a sound commit, one that claimed to revert a commit which it left, and one outside
 `source.paths`. The commit must now meet the branch in one place, and have the files and name the commits of the revert that Fleetwave itself would push:
 `builder.TestSomebodysRevertIsTheProposalOnlyIfFleetwaveWouldHaveMadeIt`.
+A third person put a merge with any files beneath a true revert, which a fast-forward would have had built. The commit of a proposal may now bring no merge with it. That test has the case.

@@ -19,3 +19,7 @@ A script that drains such machines needs that flag.
 ## Tests
 
 The script `mistakes`.
+
+## Attacked
+
+`drain` took a data folder that had been removed for a wrong one, and with `--if-used` left its programs running. It now also looks for supervisors: `agent.TestADataFolderThatHasBeenRemovedIsInUseWhileItsProgramsRun`.

@@ -180,11 +180,11 @@ func TestALargeManifestComesAsADeltaToAHostWithTheBase(t *testing.T) {
 		eventually(t, "the base to be open", func() bool { return m.held(old) > 0 })
 	}
 
+	// The newcomer comes second. It lacks the base, so it could pass the manifest on only in full.
 	holder.Want(service, []*api.Stage{next.stage, old.stage})
+	eventually(t, "the holder's build", func() bool { return holder.held(next) == next.Manifest.Size() })
 	want(next, newcomer)
-	for _, m := range []*member{holder, newcomer} {
-		eventually(t, "the build", func() bool { return m.held(next) == next.Manifest.Size() })
-	}
+	eventually(t, "the newcomer's build", func() bool { return newcomer.held(next) == next.Manifest.Size() })
 	if got := holder.received(next); got > 2000 {
 		t.Errorf("the host received %d bytes, and the manifest has %d", got, len(next.Manifest.Bytes()))
 	}

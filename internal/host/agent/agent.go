@@ -264,8 +264,14 @@ func lockData(path string) (abs string, unlock func() error, err error) {
 	return abs, lock.Close, nil
 }
 
-// UsesFolder reports whether an agent may have run in a data folder. One that was emptied under its agent has no lock file.
+// UsesFolder reports whether an agent may have run in a data folder. Its programs may have outlived the folder.
 func UsesFolder(dataDir string) bool {
+	services, _ := filepath.Abs(filepath.Join(dataDir, servicesDir))
+	return hasAgentFiles(dataDir) || len(supervisor.FoldersIn(services)) > 0
+}
+
+// hasAgentFiles allows for a folder that was emptied under its agent, and so has no lock file.
+func hasAgentFiles(dataDir string) bool {
 	_, noLock := os.Lstat(filepath.Join(dataDir, lockName))
 	services, _ := os.ReadDir(filepath.Join(dataDir, servicesDir))
 	return !os.IsNotExist(noLock) || len(services) > 0
@@ -278,7 +284,7 @@ func StopPrograms(dataDir string) error {
 	if err != nil {
 		return err
 	}
-	used := UsesFolder(dir)
+	used := hasAgentFiles(dir)
 	if used {
 		_, unlock, err := lockData(dir)
 		if err != nil {

@@ -80,6 +80,17 @@ func TestAnAgentWithAnotherDataFolderStopsTheProgramsOfTheFormer(t *testing.T) {
 	}
 }
 
+func TestADataFolderThatHasBeenRemovedIsInUseWhileItsProgramsRun(t *testing.T) {
+	r := newRig(t)
+	r.serve("v1")
+	r.stopAgent(syscall.SIGTERM)
+	r.freezeSupervisor() // It would soon notice, and exit.
+	check(os.RemoveAll(r.data))
+	if !UsesFolder(r.data) {
+		t.Error("drain would leave the program running")
+	}
+}
+
 func TestAServiceThatLeavesAHostWhileThatIsOffGivesUpItsPorts(t *testing.T) {
 	r := newRig(t)
 	r.serve("v1")

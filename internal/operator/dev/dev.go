@@ -4,7 +4,9 @@
 package dev
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +16,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -108,7 +111,7 @@ func Reopen(ctx context.Context, cfg Config) (_ *Fleet, err error) {
 		return nil, err
 	}
 	if f.Address == "" {
-		f.claim, err = claimAddresses()
+		f.claim, err = claimAddresses(0)
 	} else {
 		f.claim, err = awaitAddress(ctx, f.Address)
 	}
@@ -132,14 +135,38 @@ func awaitAddress(ctx context.Context, address string) (net.Listener, error) {
 	}
 }
 
-// claimAddresses finds a block of loopback addresses that no other fleet on this machine uses, and holds the first.
-func claimAddresses() (claim net.Listener, err error) {
-	for n := range maxFleets {
-		if claim, err = net.Listen("tcp", fmt.Sprintf("127.74.%d.1:%d", n, firstPort+n)); err == nil {
+// claimAddresses finds a block of loopback addresses that nothing on this machine uses, from a given block on, and holds its first.
+func claimAddresses(from int) (net.Listener, error) {
+	var err error
+	for n := from; n < maxFleets; n++ {
+		var claim net.Listener
+		if claim, err = net.Listen("tcp", fmt.Sprintf("127.74.%d.1:%d", n, firstPort+n)); err != nil {
+			continue
+		}
+		if !hasListenersBeside(claim.Addr().(*net.TCPAddr).IP.To4()) {
 			return claim, nil
 		}
+		claim.Close()
+		err = syscall.EADDRINUSE
 	}
 	return nil, fmt.Errorf("finding free loopback addresses: %w", err)
+}
+
+// hasListenersBeside reports whether anything listens at another address of the same block. The programs of a fleet that has been
+// killed go on doing that, and would keep their ports from those of the next.
+func hasListenersBeside(first net.IP) bool {
+	const listening = "0A"
+	table, _ := os.ReadFile("/proc/net/tcp")
+	for line := range strings.Lines(string(table)) {
+		var address uint32
+		if fields := strings.Fields(line); len(fields) > 3 && fields[3] == listening {
+			_, _ = fmt.Sscanf(fields[1], "%x:", &address)
+		}
+		if ip := binary.NativeEndian.AppendUint32(nil, address); bytes.Equal(ip[:3], first[:3]) && ip[3] != first[3] {
+			return true
+		}
+	}
+	return false
 }
 
 func layOut(claimed *net.TCPAddr, regions []string, hostsPerRegion, builders int) (nodes []*api.Node) {

@@ -31,9 +31,9 @@ const (
 	// DefaultPatience is how long a call is retried: longer than an election takes, but short enough for a prompt
 	// refusal.
 	DefaultPatience = fleet.ClientPatience
-	// unknownFateFactor multiplies Patience for an order whose fate is unknown, because a definite answer is then worth a
-	// longer wait.
-	unknownFateFactor = 4
+	// longWaitFactor multiplies Patience for an order whose fate is unknown, because a definite answer is then worth a
+	// longer wait. It does so too while a fleet may be being founded, since the controllers wait for each other and for greetings first.
+	longWaitFactor = 4
 
 	// connectTimeout is for the first round of attempts. It grows with each round, for slow links and busy machines.
 	connectTimeout = 1500 * time.Millisecond
@@ -173,8 +173,8 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 				c.Close()
 			}
 			patience := c.Patience
-			if fateUnknown && isOrder {
-				patience *= unknownFateFactor
+			if fateUnknown && isOrder || best.answered && c.knowsOnlyFounders() {
+				patience *= longWaitFactor
 			}
 			if time.Since(began) >= patience || !pause(ctx, min(firstPause<<min(round, 10), maxPause)) {
 				if !best.answered && !c.pinned {
@@ -185,6 +185,11 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 			}
 		}
 	}
+}
+
+// knowsOnlyFounders reports whether the client has yet to see a member list that a leader has issued.
+func (c *Client) knowsOnlyFounders() bool {
+	return c.id != nil && c.id.MemberList().GetVersion() == 0
 }
 
 func (c *Client) observedAttempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyRequest, to *api.Node,

@@ -196,6 +196,22 @@ func TestFateOfAnOrder(t *testing.T) {
 	}
 }
 
+func TestTheFirstCommandWaitsLongerForAFleetThatIsBeingFounded(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, noMajority)
+	s.controller("near")
+	founder, err := s.NewIdentity(&api.Node{Name: "ann", Role: api.Role_ROLE_ADMIN}, s.Sign(&api.MemberList{Servers: s.servers}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, began := New(founder), time.Now()
+	c.Patience = 500 * time.Millisecond
+	_, err = c.Freeze(t.Context(), &api.ServiceOrder{})
+	if took := time.Since(began); Message(err) == "no majority" && took < longWaitFactor*c.Patience {
+		t.Errorf("it gave up after %v", took)
+	}
+}
+
 func TestOrderThatReachedNobodyIsRefused(t *testing.T) {
 	t.Parallel()
 	s := newStage(t)
