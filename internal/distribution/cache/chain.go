@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 )
@@ -19,6 +20,8 @@ const (
 	// A store serves many builds at once, from its disk. A host has its base in memory, and replays the chain only after a reboot.
 	storeLinks = 1
 	hostLinks  = 16
+	// replayBytesPerCore is how much of a chain one core decodes in 15 s, which is half the time that a host has to serve again.
+	replayBytesPerCore = 7_500_000_000
 	// maxDecodings bounds the links through which one chunk is read. Each multiplies the chunks that must be decoded.
 	maxDecodings = 2
 	// maxPinned is how long an unwanted base is kept for the sake of a single link.
@@ -27,15 +30,20 @@ const (
 
 var errNotAssembled = errors.New("the build is too far from any that is assembled to be read chunk by chunk")
 
-// maxLinks is zero for a cache that keeps every build assembled on disk.
-func (d *Cache) maxLinks() int {
-	switch {
+// maxLinks is zero for a build that is always assembled on disk.
+func (c *Copy) maxLinks() int {
+	switch d := c.cache; {
 	case d.options.Seed:
 		return storeLinks
 	case d.options.MemoryBytes > 0:
-		return hostLinks
+		return hostLinksFor(c.manifest.Size(), runtime.GOMAXPROCS(0))
 	}
 	return 0
+}
+
+// hostLinksFor keeps a chain, with the one link that may be added meanwhile, short enough to be replayed in time after a reboot.
+func hostLinksFor(size int64, cores int) int {
+	return int(min(max(replayBytesPerCore*int64(cores)/max(size, 1)-1, 0), hostLinks))
 }
 
 // base returns the build that c rests on, or nil.
@@ -133,10 +141,10 @@ func (c *Copy) setLink(l *link) {
 // linkTo makes c a link on base, if nothing of c has been written and that is likely to save writing. The caller holds placing.
 func (c *Copy) linkTo(base *Copy) {
 	d, old := c.cache, c.link.Load()
-	if d.maxLinks() == 0 || base == nil || c.files.tree.exists() || old != nil && (old.base == base || old.hasPieces()) {
+	if c.maxLinks() == 0 || base == nil || c.files.tree.exists() || old != nil && (old.base == base || old.hasPieces()) {
 		return
 	}
-	if base.Links() > d.maxLinks() || base.Links() == 0 && 2*twinsOf(c.manifest, base.manifest).bytes >= c.manifest.Size() {
+	if base.Links() > c.maxLinks() || base.Links() == 0 && 2*twinsOf(c.manifest, base.manifest).bytes >= c.manifest.Size() {
 		return
 	}
 	d.admitting.Lock() // so that the base is not being removed
@@ -176,7 +184,7 @@ func (c *Copy) prepareAsBase() {
 	if c.decodings() > maxDecodings {
 		_ = c.assembleOnDisk() // If that fails too, whole chunks are fetched in place of deltas.
 	}
-	if c.IsWhole() && c.Links() >= max(d.maxLinks(), 1) {
+	if c.IsWhole() && c.Links() >= max(c.maxLinks(), 1) {
 		d.inBackground(func() { _ = c.assembleOnDisk() }) // If it fails, the next build on this base tries again.
 	}
 	d.startIndex(c)

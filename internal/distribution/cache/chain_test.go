@@ -549,3 +549,11 @@ func withRoom(d *Cache, bytes int64) {
 		return nil
 	}
 }
+
+func TestALargeBuildOnAHostWithFewCoresHasAShortChain(t *testing.T) {
+	for _, c := range []struct{ megabytes, cores, links int }{{200, 2, hostLinks}, {3200, 4, 8}, {10_000, 6, 3}, {10_000, 1, 0}} {
+		if got := hostLinksFor(int64(c.megabytes)*1e6, c.cores); got != c.links {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}

@@ -79,7 +79,7 @@ func (m *Machine) start() {
 	r := m.want
 	if !m.holds(r) || !m.reached(m.retryAt(r)) {
 		// No permit is needed yet. A host with nothing healthy asks anyway, to find out whether it is cut off.
-		if !m.served() && !m.withoutPermit && m.lastGood() != nil {
+		if !m.served() && !m.withoutPermit && m.mayHaveLastGood() {
 			m.permit(r)
 		}
 		return

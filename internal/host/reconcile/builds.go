@@ -118,6 +118,12 @@ func (m *Machine) lastGood() (best *api.Release) {
 	return best
 }
 
+// mayHaveLastGood is true also while a good build is being scanned, so that the wait for a permit does not come on top of the scan.
+func (m *Machine) mayHaveLastGood() bool {
+	scanning := func(r *api.Release) bool { return m.Holding(r.Build).Scanning }
+	return m.lastGood() != nil || m.memory.HasStarted && slices.ContainsFunc(m.good(), scanning)
+}
+
 // Wants returns the builds to fetch, most urgent first: what the host is to run, so that a rollback goes first; what
 // the goal stages; and the good builds that it holds, in case they are found damaged.
 func (m *Machine) Wants() (stages []*api.Stage) {

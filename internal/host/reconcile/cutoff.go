@@ -46,7 +46,7 @@ func (m *Machine) standInPermitted() bool { return m.now < m.permits.standInUnti
 // Need says what the service wants of the host's Search.
 func (m *Machine) Need() Need {
 	switch {
-	case m.want == nil || m.served() || m.lastGood() == nil:
+	case m.want == nil || m.served() || !m.mayHaveLastGood():
 		return NeedsNothing
 	case m.askedInVain() >= fleet.SearchAfter+m.permits.fanInDelay():
 		return NeedsMoreRelays

@@ -1,0 +1,26 @@
+# H16. With `--build-memory`, a reboot took longer than P8's 30 s
+
+Partly fixed: the bound assumes cores of ordinary speed. A host whose cores are much slower, or are throttled at the reboot, still takes longer than 30 s, and the first case below is one.
+
+## How it showed
+
+With 15 links of 40 MB and a twentieth of a core, a host that rebooted while cut off served after 38 s, and after 12 s without the flag.
+
+## Cause
+
+A chain was bounded by its length alone. And the host began to ask for a permit only once the chain was decoded, so the wait of 6 s came on top.
+
+## Fix
+
+The host asks, and searches for relays, while it scans its builds. A chain is kept to what the host's cores decode in 15 s at the speed in [chains.md](../chains.md#a-reboot): 3.2 GB on four cores has at most 9 links, and 10 GB on six has 4.
+
+In the first case the start is now ordered 2 s after the scan. But on a busy machine the decoding alone took 31 s, and the host served after 44 to 52 s in three runs, against 48 s in one without the change.
+In the run whose log was read, the first start was lost, which cost 12 s. The likely cause is that a host whose steps are over 2 s apart forgets that it is cut off.
+
+## Cost
+
+By reasoning, a large build on a host with few cores is written to the disk more often, or always.
+
+## Tests
+
+`slow-scan.txt` in `internal/host/reconcile/testdata`, and `cache.TestALargeBuildOnAHostWithFewCoresHasAShortChain`.
