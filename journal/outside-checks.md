@@ -30,3 +30,28 @@ They ran at the same time, on 32 cores that other work kept at a load of 65 to 2
 All four bugs were known to be open at that commit. All five scenarios failed at f3092f0 too. No scenario needed a second try, and the judges caught all of
 their doctored records (25 and 28). The one conflict is the exception to P4: in `withdrawn-cut-off`, a host that could reach nobody, and had nothing
 running, started its last good build, which had been withdrawn.
+
+## Parts of them, at three later commits
+
+Fixes went on landing, so the random scenarios, and those nearest to the new fixes, were played with further seeds, on four cores.
+
+At 1bb38bb, `mixed` for five minutes with each of two seeds, and the three random days with four other scenarios:
+
+    PASS: 0 violations in 0 of 2 scenarios, 0 conflicts, 0 harness errors; 80 rollouts, 341 faults, 204 orders, 1216 starts, 32861 requests, 324 s, seed 7311 7312
+    PASS: 0 of 7 scenarios failed, 0 violations, 0 harness errors; 184 commits, 5 reverts, 141 rollouts, 82 faults, 1879 starts, 20464 requests, 12822 answers of where, 248 s, seed 7313
+
+At 671b26b, 13 scenarios of `check/fleet`, with `mixed` for four minutes, and 24 of `check/trains`:
+
+    FAIL: 1 violations in 1 of 13 scenarios, 1 conflicts, 0 harness errors; 95 rollouts, 253 faults, 155 orders, 1108 starts, 32066 requests, 483 s, seed 7321
+    FAIL: 2 of 24 scenarios failed, 2 violations, 0 harness errors; 295 commits, 16 reverts, 253 rollouts, 106 faults, 3207 starts, 49766 requests, 29295 answers of where, 454 s, seed 7322
+
+| Check | Scenario | Bug | What happened |
+|---|---|---|---|
+| `check/fleet` | `upgrade` | F8 | The same as above. At 0757d9b, which has the fix, it passed with seed 7331. |
+| `check/trains` | `second-culprit-without-canaries` | [T20](bugs/T20-a-second-culprit-without-canaries.md) | The second culprit was never named. It passed at e610f9b, but eb88945 undid that fix, because it shipped builds whose source was not in the repository. |
+| `check/trains` | `random-day-without-canaries` | X-doomed, which is new | No commit shipped for six minutes, and nobody was asked in time to revert the culprit. See below. |
+
+**X-doomed.** Without canaries, a commit that crashes was named after 33 s, and was not reverted, because it could have no trial. Any later commit might have been
+the fix, so the train rolled them out one by one. 43 more rollouts failed on hosts, and 32 of those ended after the last push. `status` sets `needsFix` only
+when nothing is left to try, which was after 407 s. It lists the culprit, but leaves out the warning that it "needs a fix or a revert" while any later commit
+is rolling out. The scenario's operator waits for `needsFix`, and so never reverted it. All three rules were the same at f3092f0.
