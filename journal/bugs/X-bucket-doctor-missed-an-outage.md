@@ -19,3 +19,7 @@ One new field each in `Inventory` and `DescribeResponse`.
 ## Tests
 
 `store.TestAStoreSaysThatItsBucketIsDownAndCatchesUpAfterwards`, and a case among the tests of `diagnosis`.
+
+## Attacked
+
+Somebody else read the fix and ran nothing new. No fault was found.

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `cache.TestALinkOutlivesFailedReadsOfItsHead`.
+
+## Attacked
+
+Somebody else read the fix and ran nothing new. No fault was found.

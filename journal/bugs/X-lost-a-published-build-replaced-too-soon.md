@@ -19,3 +19,8 @@ One new field each in `Build` and `Inventory`. With stores of 0.1.0 only the min
 ## Tests
 
 `rollout.TestAPublishedBuildCanBeReplacedOnlyAMinuteAfterItsLoss`, `rollout.TestABuildThatAStoreIsCheckingIsNeitherReadyNorLost` and `store.TestARestartedStoreNamesTheBuildsThatItHasYetToCheck`.
+
+## Attacked
+
+A store on S3 that came back with an empty disk named none of the builds that it was fetching from its bucket, so they counted as lost. It now names them (`store.TestAStoreWithAnEmptyDiskNamesTheBuildsThatItIsFetchingFromItsBucket`).
+By reading, a store that has an empty disk and cannot reach its bucket either still looks like one that has nothing.

@@ -19,3 +19,7 @@ On a store that is nearly full, hosts with an unusual base get whole chunks, and
 ## Tests
 
 `cache.TestABuildThatHasStoppedArrivingGivesUpItsRoom` and `cache.TestPeersCannotFillAStoreByNamingBases`.
+
+## Attacked
+
+Somebody else read the fix and ran nothing new. No fault was found.

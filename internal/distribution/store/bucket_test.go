@@ -146,3 +146,37 @@ func TestAStoreSaysThatItsBucketIsDownAndCatchesUpAfterwards(t *testing.T) {
 		return err == nil && !found
 	})
 }
+
+// Fetching a large build back takes minutes, in which the leader must not take it for lost.
+func TestAStoreWithAnEmptyDiskNamesTheBuildsThatItIsFetchingFromItsBucket(t *testing.T) {
+	direct, err := url.Parse(startS3(t))
+	must(t, err)
+	server, err := url.Parse(direct.Query().Get("endpoint"))
+	must(t, err)
+	r, sound, damaged := newRig(t), newBuild(t, random(1000)), newBuild(t, random(1000))
+	var slow atomic.Bool
+	var waiting atomic.Int32
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if slow.Load() && strings.HasSuffix(req.URL.Path, "/0") {
+			for waiting.Add(1); slow.Load() && req.Context().Err() == nil; {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		httputil.NewSingleHostReverseProxy(server).ServeHTTP(w, req)
+	}))
+	t.Cleanup(proxy.Close)
+	east := r.store("east", func(s *rigStore) { s.cfg.Bucket = strings.Replace(direct.String(), server.String(), proxy.URL, 1) })
+	r.publish(sound)
+	r.publish(damaged)
+	east.wipe()
+	bucket, err := blob.OpenBucket(t.Context(), direct.String())
+	must(t, err)
+	defer bucket.Close()
+	must(t, bucket.WriteAll(t.Context(), key(damaged.id, "0"), random(100), nil))
+	slow.Store(true)
+	east.start()
+	await(t, "both to be named while they are fetched", func() bool { return waiting.Load() >= 2 && len(east.inventory().Unchecked) == 2 })
+	slow.Store(false)
+	east.awaitStored(sound)
+	await(t, "both to be checked", func() bool { return len(east.inventory().Unchecked) == 0 })
+}

@@ -13,7 +13,7 @@ import (
 type inventory struct {
 	mu     sync.Mutex
 	builds map[string]bool
-	// unchecked has the builds that an earlier process left, until they have been hashed.
+	// unchecked has the builds that an earlier process left, until they have been hashed, and fetched from a remote bucket.
 	unchecked map[string]bool
 	// failing has the builds that the disk or the bucket has refused since one was last stored. "" stands for the bucket itself.
 	failing map[string]bool
@@ -28,6 +28,16 @@ func (v *inventory) add(build string) {
 	}
 	v.builds[build], v.failing = true, nil
 	delete(v.unchecked, build)
+	v.changed.Fire()
+}
+
+// setUnchecked says whether a build that is not in the inventory may still turn out to be whole.
+func (v *inventory) setUnchecked(build string, unchecked bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if delete(v.unchecked, build); unchecked {
+		v.unchecked[build] = true
+	}
 	v.changed.Fire()
 }
 

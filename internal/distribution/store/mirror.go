@@ -34,7 +34,9 @@ func (m *mirror) key(chunk int) string { return key(m.copy.Manifest().ID(), strc
 
 // complete returns nil once the bucket has the whole build. It first reads the chunks that are there, to check them and
 // to fill the cache. It then writes each of the others as soon as the cache gains it, and the manifest last.
-func (m *mirror) complete(ctx context.Context) error {
+//
+// It calls incomplete if chunks are still missing once all that the bucket has is here.
+func (m *mirror) complete(ctx context.Context, incomplete func()) error {
 	build := m.copy.Manifest().ID()
 	names, err := m.list(ctx, key(build, ""))
 	if err != nil {
@@ -47,6 +49,9 @@ func (m *mirror) complete(ctx context.Context) error {
 	unread := m.chunks(func(i int) bool { return !m.verified[i] && listed[m.key(i)] || m.verified[i] && !m.copy.Has(i) })
 	if err := each(ctx, m.remoteBucket, unread, m.download); err != nil {
 		return err
+	}
+	if m.copy.HeldBytes() < m.copy.Manifest().Size() {
+		incomplete()
 	}
 	if err := m.uploadAsGained(ctx, m.chunks(func(i int) bool { return !m.verified[i] })); err != nil {
 		return err

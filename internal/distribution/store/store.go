@@ -284,6 +284,9 @@ func (s *store) openRemote(ctx context.Context) error {
 			builds, err = s.remote.builds(ctx)
 		}
 		if err == nil {
+			for _, build := range builds {
+				s.inventory.setUnchecked(build, true)
+			}
 			s.adopt(ctx, builds)
 			s.inventory.remove("")
 			close(s.remote.claimed)

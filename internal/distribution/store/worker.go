@@ -94,8 +94,8 @@ func (s *store) maintain(ctx context.Context, build string) {
 	c := s.awaitCopy(ctx, build)
 	if c == nil {
 		return
-	} else if !c.IsWhole() {
-		s.inventory.remove(build) // It has been checked.
+	} else if !c.IsWhole() && s.remote == nil {
+		s.inventory.setUnchecked(build, false)
 	}
 	var changed wait.Signal
 	defer c.Watch(func(int) { changed.Fire() })()
@@ -139,6 +139,7 @@ func (s *store) awaitCopy(ctx context.Context, build string) *cache.Copy {
 			}
 			continue
 		}
+		s.inventory.setUnchecked(build, false)
 		if !wait.For(ctx, begun) {
 			return nil
 		}
@@ -161,7 +162,7 @@ func (s *store) awaitStored(ctx context.Context, c *cache.Copy, remoteCopy *mirr
 	defer stop()
 	s.running.Go(func() { c.SalvageWhenStalled(salvaging) })
 	if remoteCopy != nil {
-		if err := remoteCopy.complete(ctx); err != nil {
+		if err := remoteCopy.complete(ctx, func() { s.inventory.setUnchecked(c.Manifest().ID(), false) }); err != nil {
 			return err
 		}
 	}

@@ -68,7 +68,7 @@ func (w *followersWriter) send(size int, write func()) bool {
 	if (size >= smallAnswerBytes || w.passesOn) && !w.refused {
 		charge := max(size, minChargeBytes)
 		if w.passesOn {
-			charge *= 2 // The leader holds the next answer too.
+			charge *= 3 // The leader holds the next answer too, before and after it is framed.
 		}
 		w.usage.change(w.member, func(a *account) { a.unsentBytes, w.refused = a.unsentBytes+charge, a.unsentBytes >= maxUnreadBytes })
 		defer w.usage.change(w.member, func(a *account) { a.unsentBytes -= charge })
