@@ -69,7 +69,7 @@ func (x SettingsChange_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SettingsChange_State.Descriptor instead.
 func (SettingsChange_State) EnumDescriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17, 0}
+	return file_log_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // One entry of the log. With no kind, it only carries the fleet's clock forward.
@@ -145,6 +145,7 @@ type Command struct {
 	//	*Command_OpenWave
 	//	*Command_ReachWave
 	//	*Command_Succeed
+	//	*Command_SettleEnding
 	//	*Command_Fail
 	//	*Command_Rollback
 	//	*Command_Steer
@@ -644,6 +645,15 @@ func (x *Command) GetSucceed() *Succeed {
 	return nil
 }
 
+func (x *Command) GetSettleEnding() *SettleEnding {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SettleEnding); ok {
+			return x.SettleEnding
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetFail() *Fail {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Fail); ok {
@@ -960,6 +970,10 @@ type Command_Succeed struct {
 	Succeed *Succeed `protobuf:"bytes,43,opt,name=succeed,proto3,oneof"`
 }
 
+type Command_SettleEnding struct {
+	SettleEnding *SettleEnding `protobuf:"bytes,420,opt,name=settle_ending,json=settleEnding,proto3,oneof"`
+}
+
 type Command_Fail struct {
 	Fail *Fail `protobuf:"bytes,44,opt,name=fail,proto3,oneof"`
 }
@@ -1111,6 +1125,8 @@ func (*Command_OpenWave) isCommand_Kind() {}
 func (*Command_ReachWave) isCommand_Kind() {}
 
 func (*Command_Succeed) isCommand_Kind() {}
+
+func (*Command_SettleEnding) isCommand_Kind() {}
 
 func (*Command_Fail) isCommand_Kind() {}
 
@@ -1916,6 +1932,60 @@ func (x *Fail) GetFailedOnlyUnderTraffic() bool {
 	return false
 }
 
+// Makes a provisional ending final. It is proposed under a durable intent, unless the ending gives way.
+type SettleEnding struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// The rollout is out of time, and no intent can be had. Its ending is replaced by the one that a later leader can repeat exactly.
+	GivesWay      bool `protobuf:"varint,2,opt,name=gives_way,json=givesWay,proto3" json:"gives_way,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettleEnding) Reset() {
+	*x = SettleEnding{}
+	mi := &file_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleEnding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleEnding) ProtoMessage() {}
+
+func (x *SettleEnding) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleEnding.ProtoReflect.Descriptor instead.
+func (*SettleEnding) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SettleEnding) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *SettleEnding) GetGivesWay() bool {
+	if x != nil {
+		return x.GivesWay
+	}
+	return false
+}
+
 // Divides a service's canaries into groups. A round is cancelled if the hosts of one of its groups change.
 type GroupCanaries struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1928,7 +1998,7 @@ type GroupCanaries struct {
 
 func (x *GroupCanaries) Reset() {
 	*x = GroupCanaries{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2010,7 @@ func (x *GroupCanaries) String() string {
 func (*GroupCanaries) ProtoMessage() {}
 
 func (x *GroupCanaries) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2023,7 @@ func (x *GroupCanaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCanaries.ProtoReflect.Descriptor instead.
 func (*GroupCanaries) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupCanaries) GetGroups() [][]byte {
@@ -1980,7 +2050,7 @@ type StartCanaryRound struct {
 
 func (x *StartCanaryRound) Reset() {
 	*x = StartCanaryRound{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2062,7 @@ func (x *StartCanaryRound) String() string {
 func (*StartCanaryRound) ProtoMessage() {}
 
 func (x *StartCanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2075,7 @@ func (x *StartCanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCanaryRound.ProtoReflect.Descriptor instead.
 func (*StartCanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StartCanaryRound) GetSides() []*StartCanaryRound_Side {
@@ -2028,7 +2098,7 @@ type EndCanaryRound struct {
 
 func (x *EndCanaryRound) Reset() {
 	*x = EndCanaryRound{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2110,7 @@ func (x *EndCanaryRound) String() string {
 func (*EndCanaryRound) ProtoMessage() {}
 
 func (x *EndCanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2123,7 @@ func (x *EndCanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCanaryRound.ProtoReflect.Descriptor instead.
 func (*EndCanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EndCanaryRound) GetRun() string {
@@ -2089,7 +2159,7 @@ type CanaryRound struct {
 
 func (x *CanaryRound) Reset() {
 	*x = CanaryRound{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2171,7 @@ func (x *CanaryRound) String() string {
 func (*CanaryRound) ProtoMessage() {}
 
 func (x *CanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2184,7 @@ func (x *CanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRound.ProtoReflect.Descriptor instead.
 func (*CanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CanaryRound) GetSides() []*CanaryRound_Side {
@@ -2150,7 +2220,7 @@ type CanaryGroup struct {
 
 func (x *CanaryGroup) Reset() {
 	*x = CanaryGroup{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2232,7 @@ func (x *CanaryGroup) String() string {
 func (*CanaryGroup) ProtoMessage() {}
 
 func (x *CanaryGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2245,7 @@ func (x *CanaryGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryGroup.ProtoReflect.Descriptor instead.
 func (*CanaryGroup) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CanaryGroup) GetHosts() []byte {
@@ -2243,7 +2313,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2325,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2338,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SettingsChange) GetRevision() uint32 {
@@ -2384,7 +2454,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2466,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2479,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Snapshot) GetFormat() uint32 {
@@ -2576,6 +2646,10 @@ type ServiceRecord struct {
 	EndedIndex uint64 `protobuf:"varint,16,opt,name=ended_index,json=endedIndex,proto3" json:"ended_index,omitempty"`
 	// The epoch of the last goal that came from a rollback, or from hosts' turns to follow one.
 	RollbackEpoch uint64 `protobuf:"varint,317,opt,name=rollback_epoch,json=rollbackEpoch,proto3" json:"rollback_epoch,omitempty"`
+	// The rollouts that have been rolled back, and whose endings wait for a SettleEnding. Nobody has been shown those.
+	ProvisionalEndings []string `protobuf:"bytes,420,rep,name=provisional_endings,json=provisionalEndings,proto3" json:"provisional_endings,omitempty"`
+	// The ended_index when an ending last gave way to the one at the deadline. No later leader would repeat a bar or a freeze up to there.
+	GaveWayIndex  uint64 `protobuf:"varint,421,opt,name=gave_way_index,json=gaveWayIndex,proto3" json:"gave_way_index,omitempty"`
 	Deleted       bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	FrozenBecause string `protobuf:"bytes,5,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
 	// Oldest first. Only the last can be running.
@@ -2642,7 +2716,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2728,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2741,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ServiceRecord) GetSpec() *Service {
@@ -2701,6 +2775,20 @@ func (x *ServiceRecord) GetEndedIndex() uint64 {
 func (x *ServiceRecord) GetRollbackEpoch() uint64 {
 	if x != nil {
 		return x.RollbackEpoch
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetProvisionalEndings() []string {
+	if x != nil {
+		return x.ProvisionalEndings
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetGaveWayIndex() uint64 {
+	if x != nil {
+		return x.GaveWayIndex
 	}
 	return 0
 }
@@ -2959,7 +3047,7 @@ type ForgeRecord struct {
 
 func (x *ForgeRecord) Reset() {
 	*x = ForgeRecord{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3059,7 @@ func (x *ForgeRecord) String() string {
 func (*ForgeRecord) ProtoMessage() {}
 
 func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3072,7 @@ func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeRecord.ProtoReflect.Descriptor instead.
 func (*ForgeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForgeRecord) GetSinceIndex() uint64 {
@@ -3031,7 +3119,7 @@ type ForgeReport struct {
 
 func (x *ForgeReport) Reset() {
 	*x = ForgeReport{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3131,7 @@ func (x *ForgeReport) String() string {
 func (*ForgeReport) ProtoMessage() {}
 
 func (x *ForgeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3144,7 @@ func (x *ForgeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeReport.ProtoReflect.Descriptor instead.
 func (*ForgeReport) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForgeReport) GetSinceIndex() uint64 {
@@ -3102,7 +3190,7 @@ type StageRecord struct {
 
 func (x *StageRecord) Reset() {
 	*x = StageRecord{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3202,7 @@ func (x *StageRecord) String() string {
 func (*StageRecord) ProtoMessage() {}
 
 func (x *StageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +3215,7 @@ func (x *StageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRecord.ProtoReflect.Descriptor instead.
 func (*StageRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StageRecord) GetHosts() []byte {
@@ -3176,7 +3264,7 @@ type WaitingRelease struct {
 
 func (x *WaitingRelease) Reset() {
 	*x = WaitingRelease{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3276,7 @@ func (x *WaitingRelease) String() string {
 func (*WaitingRelease) ProtoMessage() {}
 
 func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3289,7 @@ func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRelease.ProtoReflect.Descriptor instead.
 func (*WaitingRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WaitingRelease) GetRelease() *Release {
@@ -3257,7 +3345,7 @@ type EnterStage struct {
 
 func (x *EnterStage) Reset() {
 	*x = EnterStage{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3357,7 @@ func (x *EnterStage) String() string {
 func (*EnterStage) ProtoMessage() {}
 
 func (x *EnterStage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3370,7 @@ func (x *EnterStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterStage.ProtoReflect.Descriptor instead.
 func (*EnterStage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EnterStage) GetStage() uint32 {
@@ -3315,7 +3403,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3415,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3428,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Turns) GetWaiting() []byte {
@@ -3397,7 +3485,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3497,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3510,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Recall) GetRollout() string {
@@ -3483,7 +3571,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3583,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3596,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Notice) GetId() string {
@@ -3581,7 +3669,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3681,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3694,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Bar) GetBuild() string {
@@ -3688,7 +3776,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3788,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3801,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -3782,7 +3870,7 @@ type KeyRecords struct {
 
 func (x *KeyRecords) Reset() {
 	*x = KeyRecords{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3882,7 @@ func (x *KeyRecords) String() string {
 func (*KeyRecords) ProtoMessage() {}
 
 func (x *KeyRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3895,7 @@ func (x *KeyRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
 func (*KeyRecords) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KeyRecords) GetLastSerial() uint64 {
@@ -3850,7 +3938,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3862,7 +3950,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3875,7 +3963,7 @@ func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*StartCanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13, 0}
+	return file_log_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *StartCanaryRound_Side) GetCommit() string {
@@ -3914,7 +4002,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +4014,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +4027,7 @@ func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*EndCanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14, 0}
+	return file_log_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *EndCanaryRound_Side) GetResult() CanaryRun_Result {
@@ -3999,7 +4087,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4099,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4112,7 @@ func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*CanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15, 0}
+	return file_log_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *CanaryRound_Side) GetRun() *CanaryRun {
@@ -4066,7 +4154,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xe8\x1c\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xac\x1d\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -4129,7 +4217,8 @@ const file_log_proto_rawDesc = "" +
 	"\topen_wave\x18) \x01(\v2\x16.fleetwave.v1.OpenWaveH\x00R\bopenWave\x128\n" +
 	"\n" +
 	"reach_wave\x18* \x01(\v2\x17.fleetwave.v1.ReachWaveH\x00R\treachWave\x121\n" +
-	"\asucceed\x18+ \x01(\v2\x15.fleetwave.v1.SucceedH\x00R\asucceed\x12(\n" +
+	"\asucceed\x18+ \x01(\v2\x15.fleetwave.v1.SucceedH\x00R\asucceed\x12B\n" +
+	"\rsettle_ending\x18\xa4\x03 \x01(\v2\x1a.fleetwave.v1.SettleEndingH\x00R\fsettleEnding\x12(\n" +
 	"\x04fail\x18, \x01(\v2\x12.fleetwave.v1.FailH\x00R\x04fail\x12;\n" +
 	"\brollback\x18- \x01(\v2\x1d.fleetwave.v1.RollbackRequestH\x00R\brollback\x122\n" +
 	"\x05steer\x18. \x01(\v2\x1a.fleetwave.v1.SteerRequestH\x00R\x05steer\x12\x1c\n" +
@@ -4221,7 +4310,10 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"repeatable\x18\x8e\x02 \x01(\bR\n" +
 	"repeatable\x12:\n" +
-	"\x19failed_only_under_traffic\x18\x8f\x02 \x01(\bR\x16failedOnlyUnderTraffic\"L\n" +
+	"\x19failed_only_under_traffic\x18\x8f\x02 \x01(\bR\x16failedOnlyUnderTraffic\"E\n" +
+	"\fSettleEnding\x12\x18\n" +
+	"\arollout\x18\x01 \x01(\tR\arollout\x12\x1b\n" +
+	"\tgives_way\x18\x02 \x01(\bR\bgivesWay\"L\n" +
 	"\rGroupCanaries\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\fR\x06groups\x12#\n" +
 	"\rborrowed_host\x18\x02 \x01(\rR\fborrowedHost\"\x99\x01\n" +
@@ -4300,14 +4392,16 @@ const file_log_proto_rawDesc = "" +
 	"\vstores_away\x18\x9a\x03 \x01(\v2\x18.fleetwave.v1.StoresAwayR\n" +
 	"storesAway\x129\n" +
 	"\vkey_records\x18\x10 \x01(\v2\x18.fleetwave.v1.KeyRecordsR\n" +
-	"keyRecords\"\x92\r\n" +
+	"keyRecords\"\xeb\r\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
 	"\rchanged_index\x18\x03 \x01(\x04R\fchangedIndex\x12\x1f\n" +
 	"\vended_index\x18\x10 \x01(\x04R\n" +
 	"endedIndex\x12&\n" +
-	"\x0erollback_epoch\x18\xbd\x02 \x01(\x04R\rrollbackEpoch\x12\x18\n" +
+	"\x0erollback_epoch\x18\xbd\x02 \x01(\x04R\rrollbackEpoch\x120\n" +
+	"\x13provisional_endings\x18\xa4\x03 \x03(\tR\x12provisionalEndings\x12%\n" +
+	"\x0egave_way_index\x18\xa5\x03 \x01(\x04R\fgaveWayIndex\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12%\n" +
 	"\x0efrozen_because\x18\x05 \x01(\tR\rfrozenBecause\x121\n" +
 	"\brollouts\x18\x06 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\x12B\n" +
@@ -4444,7 +4538,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -4459,196 +4553,198 @@ var file_log_proto_goTypes = []any{
 	(*ReachWave)(nil),               // 10: fleetwave.v1.ReachWave
 	(*Succeed)(nil),                 // 11: fleetwave.v1.Succeed
 	(*Fail)(nil),                    // 12: fleetwave.v1.Fail
-	(*GroupCanaries)(nil),           // 13: fleetwave.v1.GroupCanaries
-	(*StartCanaryRound)(nil),        // 14: fleetwave.v1.StartCanaryRound
-	(*EndCanaryRound)(nil),          // 15: fleetwave.v1.EndCanaryRound
-	(*CanaryRound)(nil),             // 16: fleetwave.v1.CanaryRound
-	(*CanaryGroup)(nil),             // 17: fleetwave.v1.CanaryGroup
-	(*SettingsChange)(nil),          // 18: fleetwave.v1.SettingsChange
-	(*Snapshot)(nil),                // 19: fleetwave.v1.Snapshot
-	(*ServiceRecord)(nil),           // 20: fleetwave.v1.ServiceRecord
-	(*ForgeRecord)(nil),             // 21: fleetwave.v1.ForgeRecord
-	(*ForgeReport)(nil),             // 22: fleetwave.v1.ForgeReport
-	(*StageRecord)(nil),             // 23: fleetwave.v1.StageRecord
-	(*WaitingRelease)(nil),          // 24: fleetwave.v1.WaitingRelease
-	(*EnterStage)(nil),              // 25: fleetwave.v1.EnterStage
-	(*Turns)(nil),                   // 26: fleetwave.v1.Turns
-	(*Recall)(nil),                  // 27: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 28: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 29: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 30: fleetwave.v1.OrderReceipt
-	(*KeyRecords)(nil),              // 31: fleetwave.v1.KeyRecords
-	nil,                             // 32: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 33: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 34: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 35: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 36: fleetwave.v1.CanaryRound.Side
-	nil,                             // 37: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 38: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 39: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 40: fleetwave.v1.Node
-	(*MemberList)(nil),              // 41: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 42: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 43: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 44: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 45: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 46: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 47: fleetwave.v1.Keys
-	(*Service)(nil),                 // 48: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 49: fleetwave.v1.ServiceOrder
-	(*Secret)(nil),                  // 50: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 51: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 52: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 53: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 54: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 55: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 56: fleetwave.v1.RebuildRequest
-	(*PublishRequest)(nil),          // 57: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 58: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 59: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 60: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 61: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 62: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 63: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 64: fleetwave.v1.Done
-	(Role)(0),                       // 65: fleetwave.v1.Role
-	(*Selector)(nil),                // 66: fleetwave.v1.Selector
-	(Cause)(0),                      // 67: fleetwave.v1.Cause
-	(*Run)(nil),                     // 68: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 69: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 70: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 71: fleetwave.v1.Access
-	(*Goal)(nil),                    // 72: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 73: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 74: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 75: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 76: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 77: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 78: fleetwave.v1.Proposal
-	(*Release)(nil),                 // 79: fleetwave.v1.Release
-	(CanaryRun_Result)(0),           // 80: fleetwave.v1.CanaryRun.Result
+	(*SettleEnding)(nil),            // 13: fleetwave.v1.SettleEnding
+	(*GroupCanaries)(nil),           // 14: fleetwave.v1.GroupCanaries
+	(*StartCanaryRound)(nil),        // 15: fleetwave.v1.StartCanaryRound
+	(*EndCanaryRound)(nil),          // 16: fleetwave.v1.EndCanaryRound
+	(*CanaryRound)(nil),             // 17: fleetwave.v1.CanaryRound
+	(*CanaryGroup)(nil),             // 18: fleetwave.v1.CanaryGroup
+	(*SettingsChange)(nil),          // 19: fleetwave.v1.SettingsChange
+	(*Snapshot)(nil),                // 20: fleetwave.v1.Snapshot
+	(*ServiceRecord)(nil),           // 21: fleetwave.v1.ServiceRecord
+	(*ForgeRecord)(nil),             // 22: fleetwave.v1.ForgeRecord
+	(*ForgeReport)(nil),             // 23: fleetwave.v1.ForgeReport
+	(*StageRecord)(nil),             // 24: fleetwave.v1.StageRecord
+	(*WaitingRelease)(nil),          // 25: fleetwave.v1.WaitingRelease
+	(*EnterStage)(nil),              // 26: fleetwave.v1.EnterStage
+	(*Turns)(nil),                   // 27: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 28: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 29: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 30: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 31: fleetwave.v1.OrderReceipt
+	(*KeyRecords)(nil),              // 32: fleetwave.v1.KeyRecords
+	nil,                             // 33: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 34: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 35: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 36: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 37: fleetwave.v1.CanaryRound.Side
+	nil,                             // 38: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 39: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 40: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 41: fleetwave.v1.Node
+	(*MemberList)(nil),              // 42: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 43: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 44: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 45: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 46: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 47: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 48: fleetwave.v1.Keys
+	(*Service)(nil),                 // 49: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 50: fleetwave.v1.ServiceOrder
+	(*Secret)(nil),                  // 51: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 52: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 53: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 54: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 55: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 56: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 57: fleetwave.v1.RebuildRequest
+	(*PublishRequest)(nil),          // 58: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 59: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 60: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 61: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 62: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 63: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 64: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 65: fleetwave.v1.Done
+	(Role)(0),                       // 66: fleetwave.v1.Role
+	(*Selector)(nil),                // 67: fleetwave.v1.Selector
+	(Cause)(0),                      // 68: fleetwave.v1.Cause
+	(*Run)(nil),                     // 69: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 70: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 71: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 72: fleetwave.v1.Access
+	(*Goal)(nil),                    // 73: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 74: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 75: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 76: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 77: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 78: fleetwave.v1.Incident
+	(*Proposal)(nil),                // 79: fleetwave.v1.Proposal
+	(*Release)(nil),                 // 80: fleetwave.v1.Release
+	(CanaryRun_Result)(0),           // 81: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	38,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	38,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	39,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	40,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	39,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	39,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	40,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	41,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
 	2,   // 5: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	41,  // 6: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	42,  // 6: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 7: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	40,  // 8: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	40,  // 9: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	42,  // 10: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	41,  // 8: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	41,  // 9: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	43,  // 10: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 11: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	43,  // 12: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	44,  // 13: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	45,  // 14: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	46,  // 15: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	47,  // 16: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	48,  // 17: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	49,  // 18: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	49,  // 19: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	49,  // 20: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	50,  // 21: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	51,  // 22: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	52,  // 23: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	44,  // 12: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	45,  // 13: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	46,  // 14: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	47,  // 15: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	48,  // 16: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	49,  // 17: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	50,  // 18: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	50,  // 19: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	50,  // 20: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	51,  // 21: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	52,  // 22: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	53,  // 23: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 24: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	53,  // 25: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	54,  // 26: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	55,  // 27: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	54,  // 25: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	55,  // 26: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	56,  // 27: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	8,   // 28: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	8,   // 29: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	56,  // 30: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	57,  // 31: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	57,  // 30: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	58,  // 31: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
 	12,  // 32: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	58,  // 33: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	22,  // 34: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	59,  // 35: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	59,  // 33: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	23,  // 34: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	60,  // 35: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	9,   // 36: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	10,  // 37: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	11,  // 38: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	12,  // 39: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	60,  // 40: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	61,  // 41: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	62,  // 42: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	13,  // 43: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	14,  // 44: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	15,  // 45: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	40,  // 46: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	63,  // 47: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	25,  // 48: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	64,  // 49: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	64,  // 50: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	40,  // 51: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	41,  // 52: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 53: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	40,  // 54: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	65,  // 55: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	38,  // 56: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	66,  // 57: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	32,  // 58: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	38,  // 59: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	33,  // 60: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	67,  // 61: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	34,  // 62: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	35,  // 63: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	14,  // 64: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	36,  // 65: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	38,  // 66: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	38,  // 67: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	68,  // 68: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	69,  // 69: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 70: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	38,  // 71: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	40,  // 72: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 73: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	41,  // 74: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	20,  // 75: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	30,  // 76: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	70,  // 77: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	70,  // 78: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	50,  // 79: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	71,  // 80: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 81: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	31,  // 82: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	48,  // 83: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	72,  // 84: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	73,  // 85: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	74,  // 86: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	53,  // 87: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	29,  // 88: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	75,  // 89: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 90: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	28,  // 91: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	18,  // 92: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	27,  // 93: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	17,  // 94: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	76,  // 95: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	16,  // 96: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	77,  // 97: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	26,  // 98: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	23,  // 99: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	21,  // 100: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	78,  // 101: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	37,  // 102: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	78,  // 103: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	79,  // 104: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	24,  // 105: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	79,  // 106: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	38,  // 107: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	76,  // 108: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	77,  // 109: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	67,  // 110: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	38,  // 111: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	80,  // 112: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	76,  // 113: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	79,  // 114: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	115, // [115:115] is the sub-list for method output_type
-	115, // [115:115] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	13,  // 39: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	12,  // 40: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	61,  // 41: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	62,  // 42: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	63,  // 43: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	14,  // 44: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	15,  // 45: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	16,  // 46: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	41,  // 47: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	64,  // 48: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	26,  // 49: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	65,  // 50: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	65,  // 51: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	41,  // 52: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	42,  // 53: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 54: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	41,  // 55: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	66,  // 56: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	39,  // 57: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	67,  // 58: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	33,  // 59: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	39,  // 60: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	34,  // 61: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	68,  // 62: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	35,  // 63: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	36,  // 64: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	15,  // 65: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	37,  // 66: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	39,  // 67: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	39,  // 68: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	69,  // 69: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	70,  // 70: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 71: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	39,  // 72: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	41,  // 73: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 74: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	42,  // 75: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	21,  // 76: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	31,  // 77: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	71,  // 78: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	71,  // 79: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	51,  // 80: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	72,  // 81: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 82: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	32,  // 83: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	49,  // 84: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	73,  // 85: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	74,  // 86: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	75,  // 87: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	54,  // 88: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	30,  // 89: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	76,  // 90: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 91: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	29,  // 92: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	19,  // 93: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	28,  // 94: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	18,  // 95: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	77,  // 96: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	17,  // 97: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	78,  // 98: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	27,  // 99: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	24,  // 100: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	22,  // 101: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	79,  // 102: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	38,  // 103: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	79,  // 104: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	80,  // 105: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	25,  // 106: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	80,  // 107: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	39,  // 108: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	77,  // 109: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	78,  // 110: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	68,  // 111: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	39,  // 112: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	81,  // 113: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	77,  // 114: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	80,  // 115: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	116, // [116:116] is the sub-list for method output_type
+	116, // [116:116] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -4698,6 +4794,7 @@ func file_log_proto_init() {
 		(*Command_OpenWave)(nil),
 		(*Command_ReachWave)(nil),
 		(*Command_Succeed)(nil),
+		(*Command_SettleEnding)(nil),
 		(*Command_Fail)(nil),
 		(*Command_Rollback)(nil),
 		(*Command_Steer)(nil),
@@ -4722,7 +4819,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,4 +54,4 @@ It now requires that such a success is shown only under an open intent.
 
 Played on real processes with five controllers, with an old disk in place of the empty one, and with the cut just after the intent: the ending never changed.
 A running fleet of 0.1.0 was upgraded during a rollout in three orders, and kept every ending. The changed test and the lab's elections were read: the lab now loses
-entries only where the boot guard would. A rollback with another cause than the deadline can still be lost and repeated in other words: see [F4](F4-no-rollback-without-stores.md#what-is-left).
+entries only where the boot guard would. A rollback with another cause than the deadline could still be lost and repeated in other words, which was [X1](X1-a-shown-rollback-changed-its-cause.md).

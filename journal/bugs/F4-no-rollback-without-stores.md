@@ -37,11 +37,9 @@ The restarted side sees the same in both. If the rollback had been confirmed, it
 its service in both. We considered that, and rejected it: every such restart would then cost each running rollout its sound build, and
 `scenarios/controller-disks.yaml` requires that a rollout succeeds through a power cut of a bare majority.
 
-If such a rollback is still not durable at the deadline, it is shown then. Should it be lost afterwards, the rollout stays rolled back, but its
-cause becomes the deadline, and its build is not barred.
+If such a rollback is still not durable at the deadline, it is shown then, as one at the deadline: see [X1](X1-a-shown-rollback-changed-its-cause.md).
 
 ## Attacked
 
-The two histories were read. They prove that the order cannot be confirmed. They do not prove that the cause must change: the order's ending could stay provisional until a
-later entry confirms it under an intent, and give way to the repeatable one at the deadline. That has not been built, so that part is an open bug.
-Nor has the leader learnt to drop a silent store from the witnesses: one such store still keeps a bare majority from restarting after a reboot.
+The two histories were read. They prove that the order cannot be confirmed. They did not prove that the cause must change, and that is now mended (X1).
+The leader has not learnt to drop a silent store from the witnesses: one such store still keeps a bare majority from restarting after a reboot.

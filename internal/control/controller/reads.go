@@ -40,6 +40,9 @@ func readService[T any](name string, look func(*term, *state.Service) *T) func(*
 func restsOn(t *term, services ...*state.Service) uint64 {
 	var index uint64
 	for _, svc := range services {
+		if len(svc.ProvisionalEndings) > 0 {
+			return lookAgain
+		}
 		if !t.leader.MayShow(svc) {
 			index = max(index, svc.ChangedIndex)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"connectrpc.com/connect"
@@ -117,6 +118,9 @@ func (t *term) awaitDurable(ctx context.Context, ready func() bool) error {
 	return err
 }
 
+// lookAgain takes the place of a log index if an answer may yet change although it is durable, and so must not be sent.
+const lookAgain = math.MaxUint64
+
 // read answers from the replicated state, linearizably. look runs under the lock, and must copy what it returns. It also
 // returns the index of the newest log entry that the answer depends on, and read waits until that entry is durable.
 func read[T any](ctx context.Context, look func(*term) (answer *T, restsOn uint64, err error)) (*T, error) {
@@ -138,7 +142,7 @@ func readUnconfirmed[T any](ctx context.Context, look func(*term) (*T, uint64, e
 		looked  bool
 	)
 	err := t.awaitDurable(ctx, func() bool {
-		if !looked {
+		if !looked || restsOn == lookAgain {
 			answer, restsOn, lookErr = look(t)
 			looked = true
 		}

@@ -18,8 +18,8 @@ const (
 	// 1/ticksPerSlack of the margin that its deadline leaves.
 	idleTick      = time.Minute
 	ticksPerSlack = 4
-	// storelessTick is the gap while there is work to do and no store is connected. Each tick then tests whether entries
-	// can still become durable.
+	// storelessTick is the gap while there is work to do and no store is connected, or an ending is provisional. Each tick then
+	// tests whether entries can still become durable.
 	storelessTick = 500 * time.Millisecond
 )
 
@@ -59,10 +59,18 @@ func (d *durability) mayDecide() bool {
 	return !d.stuck() && (d.stores.AnyStoreConnected() || d.now()-d.advancedAt < 2*storelessTick)
 }
 
-// MayShow reports whether a service's record, as it stands, can be shown to hosts and people.
+// MayShow reports whether a service's record, as it stands, can be shown to people.
 func (d *durability) MayShow(svc *state.Service) bool {
-	durable := svc.ChangedIndex <= d.durableIndex && !d.intent.delaysShowing(svc)
-	return d.begun && (durable || svc.ChangedIndex == svc.EndedIndex && d.Inevitable(svc.Latest()) && !withdrawnWithLastEnding(svc))
+	return len(svc.ProvisionalEndings) == 0 && d.willLast(svc)
+}
+
+// willLast reports whether any later leader would have a service's record as it stands, but for its provisional endings.
+func (d *durability) willLast(svc *state.Service) bool {
+	if svc.ChangedIndex <= d.durableIndex && !d.intent.delaysShowing(svc) {
+		return d.begun
+	}
+	return d.begun && svc.ChangedIndex == svc.EndedIndex && d.Inevitable(svc.Latest()) &&
+		svc.GaveWayIndex <= d.durableIndex && !withdrawnWithLastEnding(svc)
 }
 
 // withdrawnWithLastEnding reports whether a success was withdrawn together with the newest ending. No later leader
@@ -77,7 +85,7 @@ func withdrawnWithLastEnding(svc *state.Service) bool {
 // mayPublish reports whether a service's goal can be sent to the hosts. One that only takes a release away does not wait for
 // a log that is stuck. If it is lost, the hosts merely switch again.
 func (d *durability) mayPublish(svc *state.Service) bool {
-	return d.MayShow(svc) || d.stuckOnRollback(svc) && d.sinceLastEntry() < fleet.PermitLife
+	return d.willLast(svc) || d.stuckOnRollback(svc) && d.sinceLastEntry() < fleet.PermitLife
 }
 
 func (d *durability) stuckOnRollback(svc *state.Service) bool {
@@ -85,9 +93,10 @@ func (d *durability) stuckOnRollback(svc *state.Service) bool {
 }
 
 // Inevitable reports whether a rollout's ending can be shown although it is not durable. That is so once it is past its
-// deadline. A success cannot be lost, because of its intent. If a rollback were lost, any later leader would roll back too.
+// deadline, unless it is provisional. An ending that was settled under an intent cannot be lost, and any later leader would repeat
+// one that was not.
 //
-// A later leader might give another reason, so this one must be sure that none has shown an ending yet. It is sure for
+// This leader must be sure that no later one has shown an ending yet. It is sure for
 // PermitLife after its last committed entry: a later term began after that entry, and one that has lost entries shows
 // nothing for its first PermitDrain.
 func (d *durability) Inevitable(r *api.Rollout) bool {
@@ -97,12 +106,17 @@ func (d *durability) Inevitable(r *api.Rollout) bool {
 // stuckPastDeadline reports whether the log is stuck, and a rollout has ended and is out of time. The ending of one that has
 // been withdrawn is shown without the withdrawal, so that must be too new to have been confirmed.
 func (d *durability) stuckPastDeadline(r *api.Rollout) bool {
-	if !d.stuck() || r.GetEnding() == nil {
+	if !d.stuck() || r.GetEnding() == nil || d.state.Provisional(r) {
 		return false
 	}
 	if w := r.Withdrawal; w != nil && fleet.Millis(w.Committed.GetFleetMs()) <= max(d.advancedAt, d.began) {
 		return false
 	}
+	return d.outOfTime(r)
+}
+
+// outOfTime reports whether any later leader would take a rollout to be past its deadline.
+func (d *durability) outOfTime(r *api.Rollout) bool {
 	// Time that a wall clock has charged to the rollout counts only if the charge is durable, since the next leader's wall clock
 	// may disagree. It is made by a term's first command.
 	if d.durableIndex < d.state.JumpedAt() {
@@ -119,7 +133,8 @@ func (d *durability) tickEvery() time.Duration {
 			slack := fleet.Millis(r.Policy.DeadlineMs) - fleet.TimeAllowed(r.Policy)
 			every = min(every, slack/ticksPerSlack)
 		}
-		if (svc.Running() != nil || len(svc.Queue()) > 0) && !d.stores.AnyStoreConnected() && !d.stuck() {
+		storeless := (svc.Running() != nil || len(svc.Queue()) > 0) && !d.stores.AnyStoreConnected()
+		if (storeless || len(svc.ProvisionalEndings) > 0) && !d.stuck() {
 			return storelessTick
 		}
 		// Keep the last entry recent enough for Inevitable and mayPublish. The ending may be that of a rollout which the newest overtook.

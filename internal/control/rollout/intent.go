@@ -11,19 +11,19 @@ import (
 // hosts have answered a new challenge.
 const keepIntent = 3 * time.Second
 
-// An intent tracks the log's notice that a success may follow. A success is proposed only while this leader's intent is open
-// and durable. Until it is closed, a bare majority cannot restart on the stores' word. So a success that has been committed is
-// never lost, and one that only its leader has never takes the place of a rollback that the others have shown.
+// An intent tracks the log's notice that an ending may follow. A success is proposed, and a rollback's ending confirmed, only while
+// this leader's intent is open and durable. Until it is closed, a bare majority cannot restart on the stores' word. So such an ending that
+// has been committed is never lost, and one that only its leader has never takes the place of a rollback that the others have shown.
 //
 // One intent serves all the services.
 type intent struct {
 	*term
 	phase intentPhase
-	// wantedUntil has the services whose successes are due, and proposed counts those on their way to the log.
+	// wantedUntil has the services whose endings are due, and proposed counts those on their way to the log.
 	wantedUntil map[string]time.Duration
 	proposed    int
-	// lastSuccess is the index of the last success under this intent, which must be durable before it is closed.
-	lastSuccess uint64
+	// lastEnding is the index of the last ending under this intent, which must be durable before it is closed.
+	lastEnding uint64
 }
 
 type intentPhase int
@@ -35,23 +35,23 @@ const (
 	intentInDoubt              // it may be open, but is not known to be durable
 )
 
-// want notes that a service's success is due, and reports whether it may be proposed yet.
+// want notes that a service's ending is due, and reports whether it may be proposed yet.
 func (i *intent) want(service string) bool {
 	i.wantedUntil[service] = i.now() + keepIntent
 	return i.phase == intentOpen
 }
 
-func (i *intent) successProposed(service string) {
+func (i *intent) endingProposed(service string) {
 	delete(i.wantedUntil, service)
 	i.proposed++
 }
 
-func (i *intent) successResolved() {
+func (i *intent) endingResolved() {
 	i.proposed--
-	i.lastSuccess = i.state.Index()
+	i.lastEnding = i.state.Index()
 }
 
-// step opens the intent if a success is due, and closes it as soon as none needs it.
+// step opens the intent if an ending is due, and closes it as soon as none needs it.
 func (i *intent) step(out *Effects) {
 	maps.DeleteFunc(i.wantedUntil, func(_ string, until time.Duration) bool { return i.now() >= until })
 	switch {
@@ -60,15 +60,15 @@ func (i *intent) step(out *Effects) {
 		if i.phase != intentOpen {
 			i.phase, out.OpenIntent = intentChanging, true
 		}
-	case i.phase != intentClosed && i.proposed == 0 && i.lastSuccess <= i.durability.durableIndex:
+	case i.phase != intentClosed && i.proposed == 0 && i.lastEnding <= i.durability.durableIndex:
 		i.phase, out.CloseIntent = intentChanging, true
 	}
 }
 
-// delaysShowing reports whether a durable success is to wait for the intent to be closed. Then somebody who has seen it, and
-// restarts a controller straight away, does not find that waiting. Another service's success is not waited for.
+// delaysShowing reports whether a durable ending is to wait for the intent to be closed. Then somebody who has seen it, and
+// restarts a controller straight away, does not find that waiting. Another service's ending is not waited for.
 func (i *intent) delaysShowing(svc *state.Service) bool {
-	return i.lastSuccess > 0 && svc.EndedIndex == i.lastSuccess && len(i.wantedUntil) == 0 && i.proposed == 0
+	return i.lastEnding > 0 && svc.EndedIndex == i.lastEnding && len(i.wantedUntil) == 0 && i.proposed == 0
 }
 
 // IntentOpened answers Effects.OpenIntent, and says whether the intent has become durable.
@@ -79,4 +79,4 @@ func (i *intent) IntentOpened(durable bool) {
 }
 
 // IntentClosed answers Effects.CloseIntent.
-func (i *intent) IntentClosed() { i.phase, i.lastSuccess = intentClosed, 0 }
+func (i *intent) IntentClosed() { i.phase, i.lastEnding = intentClosed, 0 }

@@ -146,8 +146,8 @@ func (l *Leader) Resolved(p *Proposal, applied bool) {
 			s.permits.resolved()
 		}
 	}
-	if p.Command.GetSucceed() != nil {
-		l.intent.successResolved()
+	if settle := p.Command.GetSettleEnding(); p.Command.GetSucceed() != nil || settle != nil && !settle.GivesWay {
+		l.intent.endingResolved()
 	}
 	if applied && p.Command.GetBeginTerm() != nil {
 		l.begun = true

@@ -299,10 +299,10 @@ func TestALeaderThatWasFrozenShowsNothingNotDurableUntilAMajorityBacksItAgain(t 
 	v1 := r.ship("v1")
 	r.runFor(4 * time.Second)
 	r.cannotMakeDurable = true
-	r.Must(&api.Command{Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: v1.Id, Cause: api.Cause_CAUSE_VERDICT, Reason: "bad"}}})
+	r.ending(v1)
 
 	r.Time += time.Hour
-	if effects := r.leader.Step(r.Stamp()); len(effects.Goals) > 0 || r.leader.MayShow(r.Svc()) {
+	if effects := r.leader.Step(r.Stamp()); len(effects.Goals) > 0 || r.leader.MayShow(r.Svc()) || r.leader.Inevitable(v1) {
 		t.Fatal("it is shown, though another leader may have ended the rollout otherwise meanwhile")
 	} else {
 		for _, p := range effects.Proposals {

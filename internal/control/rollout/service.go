@@ -142,6 +142,7 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 	early := s.canaries.scopesBeforeSuccess(svc)
 	s.permits.suspend(svc.Goal, early)
 	s.permits.keepSuspended(early)
+	s.settleEndings(out, svc)
 	proposals, mayPropose := s.chooseProposals(out, svc, own.command, forCanaries)
 	for _, p := range proposals {
 		p.Command.Service, p.Command.At = svc.Name(), s.stamp
@@ -160,11 +161,30 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 			continue
 		}
 		if success {
-			s.intent.successProposed(svc.Name())
+			s.intent.endingProposed(svc.Name())
 		}
 		s.orders = slices.DeleteFunc(s.orders, func(order *Proposal) bool { return order == p })
 		state.MarkDrained(p.Command, revoked)
 		s.slot.propose(out, s.stamp, p)
+	}
+}
+
+// settleEndings confirms a provisional ending under an intent. If the deadline has come and none can be had, the ending gives way.
+func (s *service) settleEndings(out *Effects, svc *state.Service) {
+	for _, r := range svc.Unsettled() {
+		settle := &api.SettleEnding{Rollout: r.Id}
+		switch mayDecide := s.durability.mayDecide(); {
+		case r.Ending == nil:
+			continue
+		case mayDecide && s.goalPublished(svc) && s.intent.want(svc.Name()):
+			s.intent.endingProposed(svc.Name())
+		case !mayDecide && s.durability.outOfTime(r):
+			settle.GivesWay = true
+		default:
+			continue
+		}
+		s.slot.propose(out, s.stamp, &Proposal{Command: &api.Command{Service: svc.Name(), Kind: &api.Command_SettleEnding{SettleEnding: settle}}})
+		return
 	}
 }
 

@@ -53,8 +53,8 @@ func TestALeaderThatIsStuckTakesARollback(t *testing.T) {
 	if r.runFor(10 * time.Second); !r.allServe(v1.Release) || r.leader.Inevitable(v2) {
 		t.Errorf("the hosts are back: %v; the ending is shown: %v", r.allServe(v1.Release), r.leader.Inevitable(v2))
 	}
-	if r.runFor(state.GiveUpAt(v2) + time.Second - r.Time); !r.leader.MayShow(r.Svc()) {
-		t.Error("the ending is not shown at the deadline")
+	if r.runFor(state.GiveUpAt(v2) + time.Second - r.Time); !r.leader.Inevitable(v2) || r.leader.MayShow(r.Svc()) {
+		t.Errorf("at the deadline the ending is shown: %v; so is the bar, which may be lost: %v", r.leader.Inevitable(v2), r.leader.MayShow(r.Svc()))
 	}
 }
 
@@ -90,22 +90,10 @@ func TestARollbackThatWasShownAndLostIsRepeatedExactly(t *testing.T) {
 	r := newRig(t, 3, &api.Policy{BakeMs: 20_000, DeadlineMs: 60_000})
 	v1 := r.ship("v1")
 	r.runFor(4 * time.Second)
-	durable, err := r.Snapshot()
-	if err != nil {
-		t.Fatal(err)
-	}
+	durable := r.snapshot()
 	r.cannotMakeDurable = true
 	r.runUntil("the ending shown", func() bool { return r.leader.Inevitable(v1) })
-
-	next, err := state.Restore(durable)
-	if err != nil {
-		t.Fatal(err)
-	}
-	next.Apply(next.Index()+1, &api.Command{
-		At:   &api.Stamp{FleetMs: next.Now().FleetMs, WallUnixMs: r.Stamp().WallUnixMs + 5000},
-		Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true}},
-	})
-	if _, again, _ := next.FindRollout(v1.Id); !proto.Equal(again.GetEnding(), v1.Ending) {
+	if again := r.afterLoss(durable, v1); !proto.Equal(again.GetEnding(), v1.Ending) {
 		t.Errorf("the ending was %v, and is %v", v1.Ending, again.GetEnding())
 	}
 }

@@ -86,6 +86,7 @@ func (svc *Service) forgetOldRollouts(keep int) {
 				!slices.ContainsFunc(svc.Good(), func(good *api.Release) bool { return good.Sequence == r.Release.Sequence })
 		})
 		svc.Rollouts = slices.Delete(svc.Rollouts, len(kept), old)
+		svc.ProvisionalEndings = slices.DeleteFunc(svc.ProvisionalEndings, func(id string) bool { return svc.Rollout(id) == nil })
 	}
 }
 

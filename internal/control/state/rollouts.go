@@ -371,7 +371,7 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
 		r.Ending.FailedOnlyUnderTraffic = failure.FailedOnlyUnderTraffic
 		if failure.Repeatable && cause == api.Cause_CAUSE_DEADLINE {
-			r.Ending = repeatableEnding(r)
+			svc.giveWay(r)
 		}
 	case cause == api.Cause_CAUSE_OVERTAKEN && svc.BuildLost(r):
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
@@ -393,25 +393,11 @@ func (s *State) endRolledBack(svc *Service, decided *api.Stamp, cause api.Cause,
 		s.recall(svc, r, hosts, decided)
 	}
 	s.end(svc, &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: cause, Reason: reason, Decided: decided})
-	svc.Next = nil
-}
-
-// repeatableEnding is the rollback at the deadline that a bare majority gives. It may be shown and then lost, so it follows from
-// the rollout's acceptance alone, and the next leader repeats it exactly. That leader's fleet clock may have gone back as far as
-// the acceptance, so only the wall clock's part of the stamps tells when the time ran out.
-func repeatableEnding(r *api.Rollout) *api.Ending {
-	allowed := fleet.TimeAllowed(r.Policy)
-	after := func(d time.Duration) *api.Stamp {
-		return &api.Stamp{FleetMs: r.Accepted.FleetMs, WallUnixMs: r.Accepted.WallUnixMs + d.Milliseconds()}
-	}
-	return &api.Ending{
-		Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_DEADLINE, Decided: after(allowed), Ended: after(allowed + fleet.PermitDrain),
-		Reason: fmt.Sprintf("out of time after %v, as far as a bare majority of controllers could tell", allowed),
-	}
+	svc.ProvisionalEndings, svc.Next = append(svc.ProvisionalEndings, r.Id), nil
 }
 
 // end writes the running rollout's ending. A running rollout has none, and only the command that ends it writes one, so an
-// ending never changes.
+// ending never changes once it is no longer provisional.
 func (s *State) end(svc *Service, ending *api.Ending) {
 	r := svc.Running()
 	ending.Ended, ending.Decided = s.data.Now, cmp.Or(ending.Decided, s.data.Now)

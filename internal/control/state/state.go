@@ -228,6 +228,8 @@ func (s *State) changeService(cmd *api.Command) Result {
 	var err error
 	if spec := cmd.GetApplyService(); spec != nil {
 		svc, err = s.applyService(cmd, spec)
+	} else if svc = s.services[cmd.Service]; svc != nil && cmd.GetSettleEnding() != nil { // The service may have been deleted.
+		err = s.settleEnding(svc, cmd.GetSettleEnding())
 	} else if svc, err = s.Service(cmd.Service); err == nil {
 		turnBack = svc.TurnsBack(cmd)
 		rollout, err = s.dispatch(svc, cmd)
@@ -339,6 +341,7 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 // the lost entries, operators have seen a rollback that this state lacks, and the rollout must not go on. The fleet's
 // time (see Clock) cannot rule that out, because the entries that advanced it may be lost too. So a running rollout is
 // rolled back if the wall clock says that its deadline has passed, or is too far behind the fleet's time to be trusted.
+// A provisional ending gives way by the same rule.
 func (s *State) beginTerm(begin *api.BeginTerm) {
 	if len(s.data.MemberList.Servers) == 0 || begin.GetLostEntries() {
 		s.data.History = fmt.Sprintf("%d-%d", s.data.Now.WallUnixMs, s.data.Serial)
@@ -360,15 +363,18 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	s.data.SpentHostNumbers = max(s.data.MemberList.HostNumberLimit, begin.GetMemberList().GetHostNumberLimit())
 	s.reissueMemberList(func(r *api.MemberList) { r.HostNumberLimit = s.data.SpentHostNumbers })
 	for _, svc := range s.Services() {
-		if r := svc.Running(); r != nil {
+		for _, r := range svc.Unsettled() {
 			byWall := fleet.Millis(s.data.Now.WallUnixMs - r.Accepted.WallUnixMs)
 			byFleet := fleet.Millis(s.data.Now.FleetMs - r.Accepted.FleetMs)
 			// If time was charged to the rollout before, the lost leader gave up that much sooner, even if it was charged in error.
 			outOfTime := s.now()+max(0, byWall-byFleet) >= GiveUpAt(r)
 			r.LostMs = max(r.LostMs, (byWall - byFleet).Milliseconds())
 			if outOfTime || byWall < byFleet-wallSlack {
-				s.endRolledBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE, "")
-				r.Ending = repeatableEnding(r)
+				if r.Ending == nil {
+					s.endRolledBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE, "")
+				}
+				svc.giveWay(r)
+				svc.EndedIndex = s.data.Index
 			}
 		}
 		for _, b := range svc.Builds {

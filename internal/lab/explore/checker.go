@@ -74,10 +74,9 @@ type watched struct {
 	// When a leader last proposed that a wave was reached, and that the rollout had succeeded.
 	reachedAt, successAt time.Duration
 	// seenRunning is set once anybody could have been told that it was accepted, and ending once anybody could have been
-	// told how it ended. notDurable says that the ending was shown before it was durable.
+	// told how it ended.
 	seenRunning bool
 	ending      *api.Ending
-	notDurable  bool
 	// undone is set once it has been shown as rolled back or withdrawn.
 	undone bool
 }
@@ -252,7 +251,7 @@ func (c *checker) Shown(t *world.Term, svc *state.Service) {
 		case ending == nil:
 			seen.seenRunning = true
 		default:
-			c.noteEnding(seen, ending, svc.EndedIndex > w.Log.Durable)
+			c.noteEnding(seen, ending)
 			if r := svc.Rollouts[i]; !seen.undone && (ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK || r.Withdrawal != nil) {
 				seen.undone = true
 				c.noteUndone(r, svc.Spec.Run)
@@ -261,22 +260,21 @@ func (c *checker) Shown(t *world.Term, svc *state.Service) {
 	}
 }
 
-func (c *checker) EndingShown(r *api.Rollout) { c.noteEnding(c.watching(r.Id), r.Ending, true) }
+func (c *checker) EndingShown(r *api.Rollout) { c.noteEnding(c.watching(r.Id), r.Ending) }
 
 // noteEnding requires that a rollout's ending never changes once it has been shown.
-func (c *checker) noteEnding(seen *watched, ending *api.Ending, notDurable bool) {
+func (c *checker) noteEnding(seen *watched, ending *api.Ending) {
 	w := c.w
 	switch {
 	case seen.ending == nil:
-		seen.ending, seen.notDurable = proto.CloneOf(ending), notDurable
+		seen.ending = proto.CloneOf(ending)
 		w.note("rollout %s is shown as %v: %s", seen.id, ending.Outcome, ending.Reason)
 		if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
 			w.counts[Successes]++
 		} else {
 			w.counts[Rollbacks]++
 		}
-	case ending.Outcome != seen.ending.Outcome || !seen.notDurable && !proto.Equal(ending, seen.ending):
-		// A rollback that was shown at the deadline, before it was durable, may be repeated in other words.
+	case !proto.Equal(ending, seen.ending):
 		w.violate("P1", "the ending of rollout %s changed from %v to %v", seen.id, seen.ending, ending)
 	}
 }
