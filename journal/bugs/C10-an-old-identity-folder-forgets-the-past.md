@@ -1,5 +1,7 @@
 # C10. The identity folder that the guide says to keep undid revocations, and could cost every build
 
+Partly fixed: a fleet founded by mistake still takes the old one over if the old stores vouch for it after a reboot. See the last section.
+
 ## How it showed
 
 The folder from `fleet create` names no store. After a restore with it, an admin who had been revoked since the backup gave orders again, although
@@ -39,3 +41,6 @@ and it served the old fleet. And once restarted with the old list, it overwrote 
 cannot know (`State.Foreign`). `founded-by-mistake.txtar` has both.
 On a very busy machine the wait for greetings made the guide's first command give up before there was a leader. A client that has never seen a leader's member list now waits four times as long,
 if a controller answers it: `client.TestTheFirstCommandWaitsLongerForAFleetThatIsBeingFounded`.
+
+A second attack broke that mend. After three restarts the mistaken log's term is above the old marks. If a bare majority of it then reboots, the old stores vouch for it,
+its next term counts as having lost entries, and so `State.Foreign` is false: it takes in the old member list and overwrites the marks. A mark would have to name its log.
