@@ -4,6 +4,7 @@ package main
 import (
 	"os"
 
+	"github.com/fleetwave/fleetwave/internal/host/agent"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
 	"github.com/fleetwave/fleetwave/internal/operator/cli"
 )
@@ -13,6 +14,9 @@ func main() {
 	if len(os.Args) > 1 && os.Args[1] == "supervisor" {
 		supervisor.Version = cli.Version()
 		os.Exit(supervisor.Main(os.Args[2:]))
+	}
+	if len(os.Args) == 3 && os.Args[1] == agent.AskCommand {
+		os.Exit(agent.AskMain(os.Args[2]))
 	}
 	os.Exit(cli.Main())
 }

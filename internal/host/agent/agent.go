@@ -150,6 +150,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	hearsLeader := new(atomic.Bool)
 	upgrades := newUpgrader(dir, config.Launcher, hearsLeader.Load, log)
+	upgrades.identityDir = config.Identity.Dir()
 	host := Host{
 		Version:     config.Version,
 		HearsLeader: hearsLeader,

@@ -27,14 +27,11 @@ func (u *upgrader) rehearse(ctx context.Context) error {
 	if u.self.binary.SHA256 == "" {
 		return nil // The installed agent is the last resort in any case.
 	}
-	r, before := u.rehearsal(), fmt.Sprintf("/proc/%d/exe", os.Getppid()) // The launcher is the installed binary.
-	if sum := u.fallback().SHA256; sum != "" {
-		before = u.folder.Binary(sum)
-	}
+	r := u.rehearsal()
 	if r.Run(ctx, r.Program) == nil {
 		return nil
 	}
-	if err := r.Run(ctx, before); err != nil {
+	if err := r.Run(ctx, u.fallbackBinary()); err != nil {
 		u.log.Warn("cannot tell whether this agent can run programs, since the one before it cannot either", "error", err)
 		return nil
 	}

@@ -36,6 +36,8 @@ func TestMain(m *testing.M) {
 	switch {
 	case len(os.Args) > 1 && os.Args[1] == "supervisor":
 		syscall.Exit(supervisor.Main(os.Args[2:]))
+	case len(os.Args) == 3 && os.Args[1] == AskCommand:
+		syscall.Exit(AskMain(os.Args[2]))
 	case len(os.Args) == 4 && os.Args[1] == "agent":
 		agentMain(os.Args[2], os.Args[3])
 	}

@@ -54,6 +54,7 @@ type upgrader struct {
 	log      *slog.Logger
 	// hearsLeader reports whether the host's relay hears a leader.
 	hearsLeader func() bool
+	identityDir string
 
 	orders chan *api.SupervisorOrder
 	goals  chan *api.Goal
@@ -115,6 +116,11 @@ func (u *upgrader) Send(order *api.SupervisorOrder) { wait.SendLatest(u.orders, 
 // run carries out orders until the context ends, or until this agent is replaced.
 func (u *upgrader) run(ctx context.Context, tell func(*api.SupervisorState)) {
 	u.begin(ctx)
+	var askBefore <-chan time.Time
+	if u.launcher.OnTrial {
+		askBefore = time.After(askBeforeAfter)
+	}
+	outage := make(chan bool, 1)
 	for done := uint64(0); ; {
 		u.confirm()
 		state := &api.SupervisorState{Done: done, AtNs: int64(clock.Boot())}
@@ -130,6 +136,15 @@ func (u *upgrader) run(ctx context.Context, tell func(*api.SupervisorState)) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-askBefore:
+			if before := u.fallbackBinary(); u.self.Phase == api.Program_PHASE_READY {
+				go func() { outage <- getsNoPermit(ctx, before, u.identityDir) }()
+			}
+		case is := <-outage:
+			if is && u.self.Phase == api.Program_PHASE_READY {
+				u.log.Warn("the agent before this one gets no permit either, so this trial is put off")
+				u.stop(u.self)
+			}
 		case <-rewrite:
 			u.writeOrWarn(u.record)
 		case goal := <-u.goals:
@@ -206,6 +221,13 @@ func (u *upgrader) listenForLeader(ctx context.Context) bool {
 // fallback is the agent that the launcher would start if this one, being on trial, failed.
 func (u *upgrader) fallback() launcher.Agent {
 	return append(slices.Clone(u.record.Confirmed), launcher.Agent{})[0].Given(u.launcher.Installed)
+}
+
+func (u *upgrader) fallbackBinary() string {
+	if sum := u.fallback().SHA256; sum != "" {
+		return u.folder.Binary(sum)
+	}
+	return fmt.Sprintf("/proc/%d/exe", os.Getppid()) // The launcher is the installed binary.
 }
 
 func (u *upgrader) carryOut(ctx context.Context, order *api.SupervisorOrder) {

@@ -132,3 +132,20 @@ func TestAHostThatBootsLearnsWhichAgentsHaveBeenWithdrawn(t *testing.T) {
 		return slices.Equal(Withdrawn(t.Context(), id, []launcher.Agent{bad, old}), []string{"bad"})
 	})
 }
+
+func TestTheAgentBeforeShowsWhetherThereIsAnOutage(t *testing.T) {
+	t.Parallel()
+	f, dir := identitytest.NewFleet(t), t.TempDir()
+	relay := newFakeRelay(t, f, "relay", "east")
+	f.SetServers(relay.node)
+	relay.greetWith(&api.RelayToHost{Goals: []*api.Signed{f.Sign(&api.Goal{Service: fleet.AgentService, Epoch: 1, Stable: programOf(agentOf("old", 1)).Release})}})
+	check(f.Identity(&api.Node{Name: "h1", Role: api.Role_ROLE_HOST, Region: "east", Number: 1}).SaveTo(dir))
+	supervisortest.Eventually(t, "a permit", func() bool { return AskMain(dir) == 0 })
+	relay.with(func() { relay.mute = true })
+	if !getsNoPermit(t.Context(), must(os.Executable()), dir) {
+		t.Error("an outage was not seen")
+	}
+	if getsNoPermit(t.Context(), "/bin/false", dir) {
+		t.Error("a binary that cannot ask has shown an outage")
+	}
+}

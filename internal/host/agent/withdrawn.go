@@ -46,6 +46,13 @@ func Withdrawn(ctx context.Context, id *identity.Identity, confirmed []launcher.
 			cancel()
 		}
 	}
+	askRelays(ctx, id, heard)
+	slices.Sort(sums)
+	return slices.Compact(sums)
+}
+
+// askRelays asks one relay after another for the agent's goal and a permit, until the context ends. Calls of heard may overlap.
+func askRelays(ctx context.Context, id *identity.Identity, heard func(goal *api.Goal, present bool)) {
 	link := failover.Link{Config: failover.Config{Host: id.Node(), Relays: func() []*api.Node { return id.Servers(api.Role_ROLE_RELAY) }}}
 	relays := link.Preferred()
 	var asking sync.WaitGroup
@@ -61,8 +68,6 @@ func Withdrawn(ctx context.Context, id *identity.Identity, confirmed []launcher.
 		})
 	}
 	asking.Wait()
-	slices.Sort(sums)
-	return slices.Compact(sums)
 }
 
 // askForAgentGoal passes on each goal of the agent that a relay has, and passes it on again as the present one if a permit comes for it.

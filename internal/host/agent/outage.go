@@ -1,0 +1,46 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"os/exec"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+)
+
+// An agent on trial that gets no permit may be faulty, or there may be an outage. So it has the binary of the agent before ask too, at the same time.
+
+const (
+	// AskCommand is the hidden subcommand that AskMain carries out. Its argument and exit codes pass between versions, and must not change.
+	AskCommand   = "ask-for-permit"
+	exitNoPermit = 75
+
+	// If the other binary gets a permit, the agent on trial has at least as long again to get its own.
+	askBeforeAfter, askBeforeFor = proveWithin / 3, proveWithin / 3
+)
+
+// AskMain finds out whether the host with the credentials in a folder can get a permit, and returns the exit code.
+func AskMain(identityDir string) int {
+	id, err := identity.Load(identityDir)
+	if err != nil {
+		return 1
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), askBeforeFor)
+	defer cancel()
+	askRelays(ctx, id, func(_ *api.Goal, present bool) {
+		if present {
+			cancel()
+		}
+	})
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return exitNoPermit
+	}
+	return 0
+}
+
+// getsNoPermit reports whether a binary asks for a permit in vain. One of version 0.1.0 cannot ask, which shows nothing.
+func getsNoPermit(ctx context.Context, binary, identityDir string) bool {
+	ask := exec.CommandContext(ctx, binary, AskCommand, identityDir)
+	return ask.Run() != nil && ask.ProcessState.ExitCode() == exitNoPermit
+}
