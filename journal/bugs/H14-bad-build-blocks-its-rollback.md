@@ -1,5 +1,7 @@
 # H14. A bad build that used up its host blocked its own rollback
 
+Partly fixed: the fix costs a service of one host its healthy program, if that is rolled back to a build that no longer starts. Version 0.1.0 kept it. See "What is left".
+
 ## How it showed
 
 A build leaked threads and then failed its check. The good build could not start beside it, so it was never stopped, and answered 500 for good.
@@ -23,8 +25,18 @@ A host cannot tell a leak from an outage except by trying. The last column weigh
 still worth, the longer it stays. An incident is the leader's word that sound programs fail too.
 
 The build that hosts go back to may no longer start at all, as after a migration of its database. So a host that has stopped a healthy program in vain reports
-`KIND_FAILS_ALONE`. Two such hosts begin an incident, if they outnumber those that it has helped. A release stays on a host's list of good ones for as long as
-it serves there, so that one which later releases have merely passed by is not taken for rolled back.
+`KIND_FAILS_ALONE`. Two such hosts begin an incident, if they outnumber those that it has helped. One does if only one other host is healthy. A release stays on a host's list of good ones for as long as
+it serves there, so that one which later releases have merely passed by is not taken for rolled back. Nor is one that is older than the goal's fallback, unless the
+host saw it taken away or the goal lists it as withdrawn, since it may have succeeded while the host was out of touch.
+
+## What is left
+
+A healthy program has been rolled back, and the stable build exits beside it. In one history the program holds a lock, and P5 requires that it be stopped. In the other it has
+migrated the database, and P3 requires that it be kept. The host sees the same in both until it has stopped the program, and then P4 and P5 forbid starting that again. So some host
+must try, and a service of one host has no other. The fix stays, because the old bug left a bad build serving on every host for good. The same happens to a few hosts
+whose turns come less than one failed start apart.
+
+A host that missed a rollback and the two successes after it keeps a healthy program, even if that is what keeps the stable build from starting.
 
 ## Cost
 
@@ -45,3 +57,6 @@ if it has itself seen a start fail beside that program.
 A rollback to a build that could no longer start took down all 6 of 6 healthy hosts, on real processes. Now 2 go down, and an incident keeps the rest. A host also stopped a healthy
 program that had never been rolled back, once two later releases had succeeded without it, and a bad candidate's crash cut an unhealthy one's five minutes short. These are mended.
 `explore`'s excuse was read, and would have passed a stop at any time. It now asks for the 20 s, a real rollback, no incident, and a program at least half a deadline old.
+A second attack took down both hosts of two, on real processes, and had a host stop a program whose success it had missed. Both are mended (`missed-goals.txt`,
+`rollout.TestOneHostThatStoppedInVainSavesTheLastHealthyProgram`). Neighbouring hosts' turns are now further apart, so two waits in `crowding.txt` are 75 s longer. The changes to that
+transcript and to the excuse were read. The excuse counts its half deadline from the program's start, so only the transcript holds a host to the exact time.

@@ -15,7 +15,7 @@ build for whole only after it had synced it.
 
 - Once a save has failed or has taken 3 s, the host goes on without it (`reconcile/disk.go`). It starts any good release, and a candidate only if
   the goal on the disk assigns that too. `hosts` gives the reason, also for a disk that hangs.
-- What could not be saved is kept in `/run`, so that the next agent knows it. So is a goal that comes while a save hangs. That copy goes once
+- What could not be saved is kept in `/run`, so that the next agent knows it. So is a goal or a failure that comes while a save hangs. That copy goes once
   its goal has been saved.
 - Starting a program and opening the data folder write nothing that is already so. The program's log drops output while a write to it hangs.
 - A host, but not a store, uses a build that it finds and hashes even if the disk cannot sync it.
@@ -38,3 +38,5 @@ cannot save a goal with a stable release is no longer `blocked`, since it does s
 On real processes and a read-only folder, rollbacks held with `--build-memory`, under stop-first, and after a killed supervisor, a restarted agent or a drain. Containers were only read.
 A goal that came while a save hung was not left for the next agent. That is mended (`agent.TestAGoalThatComesWhileASaveHangsIsLeftForTheNextAgent`).
 The copy in `/run` had also blinded `agent.TestMemorySurvivesPowerCuts`, whose cuts now remove it. The change of `blocked.txt` was read.
+On a frozen ext4, a real agent obeyed a rollback and restarted a killed program. But failures that came while a save hung were not left for the next agent, which went back
+to a candidate that the host had given up on. That is mended (`reconcile/testdata/hung-disk.txt`). The change to the test of power cuts was read, and makes it stricter.

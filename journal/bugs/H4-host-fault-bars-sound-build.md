@@ -27,4 +27,5 @@ asserted the bug. It now expects `cannot_tell`, and has a third kind of trouble.
 
 ## Attacked
 
-The reproduction was run again, and the changed transcript was read: it is as strict. Nothing else was tried.
+The reproduction was run again, and the changed transcript was read: it is as strict.
+On real processes, two of three hosts ran out of inodes between two waves. That was taken for an incident, nothing was barred, and the same build succeeded after the repair.

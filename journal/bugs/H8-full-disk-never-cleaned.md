@@ -25,3 +25,4 @@ By reasoning: if the power fails during a save, the host may have removed a buil
 ## Attacked
 
 The reproduction was run again, and the code was read against restarts and reboots. Nothing broke.
+On a real disk that had neither blocks nor inodes left, two new services came, a third was rolled back, and the large one was deleted while the agent was stopped. All three then served.

@@ -23,7 +23,7 @@ record, so a reboot changes nothing (`reconcile/secondlook.go`). All this comes 
 - A candidate that was restarted after one failure is on probation until it has run for as long again. Without that, a build that crashes just after each
   bake would have succeeded, which `TestASecondHostRunsTheBuildForAsLongAsTheFirstDid` showed.
 - That happens once in a row. If the stage's last rollout has stalled in the same way, as its ending records, such a host accuses the build, since a fault that only traffic brings out would
-  otherwise be shipped for ever. The two rollouts may have different builds, because a train seldom ships the same one twice.
+  otherwise be shipped for ever. The two rollouts must have the same build, or the second must carry the first one's commits, as on a train.
 - No wave opens, and no rollout succeeds, while second looks could still bring a verdict.
 - Where thousands of hosts share a relay, they spread the second looks at a stop-first build over 30 s, so that only the first few pay for it.
 
@@ -60,3 +60,5 @@ new facts. An agent or a relay of version 0.1.0 sends none, so there a host accu
 A build that fails only under traffic stalled again and again, and is now barred the second time (`rollout.TestABuildThatFailsOnlyUnderTrafficStallsOnceAndIsThenBarred`).
 The changed tests and transcripts were read. `hostsDoNotFlip` let any number of starts, and the traffic, follow a second look. It now forbids both, with two more stories.
 The case under stop-first stays open: a host could tell only by moving its traffic back and forth, or by running the build after its rollback.
+On real processes, one outage then barred a sound build because an unrelated one had stalled before it. That is mended (`rollout.TestAStallUnderTrafficIsNoEvidenceAgainstAnUnrelatedBuild`).
+The new `hostsDoNotFlip` was read, and is stricter. An outage in each of two rollouts of the same build or commits still brings a bar.

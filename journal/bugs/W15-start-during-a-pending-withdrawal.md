@@ -11,7 +11,7 @@ The leader told hosts that the goal was about to change, but not what the change
 
 ## Fix
 
-A grant lists the activations that a pending change revokes. For 6 s after such an answer, a host does not count that release as its last good build. It asks about
+A grant lists the activations that a pending change revokes, and every good release that it withdraws. For 6 s after such an answer, a host does not count that release as its last good build. It asks about
 its stand-in too. So it starts the good build before it. If it hears nothing more, it is cut off as before.
 
 ## Cost
@@ -26,3 +26,5 @@ field, which an agent of version 0.1.0 ignores.
 ## Attacked
 
 A host in a wave asked only about its candidate, and so started the stable build whose withdrawal was pending. That is mended, with a case in the transcript.
+When one order withdrew several releases of a stage, such a host started the second of them, which it cannot ask about. The leader now names them all
+(`rollout.TestAHostInAWaveHearsOfEveryReleaseThatIsAboutToBeWithdrawn`, and the transcript).

@@ -287,9 +287,8 @@ func TestASecondHostThatGoesDownGetsTimeToComeBackBeforeAThirdIsAdded(t *testing
 	r.wantExposed(v2, 2)
 }
 
-func TestABuildThatFailsOnlyUnderTrafficStallsOnceAndIsThenBarred(t *testing.T) {
-	r, v2 := secondRollout(t, 24, 5*time.Second)
-	r.crashes = is("v2")
+// failOnlyUnderTraffic has every build that crashes do well in its second look.
+func (r *rig) failOnlyUnderTraffic() {
 	r.lie = func(aggregate *api.Aggregate) {
 		for _, set := range aggregate.Facts {
 			if set.Fact.Kind == api.Fact_KIND_FALLBACK_STARTS {
@@ -300,8 +299,38 @@ func TestABuildThatFailsOnlyUnderTrafficStallsOnceAndIsThenBarred(t *testing.T) 
 			}
 		}
 	}
+}
+
+func TestABuildThatFailsOnlyUnderTrafficStallsOnceAndIsThenBarred(t *testing.T) {
+	r, v2 := secondRollout(t, 24, 5*time.Second)
+	r.crashes = is("v2")
+	r.failOnlyUnderTraffic()
 	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 10*time.Second)
 	r.wantEnd(r.ship("v2"), api.Cause_CAUSE_VERDICT, 10*time.Second)
+}
+
+func TestAStallUnderTrafficIsNoEvidenceAgainstAnUnrelatedBuild(t *testing.T) {
+	r, v2 := secondRollout(t, 24, 5*time.Second)
+	r.crashes = is("v2", "v3")
+	r.failOnlyUnderTraffic()
+	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 10*time.Second)
+	r.wantEnd(r.ship("v3"), api.Cause_CAUSE_STALLED, 10*time.Second)
+}
+
+func TestAStallUnderTrafficCountsAgainstALaterBuildWithTheSameCommits(t *testing.T) {
+	r := newRig(t, 12, threeWaves())
+	r.land("base")
+	r.untilShipped("base")
+	r.crashes = is("bad", "next")
+	r.failOnlyUnderTraffic()
+	r.land("bad")
+	r.runUntil("a stall", func() bool { return r.Svc().Latest().Ending.GetFailedOnlyUnderTraffic() })
+	stalled := r.Svc().Latest()
+	r.land("next")
+	r.runUntil("another ending", func() bool { return r.Svc().Latest().Id != stalled.Id && r.Svc().Running() == nil })
+	if last := r.Svc().Latest(); last.Release.Build == stalled.Release.Build || last.Ending.Cause != api.Cause_CAUSE_VERDICT {
+		t.Errorf("the next rollout is %v", last)
+	}
 }
 
 func TestHostsThatStoppedAHealthyProgramInVainShowAnIncident(t *testing.T) {
@@ -327,6 +356,27 @@ func TestHostsThatStoppedAHealthyProgramInVainShowAnIncident(t *testing.T) {
 		}
 		if r.runFor(2 * time.Second); r.Svc().Goal.Incident != c.incident {
 			t.Errorf("%+v: the incidents are %v", c, r.Svc().Incidents)
+		}
+	}
+}
+
+func TestOneHostThatStoppedInVainSavesTheLastHealthyProgram(t *testing.T) {
+	for _, onStable := range []bool{false, true} {
+		r := newRig(t, 2, &api.Policy{})
+		v1 := r.ship("v1")
+		wantSuccess(t, r.ending(v1))
+		last := &api.Fact{Kind: api.Fact_KIND_HEALTHY, Subject: "a release that was rolled back"}
+		if onStable {
+			last.Subject = v1.Release.Id
+		}
+		r.lie = func(aggregate *api.Aggregate) {
+			aggregate.Facts = []*api.FactSet{
+				{Fact: &api.Fact{Kind: api.Fact_KIND_FAILS_ALONE, Subject: v1.Id}, Hosts: fleet.EncodeHosts(roaring.BitmapOf(r.hosts[0].Number))},
+				{Fact: last, Hosts: fleet.EncodeHosts(roaring.BitmapOf(r.hosts[1].Number))},
+			}
+		}
+		if r.runFor(2 * time.Second); r.Svc().Goal.Incident == onStable {
+			t.Errorf("the other host is healthy on %s, and the incidents are %v", last.Subject, r.Svc().Incidents)
 		}
 	}
 }

@@ -87,11 +87,13 @@ func (p *progress) gatherEvidence() {
 	e.controlFailed = e.controlFailed || p.controlIsFailing(stableFailed)
 }
 
-// lastFailedOnlyUnderTraffic reports whether the stage's last rollout has stalled for that reason.
+// lastFailedOnlyUnderTraffic reports whether the stage's last rollout has stalled for that reason, with this build or with commits that
+// this one carries too.
 func (p *progress) lastFailedOnlyUnderTraffic() bool {
 	for _, r := range slices.Backward(p.svc.Rollouts) {
 		if r.StageIndex == p.StageIndex && r.Ending != nil {
-			return r.Ending.FailedOnlyUnderTraffic
+			sameCommits := max(r.FromSeq, p.FromSeq) < r.ToSeq && r.ToSeq <= p.ToSeq
+			return r.Ending.FailedOnlyUnderTraffic && (r.Release.Build == p.Release.Build || sameCommits)
 		}
 	}
 	return false
@@ -206,16 +208,21 @@ func (v *recentVerdict) incident(t *term, svc *state.Service) *api.Command {
 }
 
 // incidentAfterRollback returns the command that begins an incident, if hosts have stopped a healthy program for the stable release's
-// sake, and that has failed on more of them than it has helped. The others then keep their programs.
+// sake, and that has failed on more of them than it has helped. The others then keep their programs. One such host could be an
+// accident, so it takes two, unless the second would be the last that is healthy.
 func (t *term) incidentAfterRollback(svc *state.Service) *api.Command {
 	for stage := range svc.Stages {
 		stable := svc.StableIn(stage)
 		inVain := t.reports.hosts(svc.Name(), api.Fact_KIND_FAILS_ALONE, stable.GetRollout())
-		if stable == nil || count(inVain) < 2 || svc.Incident(api.Incident_KIND_PROGRAMS) != nil {
+		if stable == nil || inVain.IsEmpty() || svc.Incident(api.Incident_KIND_PROGRAMS) != nil {
+			continue
+		}
+		onStable := t.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, stable.Id)
+		if count(inVain) == 1 && (!onStable.IsEmpty() || count(t.reports.hostsWithAny(svc.Name(), api.Fact_KIND_HEALTHY)) > 1) {
 			continue
 		}
 		hadFailed := t.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, stable.Rollout)
-		if helped := roaring.And(hadFailed, t.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, stable.Id)); count(inVain) > count(helped) {
+		if helped := roaring.And(hadFailed, onStable); count(inVain) > count(helped) {
 			return beginIncident(fmt.Sprintf("a build was rolled back, but the stable one does not start even in its place on %s (%s)",
 				t.listHosts(inVain), t.reports.hostError(svc.Name(), inVain.Minimum())), inVain)
 		}

@@ -147,6 +147,27 @@ func TestOnlyALeaderThatCanChangeTheGoalTellsHostsToWaitForThat(t *testing.T) {
 	}
 }
 
+func TestAHostInAWaveHearsOfEveryReleaseThatIsAboutToBeWithdrawn(t *testing.T) {
+	r := newStagesRig(t, &api.RolloutStage{Approval: true}, &api.RolloutStage{Approval: true})
+	v1, v2 := r.Svc().Stable(), r.ship("v2")
+	r.awaitStages("v2", "v1", "v1")
+	v3 := r.ship("v3").Release
+	r.awaitStages("v3", "v1", "v1")
+	v4 := r.ship("v4").Release
+	r.runUntil("a wave", func() bool { return fleet.Names(r.Svc().Goal, v4.Id) })
+	r.step()
+	ask := &api.AskBatch{Wanted: []*api.Activation{{Service: service, Group: "stage-a", Release: v4.Id}}}
+	r.leader.Grant(r.Stamp(), ask)
+	r.order(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: v2.Id}}})
+	r.step()
+	grant := r.leader.Grant(r.Stamp(), ask)
+	for _, release := range []*api.Release{v1, v2.Release, v3, v4} {
+		if fleet.Revoking(grant, service, fleet.Scope{Group: "stage-a", Release: release.Id}) == (release == v1) {
+			t.Errorf("about release %d, the answer is %v", release.Sequence, grant)
+		}
+	}
+}
+
 func TestAWithdrawalOutwaitsACanarysExtendedPermitDuringARunOfTheStableBuild(t *testing.T) {
 	for _, failover := range []bool{false, true} {
 		r := newLoneCanaryRig(t, true)

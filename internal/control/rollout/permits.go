@@ -25,6 +25,8 @@ type permits struct {
 	suspended []fleet.Scope
 	// waiting are those of them that stay suspended when the command in flight has been applied, for the sake of others.
 	waiting []fleet.Scope
+	// withdrawing are the good releases that such a command withdraws. A host may hold one for which it has no scope to ask in.
+	withdrawing []string
 }
 
 // publish notes that a goal is being sent to the hosts.
@@ -48,7 +50,7 @@ func (p *permits) suspend(goal *api.Goal, scopes []fleet.Scope) (expired time.Du
 	return expired
 }
 
-func (p *permits) resume() { p.suspended, p.waiting = nil, nil }
+func (p *permits) resume() { p.suspended, p.waiting, p.withdrawing = nil, nil, nil }
 
 // keepSuspended makes the suspension of these scopes outlast the command that is proposed next.
 func (p *permits) keepSuspended(scopes []fleet.Scope) { p.waiting = append(p.waiting, scopes...) }
@@ -75,8 +77,10 @@ func (p *permits) answer(grant *api.Grant, goal *api.Goal, want *api.Activation)
 	case unpublished && p.durability.stuck():
 	case slices.Contains(p.suspended, scope):
 		askToWait(grant, want.Service)
-		if !fleet.Revoking(grant, want.Service, scope) {
-			grant.Revoking = append(grant.Revoking, &api.Activation{Service: want.Service, Group: scope.Group, Release: scope.Release})
+		for _, release := range append([]string{scope.Release}, p.withdrawing...) {
+			if !fleet.Revoking(grant, want.Service, fleet.Scope{Group: scope.Group, Release: release}) {
+				grant.Revoking = append(grant.Revoking, &api.Activation{Service: want.Service, Group: scope.Group, Release: release})
+			}
 		}
 	case unpublished:
 		askToWait(grant, want.Service)

@@ -146,7 +146,8 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 	proposals, mayPropose := s.chooseProposals(out, svc, own.command, forCanaries)
 	for _, p := range proposals {
 		p.Command.Service, p.Command.At = svc.Name(), s.stamp
-		revoked := s.state.Revokes(p.Command)
+		revoked, withdrawn := s.state.TakesAway(p.Command)
+		s.permits.withdrawing = append(s.permits.withdrawing, withdrawn...)
 		expired := s.permits.suspend(svc.Goal, revoked)
 		if s.now() < expired && !slices.Contains(forCanaries, p.Command) {
 			s.waiting = waitf("permits to run out, before the goal changes").until(expired)

@@ -143,12 +143,18 @@ func Bookkeeping(cmd *api.Command) bool {
 	return false
 }
 
-// Revokes returns the scopes whose permits must run out before a command may be applied at the time cmd.At. It applies
-// the command to a copy of the service, and compares the resulting goal with the present one.
+// Revokes returns the scopes whose permits must run out before a command may be applied at the time cmd.At.
 func (s *State) Revokes(cmd *api.Command) []fleet.Scope {
+	revoked, _ := s.TakesAway(cmd)
+	return revoked
+}
+
+// TakesAway returns the scopes that a command revokes, and the ids of the good releases that it withdraws. It applies the command
+// to a copy of the service, and compares the result with the original.
+func (s *State) TakesAway(cmd *api.Command) (revoked []fleet.Scope, withdrawn []string) {
 	svc := s.services[cmd.Service]
 	if _, repeated := s.Answered(cmd); svc == nil || repeated || Bookkeeping(cmd) {
-		return nil
+		return nil, nil
 	}
 	scratch := svc.copyFor(cmd)
 	dryRun := &State{
@@ -162,7 +168,15 @@ func (s *State) Revokes(cmd *api.Command) []fleet.Scope {
 	}
 	dryRun.advanceClock(cmd.At)
 	dryRun.changeService(cmd) // If it is rejected, the copy gets no goal.
-	return fleet.Revoked(svc.Goal, cmp.Or(scratch.Goal, svc.Goal))
+	if scratch.Goal == nil {
+		return nil, nil
+	}
+	for _, r := range svc.Good() {
+		if r.Sequence > scratch.Goal.Stable.GetSequence() && !slices.ContainsFunc(scratch.Good(), sameRelease(r)) {
+			withdrawn = append(withdrawn, r.Id)
+		}
+	}
+	return fleet.Revoked(svc.Goal, scratch.Goal), withdrawn
 }
 
 // copyFor returns a copy to which the command can be applied without affecting the original, and which has no goal yet.

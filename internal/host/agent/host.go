@@ -87,6 +87,8 @@ type loop struct {
 	secrets *secretStore
 	// renewing is set during a renewal of the certificate, and for a while after it.
 	renewing atomic.Bool
+	// noted is closed once the last note has been written.
+	noted chan struct{}
 }
 
 // Run follows the goals that the relays bring, until the context ends. It leaves the programs running.
@@ -148,7 +150,18 @@ func (l *loop) Save(service string, memory *api.HostMemory, done func(error)) {
 	}()
 }
 
-func (l *loop) Note(service string, memory *api.HostMemory) { go l.Memory.Note(service, memory) }
+// Note writes notes in the order in which they were made.
+func (l *loop) Note(service string, memory *api.HostMemory) {
+	earlier, done := l.noted, make(chan struct{})
+	l.noted = done
+	go func() {
+		defer close(done)
+		if earlier != nil {
+			<-earlier
+		}
+		l.Memory.Note(service, memory)
+	}()
+}
 
 func (l *loop) Verify(build string, done func(ended time.Duration, err error)) {
 	go func() {

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -17,14 +18,17 @@ import (
 const sickPatience, outagePatience = 20 * time.Second, 5 * time.Minute
 
 // Hosts stop a healthy program at different times, in stopSlots steps. If the build that they are to go back to no longer starts anywhere,
-// the first few show that, the leader declares an incident, and the others keep what they have.
-const stopSlots = 16
+// the first few show that, the leader declares an incident, and the others keep what they have. Hosts with neighbouring numbers are
+// slotStride steps apart, which leaves time for that in a small service too.
+const stopSlots, slotStride = 16, 7
 
 // crowding is what the host knows of one serving program.
 type crowding struct {
 	program uint64
 	// rolledBackAt is when the host learnt that the program's release has been rolled back, or zero.
 	rolledBackAt time.Duration
+	// knownUnder is the sequence of the stable release in the last goal under which the host could run the program's release.
+	knownUnder uint64
 	// successor is how the last program that was started beside it failed, if it did.
 	successor api.Program_Fault
 	// stoppedHealthy says that the program was healthy when it was stopped, and inVain is the rollout whose release then failed alone.
@@ -47,10 +51,16 @@ func (m *Machine) reviewCrowding() {
 		m.crowding.successor = api.Program_FAULT_UNSPECIFIED // The incident explains it.
 	}
 	if includes(m.known(), old.Release) {
-		m.crowding.rolledBackAt = 0
-	} else {
+		m.crowding.rolledBackAt, m.crowding.knownUnder = 0, m.stable().GetSequence()
+	} else if !m.mayHaveSucceeded(old.Release) {
 		m.crowding.rolledBackAt = cmp.Or(m.crowding.rolledBackAt, m.now)
 	}
+}
+
+// mayHaveSucceeded reports whether the serving release may have left the goal only because later ones succeeded while the host heard nothing.
+func (m *Machine) mayHaveSucceeded(r *api.Release) bool {
+	stable, fallback := fleet.Good(m.goal, m.assigned)
+	return max(r.Sequence, m.crowding.knownUnder) < cmp.Or(fallback, stable).GetSequence() && !slices.Contains(m.goal.Withdrawn, r.Build)
 }
 
 // noteCrowding takes note of a failure. It reports whether that says nothing of the release, which is to be tried alone at once.
@@ -80,7 +90,7 @@ func (m *Machine) isInTheWay(old *api.Program) bool {
 	case c.successor == api.Program_FAULT_UNSPECIFIED:
 		return false
 	case !sick(old):
-		patience := m.rollbackDeadline()/2 + m.rollbackDeadline()/3*time.Duration(m.Host.GetNumber()%stopSlots)/stopSlots
+		patience := m.rollbackDeadline()/2 + m.rollbackDeadline()/3*time.Duration(m.Host.GetNumber()*slotStride%stopSlots)/stopSlots
 		return c.rolledBackAt != 0 && !m.goal.Incident && includes(m.good(), m.want) && m.reached(c.rolledBackAt+patience)
 	case !includes(m.good(), old.Release):
 		return true

@@ -28,7 +28,7 @@ type disk struct {
 	savingSince time.Duration
 	err         error // why the last Save failed, or why the one under way is overdue
 	retryAt     time.Duration
-	notedEpoch  uint64 // of the goal in the last Note
+	noted       snapshot // by the Save that is under way, or by the last Note since
 }
 
 // A snapshot is a host's memory at one moment.
@@ -46,14 +46,16 @@ func (m *Machine) save() {
 	d := &m.disk
 	if d.dirty && !d.saving && m.reached(d.retryAt) {
 		d.dirty, d.saving, d.savingSince, d.pending = false, true, m.now, m.snapshot()
+		d.noted = d.pending
 		m.act(Action{Save: d.pending.memory, Why: "the goal or the record has changed"})
 	}
-	if d.saving && d.err == nil && m.reached(d.savingSince+diskPatience) {
+	overdue := d.saving && m.reached(d.savingSince+diskPatience)
+	if overdue && d.err == nil {
 		d.err = errDiskHangs
 	}
-	if d.saving && d.err != nil && m.goal.Epoch > max(d.pending.epoch, d.notedEpoch) {
-		d.notedEpoch = m.goal.Epoch
-		m.act(Action{Note: m.snapshot().memory, Why: "leave the goal for the next agent: an earlier one is still being saved"})
+	if d.saving && d.err != nil && m.goal.Epoch > d.noted.epoch || overdue && !proto.Equal(m.memory, d.noted.memory) {
+		d.noted = m.snapshot()
+		m.act(Action{Note: d.noted.memory, Why: "leave the goal and the record for the next agent: earlier ones are still being saved"})
 	}
 }
 

@@ -177,7 +177,7 @@ func (m *Machine) reviewAnswer(a *ask) {
 	} else if slices.Contains(p.grant.Changing, m.goal.Service) {
 		p.inVainSince = m.now
 	}
-	m.noteRevoked(a)
+	m.noteRevoked()
 	if _, ok := m.heldPermit(a.standIn); ok {
 		p.standInUntil = m.now + fleet.CutOffAfter
 	}
@@ -198,18 +198,18 @@ func (m *Machine) reviewAnswer(a *ask) {
 
 // noteRevoked learns from an answer which releases are about to be taken away. The host stops asking for a stand-in that is, so it
 // remembers each for as long as the leader says the same of any.
-func (m *Machine) noteRevoked(a *ask) {
+func (m *Machine) noteRevoked() {
 	p := &m.permits
 	p.revoked = slices.DeleteFunc(p.revoked, func(release string) bool {
 		_, permitted := m.heldPermit(release)
 		return permitted || m.now >= p.revokedUntil
 	})
-	for _, release := range []string{a.release, a.standIn} {
-		if !fleet.Revoking(p.grant, m.goal.Service, fleet.Scope{Group: m.assigned.Group, Release: release}) {
+	for _, r := range m.known() {
+		if !fleet.Revoking(p.grant, m.goal.Service, fleet.Scope{Group: m.assigned.Group, Release: r.Id}) {
 			continue
 		}
-		if p.revokedUntil = m.now + fleet.CutOffAfter; !slices.Contains(p.revoked, release) {
-			p.revoked = append(p.revoked, release)
+		if p.revokedUntil = m.now + fleet.CutOffAfter; !slices.Contains(p.revoked, r.Id) {
+			p.revoked = append(p.revoked, r.Id)
 		}
 	}
 }

@@ -29,6 +29,7 @@ type world struct {
 	touched    map[string]bool
 	saved      *api.HostMemory
 	saving     *api.HostMemory
+	noted      *api.HostMemory
 	supervisor *api.SupervisorState
 	habits     map[string]string // by build
 	lastAsk    *api.Ask
@@ -57,15 +58,16 @@ func newWorld(t *testing.T) *world {
 
 func (w *world) restart() {
 	var goal *api.Goal
-	if w.saved != nil {
+	memory := cmp.Or(w.noted, w.saved)
+	if memory != nil {
 		goal = new(api.Goal)
-		_ = proto.Unmarshal(w.saved.Goal.Body, goal)
+		_ = proto.Unmarshal(memory.Goal.Body, goal)
 	}
 	w.m = New(w.now, Config{
 		Host: &api.Node{Name: "h", Number: 1}, ProofKey: []byte("key"),
 		Nonce:   func() []byte { w.nonces++; return fmt.Append(nil, w.nonces) },
 		Holding: func(build string) Holding { return w.holdings[build] },
-	}, w.saved, goal)
+	}, memory, goal)
 	w.m.Searched(true)
 	w.supervisor.Done, w.saving = 0, nil
 	w.tell()
@@ -129,6 +131,8 @@ func (w *world) do(words []string) {
 	case "habit": // BUILD is slow | needs-room | crashes | never-ready | port-in-use | loses-port | fine, when it is started
 		w.habits[args[0]] = args[1]
 	case "disk", "controllers", "supervisor": // disk slow | full | fine; controllers down | holding | revoking | empty | up; supervisor frozen | unresponsive | fine
+		w.set[verb] = args[0]
+	case "withdrawing": // RELEASE, which controllers that are revoking name too
 		w.set[verb] = args[0]
 	case "drains": // slowly | quickly. A program that drains slowly is listed until it exits.
 		w.set[verb] = args[0]
@@ -194,7 +198,7 @@ func (w *world) do(words []string) {
 	case "freeze":
 		w.now += w.duration(args[0])
 	case "reboot":
-		w.now, w.supervisor.Programs = time.Second, nil
+		w.now, w.supervisor.Programs, w.noted = time.Second, nil, nil
 		w.restart()
 	case "restart":
 		w.restart()
@@ -238,16 +242,18 @@ func (w *world) duration(text string) time.Duration {
 }
 
 // A release is written as its build, "A", or "A/2" for the same release under another rollout, or "A+2" for another
-// release of the same build. A build whose name ends in "!" is run stop-first.
+// release of the same build. A build whose name ends in "!" is run stop-first. A "#3" at the end gives a release its sequence.
 func parseGoal(words []string) *api.Goal {
 	epoch, _ := strconv.ParseUint(words[0], 10, 64)
 	goal := &api.Goal{Service: "s", Epoch: epoch, Traffic: &api.TrafficPolicy{WarmUpMs: 1000}}
 	for _, word := range words[1:] {
 		key, value, _ := strings.Cut(word, "=")
+		value, number, _ := strings.Cut(value, "#")
+		sequence, _ := strconv.ParseUint(number, 10, 64)
 		id, _, _ := strings.Cut(value, "/")
 		build, _, _ := strings.Cut(id, "+")
 		release := &api.Release{
-			Id: id, Build: build, Rollout: value, Run: &api.Run{Health: &api.Health{StartTimeoutMs: 60_000}},
+			Id: id, Build: build, Rollout: value, Sequence: sequence, Run: &api.Run{Health: &api.Health{StartTimeoutMs: 60_000}},
 		}
 		if strings.HasSuffix(build, "!") {
 			release.Run.Replace = api.Run_REPLACE_STOP_FIRST
@@ -288,7 +294,7 @@ func parseGoal(words []string) *api.Goal {
 func (w *world) settle() {
 	for range 100 {
 		if w.saving != nil && w.set["disk"] != "slow" {
-			w.saved, w.saving = w.saving, nil
+			w.saved, w.saving, w.noted = w.saving, nil, nil
 			w.m.Saved(w.now, nil)
 		}
 		var actions []Action
@@ -311,6 +317,9 @@ func (w *world) carryOut(a Action) {
 		w.m.Saved(w.now, errors.New("no space"))
 	case a.Save != nil:
 		w.saving = a.Save
+	case a.Note != nil:
+		w.noted = proto.CloneOf(a.Note)
+		w.noted.Unsaved = true
 	case a.Verify != "":
 		var err error
 		if w.damaged[a.Verify] {
@@ -360,6 +369,9 @@ func (w *world) grant(ask *api.Ask, how string) {
 		grant.Revoking = slices.DeleteFunc([]*api.Activation{ask.Activation, ask.StandIn}, func(a *api.Activation) bool {
 			return a == nil || a.Release != w.m.goal.Stable.Id && a.Release != w.m.assigned.Release.Id
 		})
+	}
+	if how == "revoking" && w.set["withdrawing"] != "" {
+		grant.Revoking = append(grant.Revoking, &api.Activation{Service: ask.Activation.Service, Release: w.set["withdrawing"]})
 	}
 	if how == "holding" || how == "revoking" {
 		grant.Changing = []string{ask.Activation.Service}
