@@ -30,3 +30,4 @@ is empty in data of version 0.1.0, so the rule holds from the next success.
 ## Attacked
 
 The reproduction was run again, and the code was read against a withdrawal that brings an older release back, and against builds without a commit. Nothing broke.
+A second attack reverted a commit that was over 2,000 commits old, and so forgotten: the release with it became the fallback. That is mended, with a further case in the test of `state`.

@@ -642,6 +642,17 @@ func TestAReleaseWithARevertedCommitIsNoFallback(t *testing.T) {
 	if ship("next"); l.Svc().Goal.Fallback.GetCommit() != "revert" {
 		t.Errorf("after the next commit, the fallback is %v", l.Svc().Goal.Fallback)
 	}
+
+	for i := range 2100 {
+		l.Merge(fmt.Sprint("later-", i))
+	}
+	if ship("later-2099"); l.Svc().CommitByID("next") != nil {
+		t.Fatal("no commit has been forgotten")
+	}
+	observe(l, &api.Commit{Id: "late-revert", Reverts: []string{"next"}})
+	if ship("late-revert"); l.Svc().Goal.Fallback != nil {
+		t.Errorf("after the revert of a forgotten commit, the fallback is %v", l.Svc().Goal.Fallback)
+	}
 }
 
 // aheadOfItsRevert returns a log in which the commit "second" has been convicted without "first", which is a suspect.

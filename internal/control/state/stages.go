@@ -45,10 +45,15 @@ func (svc *Service) safeFallbackIn(stage int) *api.Release {
 
 // withRevertedCommits returns the sequences of those releases that have a commit, and lack the later one that reverts it.
 func (svc *Service) withRevertedCommits(releases []*api.Release) (sequences []uint64) {
+	// Once old commits have been forgotten, one that is not known is taken to be among them, and so in every release.
+	forgotten := func(id string) bool { return svc.Commits[0].Seq > 1 && svc.CommitByID(id) == nil }
 	for _, r := range releases {
 		head := svc.CommitByID(r.Commit).GetSeq()
 		if slices.ContainsFunc(svc.Commits, func(c *api.Commit) bool {
-			return c.RevertedBy != "" && c.Seq <= head && !slices.Contains(r.Without, c.Id) && svc.CommitByID(c.RevertedBy).GetSeq() > head
+			if c.Seq > head {
+				return !c.Dropped && !c.Ignored && slices.ContainsFunc(c.Reverts, forgotten)
+			}
+			return c.RevertedBy != "" && !slices.Contains(r.Without, c.Id) && svc.CommitByID(c.RevertedBy).GetSeq() > head
 		}) {
 			sequences = append(sequences, r.Sequence)
 		}
