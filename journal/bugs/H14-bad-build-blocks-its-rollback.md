@@ -1,6 +1,6 @@
 # H14. A bad build that used up its host blocked its own rollback
 
-Partly fixed: the fix costs a service of one host its healthy program, if that is rolled back to a build that no longer starts. Version 0.1.0 kept it. That is X1: see "What is left".
+Partly fixed: the fix costs a service of one host its healthy program, if that is rolled back to a build that no longer starts. Version 0.1.0 kept it. That is X3: see "What is left".
 
 ## How it showed
 
