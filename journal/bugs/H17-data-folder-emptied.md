@@ -28,3 +28,4 @@ An agent that is started with another *path* first drains the old programs, so n
 Somebody else saw the tests fail without the fix, and broke it twice. With another `--data` the old programs still ran on, and `drain` missed those of a removed folder: a link in `/run` now leads
 to the former folder (`TestAnAgentWithAnotherDataFolderStopsTheProgramsOfTheFormer`). And removing the run folder, as systemd does in `/dev/shm` at a logout, stopped the programs, and would have let another user
 make it again (`TestASupervisorRestoresARunFolderThatHasBeenRemoved`, `TestNoRecordIsWrittenToAPlaceThatAnotherUserHasMade`). The supervisor's tests pass without root too.
+A third person started a copy of a running agent's identity with another data folder on the same machine, and then restarted the first. Its program was left alone.

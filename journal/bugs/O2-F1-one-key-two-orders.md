@@ -32,3 +32,4 @@ filled in. The scenario `mixed` of check/fleet found that. A rollout now counts 
 ## Attacked
 
 `apply --retry` with the key of a plain `apply` counted as a repeat, and lifted no bar. It is now refused (`state.TestAnApplyWithRetryIsNoRepeatOfOneWithout`). The other exemptions were read, and the reproduction passes.
+Somebody else used one key for another service and another action, and repeated `abort` and `resume` after a newer rollout and a restart of every controller. Nothing broke.

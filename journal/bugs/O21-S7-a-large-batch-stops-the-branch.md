@@ -27,3 +27,5 @@ whose jobs were all busy sent none.
 With 50,000 commits on top of a culprit, its fix was still refused. The limit now applies only while the queue may ship as it is, so one that waits for a fix can grow beyond it:
 `rollout.TestAFullQueueTakesMoreCommitsOnlyIfItCannotShipWithoutThem`.
 The check that a revert is whole ran git once for each commit that a message names, which held the backlog of this test up for minutes. It now looks them up together.
+A third person found that a full queue still refused a force push, and the commits that a thaw after a rollback waits for, so that the service never shipped again. It takes both now:
+`rollout.TestAFullQueueTakesWhatAThawWaitsForAndAForcePush`.

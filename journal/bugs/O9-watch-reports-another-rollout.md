@@ -25,3 +25,4 @@ The script `watch-after-apply`.
 
 A watch that began after the settings' rollout had ended followed the next one. A bare `watch SERVICE` cannot tell that from somebody who means the next one, so the command that
 `apply` and `secret set` print now has `--revision`, which finds the rollout among the last 50. The script also tries held settings.
+A third person gave `--revision` for settings that had long shipped, had been rolled back, and did not exist. Nothing broke.

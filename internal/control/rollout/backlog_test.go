@@ -108,3 +108,25 @@ func TestAFullQueueTakesMoreCommitsOnlyIfItCannotShipWithoutThem(t *testing.T) {
 		t.Error("a full queue that ends in a failure did not take its fix")
 	}
 }
+
+func TestAFullQueueTakesWhatAThawWaitsForAndAForcePush(t *testing.T) {
+	r := newRig(t, 3, nil)
+	r.Enrol(api.Role_ROLE_BUILDER, &api.Node{Name: "builder"})
+	r.shipEach("good", "bad")
+	r.order(rollback())
+	r.runUntil("the rollback", func() bool { return r.Svc().Stable().Commit == "good" })
+	r.mergeRevert("undo", "bad")
+	r.pileUp(49_998)
+	observe := func(seen *api.ObserveCommitsRequest) {
+		seen.After = r.Svc().Head
+		r.Do(&api.Command{Service: service, By: "builder", Kind: &api.Command_ObserveCommits{ObserveCommits: seen}})
+	}
+	fork := r.Svc().Commits[len(r.Svc().Commits)-2].Id
+	if observe(&api.ObserveCommitsRequest{Rewritten: true, Fork: fork, Commits: []*api.Commit{{Id: "amended"}}}); r.Svc().Head != "amended" {
+		t.Error("a commit that a force push has removed may still ship")
+	}
+	r.Must(thawOrder())
+	if observe(&api.ObserveCommitsRequest{Commits: []*api.Commit{{Id: "fix"}}}); r.Svc().Head != "fix" {
+		t.Error("the queue refuses commits, and the train waits until the whole branch has been read")
+	}
+}

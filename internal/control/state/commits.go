@@ -106,7 +106,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 	switch {
 	case seen.After != svc.Head:
 		return reject(Conflict, "the newest commit of %s is %q, not %q", svc.Name(), svc.Head, seen.After)
-	case len(svc.Queue())+len(seen.Commits) > maxQueuedCommits && svc.mayShipAsItIs():
+	case len(svc.Queue())+len(seen.Commits) > maxQueuedCommits && !seen.Rewritten && svc.mayShipAsItIs():
 		return reject(Conflict, "%s has %d commits waiting: more are taken when some have shipped",
 			svc.Name(), len(svc.Queue()))
 	case slices.ContainsFunc(seen.Commits, func(c *api.Commit) bool { return fleet.CheckName("", c.Id) != nil }):
@@ -148,6 +148,9 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 
 // mayShipAsItIs reports whether the queue may empty without any further commit. If not, refusing one would keep out the fix for good.
 func (svc *Service) mayShipAsItIs() bool {
+	if svc.UnreadSinceMs != 0 {
+		return false // After a thaw nothing ships until the whole branch has been read.
+	}
 	head := svc.line.Head()
 	return head != nil && head.Seq > svc.ShippedSeq && head.Fault == nil && !head.Failing() && head.Status != Conflicting &&
 		!(svc.BuildsElsewhere() && head.Status == Unbuilt)
