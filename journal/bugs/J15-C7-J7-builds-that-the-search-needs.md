@@ -34,3 +34,4 @@ culprit lies further back than that. No format has changed. [T5](T5-reverted-aft
 ## Attacked
 
 Every late culprit in the traces of the lab had been merged on top of another, or met an outage. [T5](T5-reverted-after-its-fix.md#cost) says what was changed for that.
+A culprit 251 commits back was also found, with and without canaries, while more commits kept coming.

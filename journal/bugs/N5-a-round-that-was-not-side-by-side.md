@@ -27,3 +27,4 @@ By reasoning: a trial is repeated if one of its hosts is several seconds slower 
 A canary that is always slow to start a program left every trial without a result, for good. After one such round, the parent is now started first, and the suspect once it has been
 (`TestACulpritIsConvictedAlthoughItsParentIsAlwaysSlowToStart`). The test above expected no conviction in just that case, and now demands that the unfair round does not count.
 `explore` no longer accepts a round in which the parent began after the failure.
+A third person read that change and the changed test and checker, which are as strict.

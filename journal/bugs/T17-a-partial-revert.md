@@ -1,5 +1,7 @@
 # T17. Another team's partial revert got the next sound commit reverted
 
+Partly fixed: a revert of half a file still counts as whole if a later commit has edited a line beside the other half, so that git reports a conflict.
+
 ## How it showed
 
 A bad commit touched two folders. The other team reverted its half, with git's usual message. The bad commit was shown as reverted, and the next commit, which
@@ -24,4 +26,4 @@ A few more git commands for each revert that a person makes. A builder of versio
 
 ## Attacked
 
-Somebody else read the fix and ran the reproduction again, and tried no variant.
+Somebody else reverted half of one file. That is recognised, except in the case that the first lines give, which was not mended.

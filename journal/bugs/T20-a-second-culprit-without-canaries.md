@@ -32,3 +32,4 @@ None.
 
 The first fix let those builds ship during the search, and changed the promise to allow it. Hosts could then be left on a program whose source nobody could fetch, which is worse than a missing name.
 It was undone, and its test was replaced by the one above.
+A third person read the replacement. It holds the original promise, and no longer demands the name, which is the part that is left.

@@ -22,4 +22,4 @@ None.
 
 ## Attacked
 
-Somebody else read the fix and ran the reproduction again, and tried no variant.
+Somebody else reverted the revert. `where` then says the same of a commit inside a merge as of any other.

@@ -16,7 +16,7 @@ again, but Fleetwave reverted the culprit, and then the fix, which fails without
 
 The commit that was newest at the conviction is the culprit's *last chance*. It has every fix that had been merged by then, so it is built as it is
 and tried first, and the revert waits until it or a later one has failed. That point does not move with the branch, so the wait ends. After a freeze it is
-the newest commit at the thaw. If nothing can try it, the wait ends after `source.timeout` and a bake. "Newest" now leaves out commits that `source.paths` ignores.
+the newest commit at the thaw. If nothing can try it, the wait ends after `source.timeout` and four bakes. "Newest" now leaves out commits that `source.paths` ignores.
 
 We considered waiting only for commits that touch the culprit's files or name it. The fix in the report does neither.
 
@@ -42,7 +42,8 @@ Now a commit on top of a fault that has recurred goes straight to its build with
 (`TestASecondCulpritHasItsTrialBeforeTheFirstIsReverted`, `TestACommitThatOnlyNeedsASuspectIsNotBlamedIfThatIsCleared`).
 
 That is not enough. In seeds 0 to 4 the misses fell from 9 of 82 to 5, but seeds 0 to 8 still have 14 of 162 (8.6%), with no wrong revert or bar. We did not run all 25 again. Six of the 14 met an outage.
-The others lay on top of one or two other culprits: only one culprit is tried ahead at a time, and the canaries are busy with the commits before it. One, in seed 3, was never named.
+The others lay on top of one or two other culprits: only one culprit is tried ahead at a time, and the canaries are busy with the commits before it. One, in seed 3, seemed never to be named. It lay on top of two others, and the lab
+stopped in the last round of its trial. The lab now plays up to five minutes more for such a commit, which still counts as missed.
 
 ## Tests
 
@@ -55,3 +56,13 @@ branches were merged before the conviction. They now merge the same commits afte
 A second bad commit after the fix hid it, and one run without a result counted as a failure. So the revert now also waits for the three commits before the last chance, for those that conflict,
 and for a real result (`TestAnotherBadCommitDoesNotHideTheFixBeforeIt`, `TestARunWithoutAResultDoesNotShowThatTheNewestCommitIsNoFix`). That costs up to three more builds and runs for each culprit.
 The two changed tests were read, and are as strict. `TestARevertWaitsUntilTheBranchAsItWasAtTheConvictionHasFailed` now has the commit before the newest fail too.
+
+A second attack broke three things, which were mended:
+
+- A commit that needed a suspect was convicted ahead, without it. The suspect was cleared and later reverted by a person, and the conviction came back. A conviction now stands only
+  while all that its build left out is still left out (`TestAConvictionWithoutASuspectThatWasClearedDoesNotComeBackWhenThatIsReverted`).
+- A culprit that was convicted ahead was reverted without a look at what had been merged before it was named. Its last chance is now no earlier than the first revert
+  (`TestTheRevertOfASecondCulpritWaitsForWhatWasMergedBeforeItWasNamed`). By reasoning, that costs up to one build and one run.
+- The wait allowed one bake for four commits, which one group of canaries tries in turn, the newest last. It now allows four (`TestARevertWaitsLongEnoughForOneGroupOfCanariesToTryEveryChance`).
+
+A force push that drops the first revert did no harm (`TestAForcePushThatDropsTheFirstRevertTakesBackTheSecondConviction`). The changed test was read, and is as strict.

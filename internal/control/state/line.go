@@ -227,10 +227,9 @@ func (w *walk) reach(c *api.Commit) {
 // next returns the entry for the next commit.
 func (w *walk) next(c *api.Commit) *Entry {
 	e := w.examine(c, w.leftOut())
-	stillThere := func(id string) bool { return w.svc.CommitByID(id) != nil && w.svc.CommitByID(id).RevertedBy == "" }
 	for _, r := range c.Results {
-		// A conviction stands although a revert has since changed what the commit would be built without.
-		if !e.Convicted && !slices.Equal(r.Without, e.without) && !slices.ContainsFunc(r.Without, stillThere) {
+		// A conviction stands although a revert has since added to what the commit would be built without.
+		if !e.Convicted && !slices.Equal(r.Without, e.without) && includes(e.without, r.Without) {
 			if earlier := w.examine(c, r.Without); earlier.Convicted {
 				e = earlier
 			}
@@ -265,6 +264,9 @@ func (w *walk) next(c *api.Commit) *Entry {
 		}
 		if e.Convicted {
 			e.lastChance = w.svc.newestWhere(func(c *api.Commit) bool { return c.Seen.FleetMs <= e.convictedAt() || c.Seq <= w.svc.ThawedSeq })
+			for _, id := range e.without { // If it was convicted ahead of their reverts, nobody was told until those had come.
+				e.lastChance = max(e.lastChance, w.svc.newestWhere(func(c *api.Commit) bool { return c.Seq <= w.svc.seqOf[w.svc.CommitByID(id).RevertedBy] }))
+			}
 			e.firstChance = e.lastChance
 			for range chances - 1 {
 				e.firstChance = w.svc.newestWhere(func(c *api.Commit) bool { return c.Seq < e.firstChance })

@@ -131,9 +131,10 @@ func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicti
 }
 
 // mayYetBeTried reports whether a culprit's last chance can still be expected to get a result. It may never, as when the canaries have died.
+// One group of canaries tries the chances in turn, so each has a bake.
 func (svc *Service) mayYetBeTried(culprit *Entry, now time.Duration) bool {
 	since := max(culprit.convictedAt(), svc.Commit(culprit.lastChance).GetSeen().GetFleetMs(), svc.Commit(culprit.lastChance).GetBuilt().GetFleetMs())
-	return now < fleet.Millis(since+svc.Spec.Source.GetBuildTimeoutMs()+svc.Spec.Policy.BakeMs)
+	return now < fleet.Millis(since+svc.Spec.Source.GetBuildTimeoutMs()+chances*svc.Spec.Policy.BakeMs)
 }
 
 // Change returns a commit together with the one that the branch had before it, which is what undoing it goes back to. That

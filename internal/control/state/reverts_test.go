@@ -767,3 +767,60 @@ func TestACulpritOverTheLimitOfRevertsGoesOnWaitingForAPerson(t *testing.T) {
 		t.Errorf("the second culprit is %v", l.Svc().CommitByID("second"))
 	}
 }
+
+func TestAConvictionWithoutASuspectThatWasClearedDoesNotComeBackWhenThatIsReverted(t *testing.T) {
+	l := suspected(t)
+	l.Merge("needs-it")
+	l.BuiltAs("needs-it", "as it is")
+	startRound(l, &api.StartCanaryRound_Side{Commit: "needs-it", Build: BuildID("as it is"), Hosts: hostsUpTo(2)})
+	endRound(l, fails)
+	l.Built("needs-it")
+	try(l, "needs-it", fails)
+	if trial(l, "needs-it", fails, outlasts, fails, outlasts); !l.Svc().Line().Head().Convicted || !l.Svc().Line().Head().Ahead {
+		t.Fatalf("it has not been convicted ahead: %v", l.Svc().Line().Head().Commit)
+	}
+	trial(l, "suspect", passes, passes, passes, passes)
+	if observe(l, &api.Commit{Id: "revert", Reverts: []string{"suspect"}}); l.Culprits() != nil || pending(l, "needs-it") {
+		t.Errorf("the culprits are %v", l.Culprits())
+	}
+}
+
+func TestAForcePushThatDropsTheFirstRevertTakesBackTheSecondConviction(t *testing.T) {
+	l := aheadOfItsRevert(t)
+	l.Broke("first")
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"first"}})
+	pushed := &api.ObserveCommitsRequest{After: "revert", Rewritten: true, Fork: "second", Commits: []*api.Commit{{Id: "fix"}}}
+	l.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: pushed}})
+	if !slices.Equal(l.Culprits(), []string{"first"}) || pending(l, "second") {
+		t.Errorf("the culprits are %v", l.Culprits())
+	}
+}
+
+func TestTheRevertOfASecondCulpritWaitsForWhatWasMergedBeforeItWasNamed(t *testing.T) {
+	l := aheadOfItsRevert(t)
+	l.Broke("first")
+	l.Time += time.Second
+	l.Merge("fix")
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"first"}})
+	if !l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("second"), nil) {
+		t.Error("the revert does not wait")
+	}
+	l.FailedOn("builder-a", "fix")
+	if l.FailedOn("builder-a", "revert"); l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("second"), nil) {
+		t.Error("the revert still waits when the whole branch has failed")
+	}
+}
+
+func TestARevertWaitsLongEnoughForOneGroupOfCanariesToTryEveryChance(t *testing.T) {
+	l := suspected(t)
+	l.Svc().Spec.Policy.BakeMs = time.Hour.Milliseconds()
+	l.Merge("a", "b", "c", "fix")
+	l.Built("a", "b", "c", "fix")
+	trial(l, "suspect", fails, outlasts, fails, outlasts)
+	bake, timeout := fleet.Millis(l.Svc().Spec.Policy.BakeMs), fleet.Millis(l.Svc().Spec.Source.GetBuildTimeoutMs())
+	for bakes, want := range map[time.Duration]bool{3: true, 5: false} {
+		if waits := l.Svc().MayBeFixed(l.Time+timeout+bakes*bake, l.Svc().CommitByID("suspect"), nil); waits != want {
+			t.Errorf("after %d bakes of %v, waiting is %v", bakes, bake, waits)
+		}
+	}
+}

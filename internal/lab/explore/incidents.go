@@ -131,10 +131,13 @@ func RunIncidents(s Shift, trace io.Writer) IncidentReport {
 	}
 	w.keepMerging(rand.New(rand.NewPCG(s.seed, 2)), began+s.length)
 	w.pass(lastEnd)
-	w.runUntil(recoverWithin, func() bool {
+	recovered := w.runUntil(recoverWithin, func() bool {
 		succeeded := w.checker.successes
 		return len(succeeded) > 0 && succeeded[len(succeeded)-1].at > began+lastEnd && w.source.tree().sound()
 	})
+	if recovered { // An author's fix does not stop a trial, so the end of the shift must not either.
+		w.runUntil(fixedAfter, func() bool { return len(w.neverFound(s, began)) == 0 })
+	}
 	return w.measureIncidents(s, began)
 }
 
@@ -166,7 +169,7 @@ func (w *run) keepMerging(random *rand.Rand, badUntil time.Duration) {
 }
 
 func (w *run) measureIncidents(s Shift, began time.Duration) IncidentReport {
-	out := IncidentReport{Report: w.report(s.seed), Incidents: len(s.incidents)}
+	out := IncidentReport{Report: w.report(s.seed), Incidents: len(s.incidents), NeverFound: w.neverFound(s, began)}
 	for _, incident := range s.incidents {
 		end := began + incident.end()
 		if i := slices.IndexFunc(w.checker.successes, func(s success) bool { return s.at > end }); i >= 0 {
@@ -202,9 +205,16 @@ func (w *run) measureIncidents(s Shift, began time.Duration) IncidentReport {
 		if !reverted || at-c.mergedAt >= fixedAfter {
 			out.Missed++
 		}
-		if !c.named && !s.hasIncidentBetween(c.mergedAt-began, c.mergedAt-began+fixedAfter) {
-			out.NeverFound = append(out.NeverFound, c.id)
-		}
 	}
 	return out
+}
+
+// neverFound returns the bad commits that have not been named, although nothing was down until their authors fixed them.
+func (w *run) neverFound(s Shift, began time.Duration) (ids []string) {
+	for c := w.source.head; c.mergedAt >= began; c = c.parent {
+		if c.defect != nil && !c.named && !s.hasIncidentBetween(c.mergedAt-began, c.mergedAt-began+fixedAfter) {
+			ids = append(ids, c.id)
+		}
+	}
+	return ids
 }
