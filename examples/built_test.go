@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
@@ -59,7 +58,7 @@ func TestNoRequestFailsThroughACommitAndARollback(t *testing.T) {
 			if e.name == "limits" {
 				fleet.Do(t, "thaw", e.name)
 				repository.replace("server.py", "CACHE_MIB = 8", "CACHE_MIB = 400")
-				service.awaitRolloutOf(t, repository.commit())
+				repository.commit()
 				supervisortest.Eventually(t, "a version is rolled back for lack of memory", func() bool {
 					return strings.Contains(fleet.Do(t, "history", e.name, "--json"), "ran out of memory")
 				})
@@ -93,16 +92,6 @@ func (d deployed) get(path string) string { return supervisortest.Get(d.address(
 func (d deployed) log() string {
 	log, _ := os.ReadFile(filepath.Join(d.fleet.Dir, "data", d.host().Name, "services", d.name, "program.log"))
 	return string(log)
-}
-
-// awaitRolloutOf waits until a commit's rollout has begun. Its build may have to queue behind those of other services.
-func (d deployed) awaitRolloutOf(t *testing.T, commit string) {
-	t.Helper()
-	for began := time.Now(); !strings.Contains(d.fleet.Do(t, "history", d.name), commit[:12]); time.Sleep(200 * time.Millisecond) {
-		if time.Since(began) > 5*time.Minute {
-			t.Fatalf("the commit has no rollout:\n%s", d.fleet.Do(t, "where", commit, "--service", d.name))
-		}
-	}
 }
 
 // awaitOnly waits until the service gives this answer, and every other program has been drained and stopped.

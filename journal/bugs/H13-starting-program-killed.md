@@ -1,5 +1,8 @@
 # H13. A program that was stopped before it was ready got SIGKILL, with no stop signal
 
+Partly fixed: with `front: inherit`, a program that has no `run.data`, is not stop-first and keeps its socket open gets its signal, but only half a second of its drain.
+A longer one would let it take clients after a rollback (W18). To have both, each program needs a socket of its own, which was not built.
+
 ## How it showed
 
 A stop-first store took writes on its fixed port while its check was not yet passing. Its rollout was aborted, and an acknowledged write was lost.
@@ -13,7 +16,7 @@ The drain was skipped for a program that had never been ready, and so was the si
 Every program that has begun to run is signalled and drained. Behind a proxy it gets no traffic meanwhile.
 
 With `inherit` the program has the socket itself, and only a kill can keep it from accepting. If it has closed the socket, it gets the whole drain. If it still
-has it after half a second, it gets its drain until it says `READY=1` or is seen with a new client. It can therefore answer clients for a moment, if it goes on
+has it after half a second, it is killed, unless it has `run.data` or is stop-first. Such a one gets its drain until it says `READY=1` or is seen with a new client. It can therefore answer clients for a moment, if it goes on
 starting in spite of its signal. That was judged better than losing its data, and is what is left of W18.
 
 ## Cost
@@ -28,6 +31,6 @@ By reasoning: a stop-first rollback from a program that hangs and ignores its si
 
 ## Attacked
 
-Somebody else found that with `inherit` a program without `run.data` was still killed after half a second, as in the middle of a migration. That exception is gone, and
-`TestAProgramThatIsStillStartingGetsItsSignalAndItsDrain` no longer asks for stop-first. `TestAProgramThatGetsReadyAfterItWasStoppedTakesNoTraffic` expected that kill, and now lets the
-program get ready first. While such a program has the socket, the stable one cannot be checked. The other changed tests were read.
+Somebody else found that with `inherit` a program without `run.data` was still killed after half a second, as in the middle of a migration, and took that exception away. The other changed tests were read.
+A third reader put it back: it had let such a program take clients at any time in its drain, and `TestAProgramThatGetsReadyAfterItWasStoppedTakesNoTraffic` had been loosened to allow that.
+That test again demands the kill before the program is ready. `TestAProgramThatIsStillStartingGetsItsSignalAndItsDrain` asks for stop-first with `inherit` alone.

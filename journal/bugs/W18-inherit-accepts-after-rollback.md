@@ -1,7 +1,7 @@
 # W18. With front: inherit, a program could begin to accept after its rollback
 
 Partly fixed: a program can still begin to accept late in two cases. Its supervisor may be frozen while it is not. And it must be let go on to receive its stop signal (H13), so one that
-ignores the signal runs for another half second, and then until it is seen to serve. Closing those needs a socket for each program, which the kernel steers clients to only at the switch.
+ignores the signal runs for another half second. If it has `run.data` or is stop-first, it then runs until it is seen to serve. Closing those needs a socket for each program, which the kernel steers clients to only at the switch.
 
 ## How it showed
 
@@ -28,3 +28,4 @@ By reasoning: a start that takes over two seconds pauses for one round trip to t
 ## Attacked
 
 Somebody else saw the tests fail without the fix, and showed both of the remaining cases by a test. A socket for each program was not built.
+For a while every program that ignored its signal ran until it was seen to serve. One without `run.data` that is not stop-first is again killed after half a second, which leaves a part of H13 open.

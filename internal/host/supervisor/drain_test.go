@@ -99,6 +99,9 @@ var savesSlowly = []string{"sh", "-c", `trap 'sleep 1; echo saved; exit' TERM; e
 func TestAProgramThatIsStillStartingGetsItsSignalAndItsDrain(t *testing.T) {
 	eachFront(t, func(r *rig) {
 		r.run.DrainMs = time.Hour.Milliseconds()
+		if r.run.Front == api.Run_FRONT_INHERIT {
+			r.run.Replace = api.Run_REPLACE_STOP_FIRST // One that keeps nothing is killed early, lest it accept.
+		}
 		id := r.start(savesSlowly)
 		supervisortest.Eventually(r, "it runs", func() bool {
 			return strings.Contains(r.log(), "running") && strings.Contains(r.log(), "started as process")
@@ -130,12 +133,13 @@ func TestAProgramThatGetsReadyAfterItWasStoppedTakesNoTraffic(t *testing.T) {
 			return strings.Contains(r.log(), "stubborn") && strings.Count(r.log(), "started as process") == 2
 		})
 		r.stop(id)
-		r.touch("go")
 		if r.run.Front == api.Run_FRONT_INHERIT {
 			r.await(id, forgotten) // Nothing else could keep it from accepting.
+			r.touch("go")
 			r.expect("/", "good")
 			return
 		}
+		r.touch("go")
 		supervisortest.Eventually(r, "it listens", func() bool { return strings.Contains(r.log(), "bad is listening") })
 		r.switchBy(longPermit(), id)
 		r.expect("/", "good")

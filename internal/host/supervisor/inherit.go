@@ -127,8 +127,8 @@ func (p *program) acceptsAClient(ctx context.Context) error {
 }
 
 // awaitExitOrServing is for a program that was signalled before it was ready. It returns once that must be killed, lest it go on to serve, or
-// when the context ends. One that has closed its socket can take no client. One that has not is killed as soon as it turns out
-// to be serving.
+// when the context ends. One that has closed its socket can take no client. One that has not is killed unless it may be saving its
+// data, and then as soon as it turns out to be serving.
 func (p *program) awaitExitOrServing(ctx context.Context) {
 	var earlier map[string]openSocket
 	for p.holdsSocket() {
@@ -142,7 +142,7 @@ func (p *program) awaitExitOrServing(ctx context.Context) {
 				return
 			}
 		}
-		if p.notifier.SaidReady() || !wait.Sleep(ctx, idlePoll) {
+		if !p.isStateful() || p.notifier.SaidReady() || !wait.Sleep(ctx, idlePoll) {
 			return
 		}
 	}
