@@ -32,6 +32,8 @@ type externalFile struct {
 	path      string
 	submodule bool
 	pointer   string // what a file of Git LFS has in the checkout
+	// twins are the base names of ordinary files with the same contents, such as a test's fixture.
+	twins []string
 }
 
 // externalFiles lists the placeholders in a new checkout that a service's paths cover.
@@ -52,10 +54,14 @@ func (c checkout) externalFiles(ctx context.Context, paths []string) (files []ex
 		inLFS[name] = true
 	}
 	entries, err := c.account.git(ctx, c.dir, append([]string{"ls-files", "-z", "--stage", "--"}, pathspecs(paths)...)...)
+	objects, ordinary := map[string]string{}, map[string][]string{}
 	for entry := range strings.SplitSeq(entries, "\x00") {
-		_, path, found := strings.Cut(entry, "\t")
-		if submodule := strings.HasPrefix(entry, "160000 "); found && (submodule || inLFS[path]) {
-			files = append(files, externalFile{path: path, submodule: submodule})
+		head, path, found := strings.Cut(entry, "\t")
+		mode, object, _ := strings.Cut(head, " ")
+		if submodule := mode == "160000"; found && (submodule || inLFS[path]) {
+			files, objects[path] = append(files, externalFile{path: path, submodule: submodule}), object
+		} else if len(names) > 0 {
+			ordinary[object] = append(ordinary[object], filepath.Base(path))
 		}
 	}
 	if err != nil {
@@ -71,7 +77,7 @@ func (c checkout) externalFiles(ctx context.Context, paths []string) (files []ex
 	for i, file := range files {
 		if info, err := root.Lstat(file.path); err == nil && info.Mode().IsRegular() && info.Size() <= maxPointerBytes {
 			text, _ := root.ReadFile(file.path)
-			files[i].pointer = string(text)
+			files[i].pointer, files[i].twins = string(text), ordinary[objects[file.path]]
 		}
 	}
 	return files, nil
@@ -141,7 +147,7 @@ func (p placeholders) checkCopies(output *artifact.Source) error {
 			if _, err := output.ReadAt(text, offset); err != nil {
 				return err
 			}
-			if file, found := pointers[string(text)]; found {
+			if file, found := pointers[string(text)]; found && !slices.Contains(file.twins, filepath.Base(f.Path)) {
 				return file.failure()
 			}
 		}

@@ -191,6 +191,7 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 	b := w.builder(Config{})
 	w.write(".gitattributes", "*.bin filter=lfs\n")
 	w.write("model.bin", lfsPointerStart+"v1\noid sha256:"+strings.Repeat("0", 64)+"\nsize 7\n")
+	w.write("fixture.txt", lfsPointerStart+"v1\noid sha256:"+strings.Repeat("0", 64)+"\nsize 7\n")
 	w.write("old.bin", "done\n")
 	os.Mkdir(filepath.Join(w.repo, "lib"), 0o755)
 	w.git("update-index", "--add", "--cacheinfo", "160000,"+strings.Repeat("1", 40)+",lib")
@@ -214,6 +215,7 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 		{"mkdir -p .git/lfs/objects; cp model.bin out; rm model.bin", "", pointer},
 		// A build that does not need them is sound.
 		{"cp old.bin out", "", "built: done"},
+		{"mkdir out; cp fixture.txt out", "", "built"},
 		{"git status; echo done > out", "", "built: done"},
 		{"rm model.bin; echo done > out", "", "built: done"},
 	} {

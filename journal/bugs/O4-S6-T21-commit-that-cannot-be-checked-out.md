@@ -37,3 +37,4 @@ The two failing cases of `TestAPlaceholderNeverShipsInPlaceOfItsFiles` now read 
 A third person broke that twice. A pointer that was copied before it was fetched or deleted still shipped, so the output is now searched for the pointers too. And once a build had touched over 8,192 placeholders,
 events were lost, and a sound commit failed for one that it never opened. Each queue now has fewer watches than can fill it, and a builder that the kernel refuses a watch lets the commit go:
 `builder.TestABuildThatFetchesThousandsOfFilesMayLeaveOneThatItDoesNotNeed`. The changed test was read, and is stricter than before.
+That search blamed a sound commit whose output had an ordinary file with the same text as a pointer, such as a fixture. Such a file may now ship under its own name: `builder.TestAPlaceholderNeverShipsInPlaceOfItsFiles`.
