@@ -40,7 +40,8 @@ It held with read-only identity folders. It broke in two ways for a fleet founde
 and it served the old fleet. And once restarted with the old list, it overwrote the stores' marks. Versions no longer count here, and a leader marks no store that its log
 cannot know (`State.Foreign`). `founded-by-mistake.txtar` has both.
 On a very busy machine the wait for greetings made the guide's first command give up before there was a leader. A client that has never seen a leader's member list now waits four times as long,
-if a controller answers it: `client.TestTheFirstCommandWaitsLongerForAFleetThatIsBeingFounded`.
+if a controller answers it: `client.TestTheFirstCommandWaitsLongerForAFleetThatIsBeingFounded`. That made a refusal take 24 s, in a fleet of any age, for a founder whose folder is read-only or unused.
+The controller must now say too, in a header, that it has never seen such a list: `client.TestAFounderIsRefusedPromptlyByAFleetThatHasLostItsMajority`.
 
 A second attack broke that mend. After three restarts the mistaken log's term is above the old marks. If a bare majority of it then reboots, the old stores vouch for it,
 its next term counts as having lost entries, and so `State.Foreign` is false: it takes in the old member list and overwrites the marks. A mark would have to name its log.

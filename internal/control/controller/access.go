@@ -146,6 +146,9 @@ func (c *controller) handler() http.Handler {
 		if slices.Contains(trusted, who.GetRole()) {
 			mux = large
 		}
+		if c.Identity.MemberList().GetVersion() == 0 {
+			w.Header().Set(wire.FoundingHeader, "true")
+		}
 		switch t := c.termForCall(ctx); {
 		case t != nil:
 			mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, termKey{}, t)))

@@ -123,6 +123,7 @@ type failure struct {
 	code     connect.Code
 	refused  bool // this attempt will certainly not be carried out
 	answered bool // the error came from a controller, not from the network
+	founding bool // that controller has not had a leader yet
 }
 
 // transient reports whether a retry, on another controller or later, may succeed.
@@ -173,7 +174,7 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 				c.Close()
 			}
 			patience := c.Patience
-			if fateUnknown && isOrder || best.answered && c.knowsOnlyFounders() {
+			if fateUnknown && isOrder || best.founding && c.knowsOnlyFounders() {
 				patience *= longWaitFactor
 			}
 			if time.Since(began) >= patience || !pause(ctx, min(firstPause<<min(round, 10), maxPause)) {
@@ -232,6 +233,9 @@ func attempt(ctx context.Context, send connect.UnaryFunc, request connect.AnyReq
 		return response, nil
 	}
 	f := &failure{code: connect.CodeOf(err), refused: Refused(err) || !connected.Load(), answered: connect.IsWireError(err)}
+	if e, ok := errors.AsType[*connect.Error](err); ok {
+		f.founding = e.Meta().Get(wire.FoundingHeader) != ""
+	}
 	switch {
 	case f.answered, f.code == connect.CodeUnimplemented, f.code == connect.CodeResourceExhausted:
 		f.err = errors.New(Message(err))

@@ -198,7 +198,9 @@ func TestFateOfAnOrder(t *testing.T) {
 
 func TestTheFirstCommandWaitsLongerForAFleetThatIsBeingFounded(t *testing.T) {
 	t.Parallel()
-	s := newStage(t, noMajority)
+	founding := wire.Refusal(connect.CodeUnavailable, errors.New("no majority"))
+	founding.Meta().Set(wire.FoundingHeader, "true")
+	s := newStage(t, founding)
 	s.controller("near")
 	founder, err := s.NewIdentity(&api.Node{Name: "ann", Role: api.Role_ROLE_ADMIN}, s.Sign(&api.MemberList{Servers: s.servers}))
 	if err != nil {
@@ -209,6 +211,25 @@ func TestTheFirstCommandWaitsLongerForAFleetThatIsBeingFounded(t *testing.T) {
 	_, err = c.Freeze(t.Context(), &api.ServiceOrder{})
 	if took := time.Since(began); Message(err) == "no majority" && took < longWaitFactor*c.Patience {
 		t.Errorf("it gave up after %v", took)
+	}
+}
+
+func TestAFounderIsRefusedPromptlyByAFleetThatHasLostItsMajority(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, noMajority)
+	s.controller("near")
+	founder, err := s.NewIdentity(&api.Node{Name: "ann", Role: api.Role_ROLE_ADMIN}, s.Sign(&api.MemberList{Servers: s.servers}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, attempts := New(founder), 0
+	c.Patience = time.Second
+	c.Observe = func(*api.Node, string, proto.Message) func(proto.Message, error) {
+		attempts++
+		return func(proto.Message, error) { time.Sleep(c.Patience) } // One attempt uses it up.
+	}
+	if _, err = c.Freeze(t.Context(), &api.ServiceOrder{}); !Refused(err) || attempts != 1 {
+		t.Errorf("after %d attempts it got %v", attempts, err)
 	}
 }
 

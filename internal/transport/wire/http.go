@@ -27,6 +27,9 @@ const (
 	FateRefused = "refused"
 )
 
+// FoundingHeader is set in the responses of a controller that has yet to see a member list that a leader has issued.
+const FoundingHeader = "Fleetwave-Founding"
+
 const (
 	// An HTTP/2 client pings a server that has been silent for pingAfter, and disconnects after pingTimeout more.
 	pingAfter   = time.Second
