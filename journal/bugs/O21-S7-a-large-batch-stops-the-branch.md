@@ -29,3 +29,4 @@ With 50,000 commits on top of a culprit, its fix was still refused. The limit no
 The check that a revert is whole ran git once for each commit that a message names, which held the backlog of this test up for minutes. It now looks them up together.
 A third person found that a full queue still refused a force push, and the commits that a thaw after a rollback waits for, so that the service never shipped again. It takes both now:
 `rollout.TestAFullQueueTakesWhatAThawWaitsForAndAForcePush`.
+A further reader ran `explore` on 100 new seeds after that mend, with no violation.
