@@ -23,3 +23,7 @@ No rollout replaces the launcher, so a host gets this fix with its package. One 
 ## Tests
 
 `launcher.TestAnAgentThatWasWithdrawnWhileTheHostWasOffIsPassedOver` and `agent.TestAHostThatBootsLearnsWhichAgentsHaveBeenWithdrawn`.
+
+## Attacked
+
+Somebody else rotated the keys and withdrew the agent while a host was off. The host started the installed agent, and served within a second. Stale relays were not tried.

@@ -20,3 +20,7 @@ By reasoning, a few milliseconds for each upgrade, and the pause. The record has
 ## Tests
 
 `agent.TestAnAgentDoesNotMakeWayForOneThatCannotBeExecuted` and `agent.TestAFailedHandoverIsFollowedByAPause`.
+
+## Attacked
+
+Somebody else read the change and reran the reproduction. Nothing broke.

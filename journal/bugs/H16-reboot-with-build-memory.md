@@ -24,3 +24,7 @@ By reasoning, a large build on a host with few cores is written to the disk more
 ## Tests
 
 `slow-scan.txt` in `internal/host/reconcile/testdata`, and `cache.TestALargeBuildOnAHostWithFewCoresHasAShortChain`.
+
+## Attacked
+
+Somebody else tried, in transcripts, a scan of 60 s with the controllers up, and an outage that ends during the scan. Both times the host started its build under a permit.

@@ -20,3 +20,7 @@ None, by reasoning.
 ## Tests
 
 `agent.TestAnAgentThatIsWithdrawnWhileTheRecordCannotBeWrittenIsNotStartedAgain`.
+
+## Attacked
+
+Somebody else read the change and reran the reproduction. Nothing broke.

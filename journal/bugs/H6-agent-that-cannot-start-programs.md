@@ -26,3 +26,9 @@ An installed agent of 0.1.0 replaces no supervisors: after a rollback to it, dra
 
 The step `no-programs` of `TestUpgradesOfTheAgent`, `supervisor.TestARehearsalShowsWhetherABinaryCanRunPrograms` and `supervisor.TestSupervisorsAreReplacedByTheirOrigin`.
 By hand, on real processes: after an upgrade, a reboot and a rollback, the supervisor was the installed one and the program had kept its process id.
+
+## Attacked
+
+Somebody else saw `no-programs` fail without the rehearsal. A spoilt agent was caught when it replaced 0.1.0, and a sound one passed without root and with its rehearsals frozen for 19 s. Under client load,
+an upgrade from 0.1.0, rollouts, rollbacks and the return to 0.1.0 lost no request. One thing broke, and is mended: an agent that had just started killed a withdrawn supervisor before it had
+that one's sockets, so clients were refused (`TestASupervisorIsNotReplacedUntilItsSocketIsKept`). A candidate whose supervisor is replaced in its bake is restarted and shows one failure, but it succeeded.

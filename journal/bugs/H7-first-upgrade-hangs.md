@@ -19,3 +19,7 @@ One more listing of the hosts, in a fleet's first upgrade. Even with `--detach`,
 ## Tests
 
 `cli.TestAFirstUpgradeNamesTheSilentHostsThatItWouldWaitFor`.
+
+## Attacked
+
+Somebody else reran the reproduction. The test above still passed when the command ignored the hosts, so `cli.TestAFirstUpgradeIsRefusedBeforeItGivesAnyOrder` was added, and seen to fail.

@@ -21,3 +21,8 @@ A binary of 0.1.0 cannot ask, so the first upgrade from that version is judged a
 ## Tests
 
 `agent.TestTheAgentBeforeShowsWhetherThereIsAnOutage` covers the control. The whole case was run by hand on real processes, before and after. The step `no-connection` of `TestUpgradesOfTheAgent` shows that a faulty agent is still caught after one start.
+
+## Attacked
+
+Somebody else froze the controller at the hand-over: the trial was put off after 20 s, and the upgrade then succeeded. The test above still passed when no trial was ever put off,
+so `agent.TestATrialIsPutOffIfTheAgentBeforeGetsNoPermitEither` was added, and seen to fail.

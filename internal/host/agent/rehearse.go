@@ -52,11 +52,12 @@ func (u *upgrader) replaceWithdrawnSupervisors() {
 	if u.goal.GetStable() == nil || u.goal.Deleted || isWithdrawn(u.self.Release, u.goal) {
 		return
 	}
-	supervisor.KillByOrigin(filepath.Join(u.dataDir, servicesDir), func(origin string) bool {
+	goal, self := u.goal, u.self.binary.SHA256
+	go supervisor.KillByOrigin(filepath.Join(u.dataDir, servicesDir), func(origin string) bool {
 		var sum string
 		r := new(api.Release)
 		_, err := fmt.Sscan(origin, &sum, &r.Build, &r.Sequence)
-		withdrawn := err == nil && sum != u.self.binary.SHA256 && isWithdrawn(r, u.goal)
+		withdrawn := err == nil && sum != self && isWithdrawn(r, goal)
 		if withdrawn {
 			u.log.Info("replacing a supervisor that a withdrawn agent started")
 		}

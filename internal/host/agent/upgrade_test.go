@@ -149,3 +149,33 @@ func TestTheAgentBeforeShowsWhetherThereIsAnOutage(t *testing.T) {
 		t.Error("a binary that cannot ask has shown an outage")
 	}
 }
+
+// stopAtHandover is a log that ends its goroutine where the upgrader would end the process.
+type stopAtHandover chan struct{}
+
+func (s stopAtHandover) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "handing over to another agent") {
+		close(s)
+		runtime.Goexit()
+	}
+	return len(line), nil
+}
+
+func TestATrialIsPutOffIfTheAgentBeforeGetsNoPermitEither(t *testing.T) {
+	t.Parallel()
+	old, tried := agentOf("old", 1), agentOf("new", 2)
+	u := beginUpgrader(t, launcher.Record{Confirmed: []launcher.Agent{old}, OnTrial: &tried}, launcher.Launch{Agent: tried, OnTrial: true}, false)
+	check(os.MkdirAll(filepath.Dir(u.folder.Binary("old")), 0o700))
+	check(os.WriteFile(u.folder.Binary("old"), fmt.Appendf(nil, "#!/bin/sh\nexit %d\n", exitNoPermit), 0o755))
+	handedBack := make(stopAtHandover)
+	u.log = slog.New(slog.NewTextHandler(handedBack, nil))
+	go u.run(t.Context(), func(*api.SupervisorState) {})
+	select {
+	case <-handedBack:
+	case <-time.After(2 * proveWithin):
+		t.Fatal("the agent did not hand back")
+	}
+	if u.folder.Read().OnTrial != nil {
+		t.Error("the agent before would count the trial as failed")
+	}
+}

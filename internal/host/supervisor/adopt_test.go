@@ -211,6 +211,32 @@ func TestSupervisorsAreReplacedByTheirOrigin(t *testing.T) {
 	r.awaitAdoption(p)
 }
 
+// An agent that has only just started may come to replace a supervisor before it has been sent that supervisor's sockets.
+func TestASupervisorIsNotReplacedUntilItsSocketIsKept(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	p := r.serve(supervisortest.Command("v1"))
+	r.disconnect()
+	pid := r.supervisorPID()
+	_ = syscall.Kill(pid, syscall.SIGSTOP)
+	supervisortest.Eventually(r, "the supervisor is frozen", func() bool { return !running(pid) })
+	supervisortest.Eventually(r, "the client has gone", func() bool { return !hasAnswered(r.dir) })
+	killed := make(chan struct{})
+	go func() {
+		defer close(killed)
+		KillByOrigin(filepath.Dir(r.dir), func(origin string) bool { return origin == Origin })
+	}()
+	select {
+	case <-killed:
+		t.Fatal("it was killed although nobody else had its socket")
+	case <-time.After(time.Second):
+	}
+	_ = syscall.Kill(pid, syscall.SIGCONT)
+	r.connect()
+	<-killed
+	r.expect("/", "v1")
+	r.awaitAdoption(p)
+}
+
 func TestARehearsalShowsWhetherABinaryCanRunPrograms(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -184,6 +185,14 @@ func sweepLeft(ctx context.Context, dir, runDir string) error {
 	return err
 }
 
+// answering has the connections of this process on which a state has come, and with it the supervisor's sockets, by folder.
+var answering sync.Map
+
+func hasAnswered(dir string) bool {
+	_, ok := answering.Load(filepath.Clean(dir))
+	return ok
+}
+
 // exchange passes orders and states until the connection or the context ends. It reports whether any state arrived.
 func (c *Client) exchange(ctx context.Context, conn *net.UnixConn, first *api.SupervisorOrder) (answered bool) {
 	defer conn.Close()
@@ -200,10 +209,14 @@ func (c *Client) exchange(ctx context.Context, conn *net.UnixConn, first *api.Su
 	}()
 	go func() {
 		defer close(states)
+		defer answering.CompareAndDelete(filepath.Clean(c.dir), conn)
 		for in := bufio.NewReader(socketKeeper{conn, &c.kept}); ; answered = true {
 			state := new(api.SupervisorState)
 			if readMessage(in, state) != nil {
 				return
+			}
+			if !answered {
+				answering.Store(filepath.Clean(c.dir), conn)
 			}
 			state.Done = max(state.Done, done)
 			states <- state

@@ -82,7 +82,7 @@ func kill(dir string) {
 		held, err := os.Stat(fmt.Sprintf("%s/fd/%d", process, fd))
 		return err == nil && os.SameFile(held, folder)
 	}
-	killEach("", func(path string) bool { return holds(path, lockFD, dir) || holds(path, runLockFD, runDirOf(dir)) })
+	killEach("", func(path, _ string) bool { return holds(path, lockFD, dir) || holds(path, runLockFD, runDirOf(dir)) })
 }
 
 // Origin names the agent that this process is. Each supervisor that it starts carries that name. Set it before the first Connect.
@@ -91,12 +91,18 @@ var Origin string
 const originEnv = "ORIGIN"
 
 // KillByOrigin kills the supervisors of the folders within parent whose Origin matches. Their clients start successors, which adopt the programs.
+//
+// It waits for each to have answered its client, which then holds the sockets open, but no longer than for any silent supervisor.
 func KillByOrigin(parent string, matches func(origin string) bool) {
-	killEach(parent+"/", func(path string) bool {
+	giveUp := time.Now().Add(fleet.SupervisorKillAfter)
+	killEach(parent+"/", func(path, dir string) bool {
 		environment, _ := os.ReadFile(path + "/environ")
 		for variable := range strings.SplitSeq(string(environment), "\x00") {
-			if origin, ok := strings.CutPrefix(variable, originEnv+"="); ok {
-				return matches(origin)
+			if origin, ok := strings.CutPrefix(variable, originEnv+"="); ok && matches(origin) {
+				for !hasAnswered(dir) && time.Now().Before(giveUp) {
+					time.Sleep(redialPause)
+				}
+				return true
 			}
 		}
 		return false
@@ -104,17 +110,19 @@ func KillByOrigin(parent string, matches func(origin string) bool) {
 }
 
 // killEach kills each supervisor whose folder begins with a prefix, and whose path in /proc matches.
-func killEach(prefix string, matches func(path string) bool) {
+func killEach(prefix string, matches func(path, dir string) bool) {
 	processes, _ := filepath.Glob("/proc/[0-9]*")
 	for _, path := range processes {
-		if line, _ := os.ReadFile(path + "/cmdline"); !strings.HasPrefix(string(line), "fleetwave\x00supervisor\x00serve\x00"+prefix) {
+		line, _ := os.ReadFile(path + "/cmdline")
+		dir, ok := strings.CutPrefix(strings.TrimSuffix(string(line), "\x00"), "fleetwave\x00supervisor\x00serve\x00")
+		if !ok || !strings.HasPrefix(dir, prefix) {
 			continue
 		}
 		// The process handle is taken before the check, so that the signal cannot reach a later process with the same
 		// id.
 		pid, _ := strconv.Atoi(filepath.Base(path))
 		process, _ := os.FindProcess(pid)
-		if matches(path) {
+		if matches(path, dir) {
 			_ = process.Kill()
 		}
 		_ = process.Release()

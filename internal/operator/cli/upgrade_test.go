@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
 func TestAnUpgradeNamesTheHostsThatNoBinaryIsFor(t *testing.T) {
@@ -46,5 +50,29 @@ func TestAFirstUpgradeNamesTheSilentHostsThatItWouldWaitFor(t *testing.T) {
 	hosts[1].Node.ExcludedBecause = "it is in repair"
 	if err := checkPresence(hosts); err != nil {
 		t.Error(err)
+	}
+}
+
+// neverUpgraded is a fleet with one silent host, which refuses every change.
+type neverUpgraded struct {
+	apiconnect.ControlClient
+}
+
+func (neverUpgraded) GetService(context.Context, *api.GetServiceRequest) (*api.GetServiceResponse, error) {
+	return new(api.GetServiceResponse), nil
+}
+
+func (neverUpgraded) ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error) {
+	return &api.ListHostsResponse{Total: 1, Hosts: []*api.HostStatus{{Node: &api.Node{Name: "gone"}}}}, nil
+}
+
+func (neverUpgraded) ApplyService(context.Context, *api.ApplyServiceRequest) (*api.ApplyServiceResponse, error) {
+	return nil, errors.New("an order was given")
+}
+
+func TestAFirstUpgradeIsRefusedBeforeItGivesAnyOrder(t *testing.T) {
+	a := &app{client: &client.Client{ControlClient: neverUpgraded{}}}
+	if err := a.recordInstalledAgents(t.Context(), ""); !strings.Contains(fmt.Sprint(err), "1 host: gone") {
+		t.Errorf("got %v", err)
 	}
 }
