@@ -29,4 +29,5 @@ and `rollout.TestAServiceWithTheLongestQueueStillShips`.
 
 ## Attacked
 
-Somebody else read the fix, and reran its reproduction in Go or on real processes. Nothing broke. No variant was written for it.
+Somebody else read the fix, and reran its reproduction in Go or on real processes. Nothing broke. Then 49,900 commits were thawed with canaries and 24 builders: unbuilt, unbuilt with 1,000 reverts,
+and all crashing. A profile showed only the cost for each entry that is given above. On an overloaded machine a poll by all 24 took up to 0.16 s, and the worst step, with its entries and dry runs, 1.7 s (4.4 s beside other tests).

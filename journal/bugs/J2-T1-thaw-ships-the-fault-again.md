@@ -33,3 +33,5 @@ If the head is bad, older commits wait for a person's fix. `ServiceRecord` has t
 
 Five histories broke the first fix, and are mended: a fix that builders saw a minute late; a thaw of a service that 0.1.0 had frozen; `abort` in place of `rollback`;
 a trial whose control was the aborted commit; and a fix that did not build, whose automatic revert then shipped with the fault.
+The mend then stopped a service for good, if its queue was full at the thaw after an `abort`: the queue refused the fix, so the branch was never read. It now takes commits until that reading
+(`rollout.TestAFullQueueTakesWhatAThawWaitsForAndAForcePush`). An `abort` in the last stage, with two restarts and a second freeze, held. Builders of 0.1.0 and `publish` were only read, as were the changed tests.

@@ -23,4 +23,5 @@ None.
 
 ## Attacked
 
-Somebody else read the fix, and reran its reproduction in Go or on real processes. Nothing broke. No variant was written for it.
+Somebody else read the fix, and reran its reproduction in Go or on real processes. Nothing broke. Nor did the leader crash in 49 histories of random false reports, exclusions, deaths and
+elections, with canaries, stages, `max_unavailable` or `ignore_silent`.

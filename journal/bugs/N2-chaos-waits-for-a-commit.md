@@ -25,3 +25,10 @@ None in the product. No checker's excuse changed.
 ## Tests
 
 `chaos --mixed`, and those of J2.
+
+## Attacked
+
+Somebody else read both changes. The one at gates takes the leader's word that a release is obsolete, but the last commit must still empty every gate. Lifting the bar could have hidden
+J2 itself, as in 8811, so the operator no longer lifts it if the last commit was merged while a rollback had the service frozen. Before that narrowing, at 0757d9b, seeds 8811 and 8803 each passed
+their first run (`--mixed --minutes 3 --hosts-per-region 2 --host-memory-mb 40`).
+With the narrowing, 8811 passed its first run too.

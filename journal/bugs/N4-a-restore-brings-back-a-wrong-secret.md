@@ -20,3 +20,7 @@ None.
 ## Tests
 
 `chaos --mixed --chores all`. No seed repeats the timing.
+
+## Attacked
+
+Somebody else read the change. It only gives more orders before the last commit, and only with restores. The demands on that commit and the checks of the record are as they were.

@@ -12,11 +12,12 @@ The order took the oldest release without an approval that contained the commit,
 
 A commit names only the release that was made to ship it. If that is approved, is through, or has been replaced at a full gate, the order is
 refused and says that nothing was approved. New settings on the same commit are another release, and a repeated `approve --build`
-does not approve those while the release with that build is still at the gate.
+does not approve those either.
 
 ## Cost
 
-A repeated `approve --commit` exits with 4, as a repeated `approve --build` does. `--commit` no longer approves new settings on that commit.
+A repeated `approve --commit` exits with 4, as a repeated `approve --build` does. New settings on a build that the stage already has
+are approved by a plain `approve`, or in the dashboard, and no longer by `--commit` or `--build`, as they could be in version 0.1.0.
 
 ## Tests
 
@@ -24,5 +25,5 @@ A repeated `approve --commit` exits with 4, as a repeated `approve --build` does
 
 ## Attacked
 
-The first fix took away `approve --build` for new settings on the build that a stage runs, which version 0.1.0 allowed. That is back: no other release has that build, so the order
-can mean nothing else. A job that may be rerun should use `--commit` or `--key`. The test's last approval is now by build, after one more refusal by commit.
+For a while `approve --build` was allowed again for new settings on the build that a stage runs. A rerun of the order that had approved the build then approved settings that nobody had looked at,
+which is this bug. The two uses cannot be told apart, so both are refused. The test had asserted the approval, and now asserts the refusal.

@@ -32,3 +32,4 @@ to get anything. A service with a long soak has more commits in its record. `Wai
 Three things let a reverted commit through, and are mended: the history's budget (C11) forgot the commit; an approval from a stale page of the dashboard overruled the hold; and a build that was
 shipped by its id was never obsolete (`state.TestTheBudgetTakesNoCommitThatAGateMustKnow`, `rollout.TestAGateKnowsOfARevertInABuildThatWasShippedByItsID`). The change to the operator of `chaos`
 was read, and is as strict, but that run could then wait in vain for an obsolete release: see N2. Settings that a later file has replaced still pass their gate, where the waves judge them.
+An approval that overruled one reason also hid any that arose later, such as the revert of an older commit. It now records all that it overrules (`rollout.TestAnApprovalOverrulesOnlyWhatWasKnownWhenItWasGiven`).

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `rollout.TestAnIgnoredHostStaysInTheStageWhoseRolloutMayCountItAgain`.
+
+## Attacked
+
+Somebody else read the fix, and wrote no variant.

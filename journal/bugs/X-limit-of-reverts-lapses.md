@@ -19,3 +19,7 @@ Such a culprit does wait for a person, as the documents say.
 ## Tests
 
 `state.TestACulpritOverTheLimitOfRevertsGoesOnWaitingForAPerson`.
+
+## Attacked
+
+Somebody else read the fix, and wrote no variant.

@@ -19,3 +19,7 @@ By reasoning: an election may restart a soak once, for a failure in the bake bef
 ## Tests
 
 `rollout.TestAFailureDuringAnElectionRestartsASoakOnce`.
+
+## Attacked
+
+Held with a failure at the start and in the last seconds of the soak, amid four restarts from a snapshot.

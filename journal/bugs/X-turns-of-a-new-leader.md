@@ -19,3 +19,7 @@ By reasoning: turns go on a second later after an election, since they waited 2 
 ## Tests
 
 `rollout.TestANewLeaderGivesNoTurnBeforeItKnowsWhichHostsAreDown`.
+
+## Attacked
+
+Held through four elections in a row, none of whose leaders heard from the host that was down until the last.

@@ -195,7 +195,10 @@ func TestAnApprovalOfACommitLetsInNoOtherRelease(t *testing.T) {
 	}
 	r.awaitStages("newest", "newest", "newest")
 	refused("newest", "with only new settings left")
-	r.Must(approve("newest")) // Only the settings have that build now.
+	if r.Do(approve("newest")).Err == nil {
+		t.Error("a second approval of a build that was through approved new settings")
+	}
+	r.Must(approveCommit(""))
 }
 
 func TestAGateHoldsAReleaseWithACommitThatWasTakenBack(t *testing.T) {
@@ -266,11 +269,11 @@ func TestAGateKnowsOfARevertInABuildThatWasShippedByItsID(t *testing.T) {
 func TestAGateHoldsABuildThatHasSinceFailedOnCanaries(t *testing.T) {
 	r := newGateRig(t, &api.RolloutStage{SoakMs: 30_000})
 	r.bringToLastGate("doubtful")
-	ended := func(result api.CanaryRun_Result, region string) {
+	ended := func(result api.CanaryRun_Result, regions ...string) {
 		release := r.Svc().Stable()
 		r.Svc().CanaryRuns = append(r.Svc().CanaryRuns, &api.CanaryRun{
 			Commit: release.Commit, Build: release.Build, Settings: fleet.ReleaseID("", release.Run), Control: true, Round: 1,
-			Result: result, Regions: []string{region}, Started: r.Stamp(), Opened: r.Stamp(), Ended: r.Stamp(),
+			Result: result, Regions: regions, Started: r.Stamp(), Opened: r.Stamp(), Ended: r.Stamp(),
 		})
 		snapshot, _ := r.Snapshot()
 		r.State, _ = state.Restore(snapshot)
@@ -281,7 +284,26 @@ func TestAGateHoldsABuildThatHasSinceFailedOnCanaries(t *testing.T) {
 	if r.runFor(90 * time.Second); !r.stagesRun("doubtful", "doubtful", "base") {
 		t.Fatal("it went on to further hosts")
 	}
+	ended(api.CanaryRun_RESULT_PASSED, "a")
+	ended(api.CanaryRun_RESULT_FAILED, "a", "c")
+	if r.runFor(90 * time.Second); !r.stagesRun("doubtful", "doubtful", "base") {
+		t.Fatal("it went on, though it had failed in an untried region as well as a tried one")
+	}
 	ended(api.CanaryRun_RESULT_PASSED, "c")
 	ended(api.CanaryRun_RESULT_FAILED, "c") // It has passed there, so this says more about the region.
 	r.awaitStages("doubtful", "doubtful", "doubtful")
+}
+
+func TestAnApprovalOverrulesOnlyWhatWasKnownWhenItWasGiven(t *testing.T) {
+	r := newGateRig(t, &api.RolloutStage{SoakMs: 60_000})
+	r.Merge("grave")
+	r.bringToLastGate("slight")
+	r.mergeRevert("first-revert", "slight")
+	r.Must(approve("slight"))
+	r.mergeRevert("second-revert", "grave")
+	if r.runFor(90 * time.Second); !r.stagesRun("slight", "slight", "base") {
+		t.Fatal("the last stage got a commit that was reverted after the approval")
+	}
+	r.Must(approve("slight"))
+	r.awaitStages("slight", "slight", "slight")
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -116,37 +117,40 @@ func (svc *Service) deriveReversals() {
 // Obsolete says why a waiting release should not pass its gate, or is empty. That is so if it would bring the stage a commit that has
 // since been taken back or a build that has since failed on canaries, or is below the floor. A later release carries its sound commits.
 func (svc *Service) Obsolete(stage int, w *api.WaitingRelease) string {
-	if why := svc.obsoleteBecause(stage, w.Release); why != w.ApprovedDespite {
-		return why
+	for _, why := range svc.obsoleteBecause(stage, w.Release) {
+		if !strings.Contains(w.ApprovedDespite, why) {
+			return why
+		}
 	}
 	return ""
 }
 
-func (svc *Service) obsoleteBecause(stage int, release *api.Release) string {
+// obsoleteBecause returns every reason, since an approval overrules only those that held when it was given.
+func (svc *Service) obsoleteBecause(stage int, release *api.Release) (reasons []string) {
 	stable := svc.StableIn(stage)
 	if release.Build == stable.GetBuild() || len(svc.Commits) == 0 {
-		return ""
+		return nil
 	}
 	if svc.failsInUntriedRegion(release) {
-		return "its build has since failed on canaries, in a region where it has never passed"
+		reasons = append(reasons, "its build has since failed on canaries, in a region where it has never passed")
 	}
 	offered, running := svc.ContentsOf(release), svc.ContentsOf(stable)
 	if release.Commit == "" && offered.tip == nil {
-		return ""
+		return reasons
 	}
 	if offered.tip.GetDropped() {
-		return fmt.Sprintf("a force push took commit %s off the branch", fleet.Short(offered.tip.Id))
+		reasons = append(reasons, fmt.Sprintf("a force push took commit %s off the branch", fleet.Short(offered.tip.Id)))
 	}
 	for _, r := range svc.reversals {
 		if r.bySeq > offered.tip.GetSeq() && offered.Has(r.cameWith) && !running.Has(r.cameWith) {
-			return fmt.Sprintf("commit %s has been reverted", fleet.Short(r.id))
+			reasons = append(reasons, fmt.Sprintf("commit %s has been reverted", fleet.Short(r.id)))
 		}
 	}
 	// A stage that has the release's commit already is being taken back on purpose.
 	if floor := svc.Commit(svc.Floor()); floor != nil && offered.tip.GetSeq() < floor.Seq && !running.Has(offered.tip) {
-		return fmt.Sprintf("it may have the fault that was rolled back, since it is older than commit %s", fleet.Short(floor.Id))
+		reasons = append(reasons, fmt.Sprintf("it may have the fault that was rolled back, since it is older than commit %s", fleet.Short(floor.Id)))
 	}
-	return ""
+	return reasons
 }
 
 // failsInUntriedRegion reports whether a release, since it set out, has failed on canaries in a region where it has never passed, and has
@@ -156,12 +160,12 @@ func (svc *Service) failsInUntriedRegion(release *api.Release) bool {
 	var failed *api.CanaryRun
 	settings := settingsDigest(release.Run)
 	for _, run := range svc.runsOf[release.Build] {
-		passedThere := slices.ContainsFunc(run.Regions, func(region string) bool { return slices.Contains(passedIn, region) })
+		untried := slices.ContainsFunc(run.Regions, func(region string) bool { return !slices.Contains(passedIn, region) })
 		switch {
 		case run.Settings != settings:
 		case run.Result == api.CanaryRun_RESULT_PASSED:
 			passedIn, failed = append(passedIn, run.Regions...), nil
-		case run.Result == api.CanaryRun_RESULT_FAILED && run.Commit != "" && !passedThere: // A run with no commit tests the hosts.
+		case run.Result == api.CanaryRun_RESULT_FAILED && run.Commit != "" && untried: // A run with no commit tests the hosts.
 			failed = run
 		}
 	}

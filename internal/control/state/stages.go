@@ -338,7 +338,7 @@ func (s *State) approve(svc *Service, by string, req *api.ApproveRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	w.ApprovedBy, w.ApprovedDespite = by, svc.obsoleteBecause(stage, w.Release)
+	w.ApprovedBy, w.ApprovedDespite = by, strings.Join(svc.obsoleteBecause(stage, w.Release), "; ")
 	s.record(by, "approved %s%s of %s for stage %s%s", fleet.DescribeRelease(w.Release, svc.StableIn(stage)),
 		suffix(", of commit ", fleet.Short(w.Release.Commit)), svc.Name(), svc.Spec.Stages[stage].Name, suffix(": ", req.Reason))
 	return cmp.Or(svc.Rollout(w.Release.Rollout), svc.Latest()), nil
@@ -361,8 +361,8 @@ func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *a
 			if svc.Obsolete(i, w) != "" {
 				needed = req.Build != ""
 			}
-			// To name a build is to say nothing about new settings that wait behind it.
-			needed = needed && (req.Build == "" || req.Rollout != "" || !svc.waitsBehindItsBuild(i, w))
+			// To name a build is to say nothing about new settings that follow it.
+			needed = needed && (req.Build == "" || req.Rollout != "" || !svc.onlyChangesSettings(i, w))
 			return needed && (commit == nil || svc.madeToShip(w.Release, commit)) &&
 				strings.HasPrefix(w.Release.Build, req.Build) && strings.HasPrefix(w.Release.Rollout, req.Rollout)
 		}))
@@ -389,13 +389,12 @@ func (svc *Service) findUnapproved(req *api.ApproveRequest) (stage int, found *a
 	return stage, found, nil
 }
 
-// waitsBehindItsBuild reports whether a waiting release is a rollout of new settings, on a build that its stage has yet to get from an
-// earlier release at the gate.
-func (svc *Service) waitsBehindItsBuild(stage int, w *api.WaitingRelease) bool {
+// onlyChangesSettings reports whether a waiting release is a rollout of new settings, on a build that its stage runs or is about to get.
+func (svc *Service) onlyChangesSettings(stage int, w *api.WaitingRelease) bool {
 	ahead := func(other *api.WaitingRelease) bool {
 		return other.Release.Build == w.Release.Build && other.Release.Sequence < w.Release.Sequence && svc.Obsolete(stage, other) == ""
 	}
-	return svc.StableIn(stage).GetBuild() != w.Release.Build && slices.ContainsFunc(svc.Stages[stage].Waiting, ahead) &&
+	return (svc.StableIn(stage).GetBuild() == w.Release.Build || slices.ContainsFunc(svc.Stages[stage].Waiting, ahead)) &&
 		slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Release.Sequence == w.Release.Sequence && r.SettingsOnly })
 }
 

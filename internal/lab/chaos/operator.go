@@ -230,8 +230,11 @@ func (o *operator) finish(ctx context.Context) error {
 	if err := o.deliver(o.Next(contents[0], sound[0])); err != nil {
 		return err
 	}
+	nothingMayGoAhead := o.hasStoppedABuild(ctx)
 	err = testbed.Retry(ctx, recoveryTimeout, "a sound build of "+o.Name+" to succeed after the healing", func() error {
-		o.unbarInnocentHead(ctx)
+		if !nothingMayGoAhead {
+			o.unbarInnocentHead(ctx)
+		}
 		last := o.Rollouts(0)[len(o.Rollouts(0))-1]
 		isOurs := o.endsJourney(last.Rollout)
 		if !isOurs || testbed.Outcome(last.Rollout) != scenario.Succeeded {

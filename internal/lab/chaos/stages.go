@@ -47,6 +47,14 @@ func (o *operator) keepApproving(ctx context.Context) {
 	}
 }
 
+// hasStoppedABuild reports whether the service is frozen because a new build was rolled back. Nothing older than the head may go on then.
+func (o *operator) hasStoppedABuild(ctx context.Context) bool {
+	service, _ := o.bed.API.GetService(ctx, &api.GetServiceRequest{Service: o.Name})
+	return slices.ContainsFunc(o.Rollouts(0), func(r testbed.Rollout) bool {
+		return strings.HasPrefix(service.GetFrozenBecause(), "rollout "+r.Id+" ") && r.Release.Build != r.Previous.GetBuild()
+	})
+}
+
 // unbarInnocentHead does what `status` advises if the head of the branch has been withdrawn only because an older, bad release ahead
 // of it has failed in a later stage. A bar that the head has earned itself stays.
 func (o *operator) unbarInnocentHead(ctx context.Context) {

@@ -353,8 +353,17 @@ func (r *record) hasBaked(run *canaryRun, from, until moment) bool {
 
 func ofBadSettings(e excuse) bool { return e.name == badSettings }
 
-// ranWithBadSettings reports whether bad settings kept a run's build from starting on every host on which it is said to have failed.
+// ranWithBadSettings reports whether bad settings kept a run's build from starting on every host on which it is said to have failed, and
+// the build did not fail there under sound ones as well.
 func (r *record) ranWithBadSettings(run *canaryRun) bool {
+	for _, h := range r.hostsInRun(run) {
+		if slices.ContainsFunc(h.processes, func(p *process) bool {
+			sound := !r.badMarks[p.Settings] && !r.badMarks[p.Secret]
+			return p.Build == run.Build && sound && r.openedAfter(run) <= p.started && p.failed <= run.ended
+		}) {
+			return false
+		}
+	}
 	harms := slices.DeleteFunc(r.excuseFailedRun(run), func(e excuse) bool { return !ofBadSettings(e) })
 	return len(harms) > 0 && distinctHosts(harms) >= len(run.FailedOn)
 }

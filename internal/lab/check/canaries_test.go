@@ -344,16 +344,19 @@ func TestOnlyTheStableBuildRollsOutAfterItHasFailedOnCanaries(t *testing.T) {
 }
 
 func TestOnlyBadSettingsLetAnEarlierPassOfABadBuildCount(t *testing.T) {
-	failsWith := func(mark string) *story {
+	failsWith := func(marks ...string) *story {
 		s := newCanaryStory().add(1, history.Event{Settings: &history.Settings{Service: "web", Mark: "wrong", Bad: true}}).runs(2, "bad", canary)
-		from := len(s.events)
-		for _, e := range s.logs(11, history.Started, "bad", canary).logs(11.5, history.Crashed, "bad", canary).events[from:] {
-			e.Process.Settings = mark
+		for i, mark := range marks {
+			from, at := len(s.events), 11+0.4*float64(i)
+			for _, e := range s.logs(at, history.Started, "bad", canary).logs(at+0.3, history.Crashed, "bad", canary).events[from:] {
+				e.Process.Settings = mark
+			}
 		}
 		s.tries("bad", 12, api.CanaryRun_RESULT_FAILED).accepts(20, "later", "bad")
 		return s.timesOut(21, "later")
 	}
-	wantViolations(t, "and was then accepted", map[string]*story{"bad settings": failsWith("wrong")}, map[string]*story{"sound ones": failsWith("")})
+	wantViolations(t, "and was then accepted", map[string]*story{"bad settings": failsWith("wrong")},
+		map[string]*story{"sound ones": failsWith(""), "bad ones, and then sound ones": failsWith("wrong", "")})
 }
 
 func TestTheTrainTakesWhatFailedOnABorrowedHostOnlyAfterAFreshPass(t *testing.T) {
