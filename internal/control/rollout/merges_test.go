@@ -48,3 +48,21 @@ func TestWithoutCanariesTheCandidatesForASecondCulpritAreShownAndNoUnpushedBuild
 		t.Errorf("the service is waiting for %s, and the second culprit is %v", r.waitingFor(), r.whereIs("second"))
 	}
 }
+
+func TestAFixIsAskedForAsSoonAsTheNewestCommitHasFailedOnTopOfACulprit(t *testing.T) {
+	r := newRig(t, 4, &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000})
+	r.land("base")
+	r.untilShipped("base")
+	r.crashes = is(commits(1, 30)...)
+	r.land("c1")
+	r.runUntil("a culprit", func() bool { return r.Culprits() != nil })
+	r.land(commits(2, 30)...)
+	r.runUntil("the newest commit's failure", func() bool { return r.Svc().Line().Head().Failing() })
+	r.runUntil("another rollout", func() bool { return r.Svc().Running() != nil })
+	if !r.leader.Status(r.Svc()).NeedsFix {
+		t.Error("no fix is asked for while the commits in between are tried")
+	}
+	if r.land("fix"); r.leader.Status(r.Svc()).NeedsFix {
+		t.Error("a fix is asked for although the newest commit may be one")
+	}
+}

@@ -211,7 +211,7 @@ func deadCanaries(s *api.ServiceStatus) []Problem {
 // badCommits returns the commits that a person must fix. Those that Fleetwave is trying or reverting need nobody.
 func badCommits(s *api.ServiceStatus) (problems []Problem) {
 	for _, c := range s.Culprits {
-		fixIsRollingOut := running(s) && s.Rollout.ToSeq > c.Seq
+		fixIsRollingOut := running(s) && s.Rollout.ToSeq > c.Seq && !s.NeedsFix
 		if c.RevertedBy != "" || c.Revert != nil && c.Revert.Refusal == "" || fixIsRollingOut {
 			continue
 		}
