@@ -1172,7 +1172,9 @@ type BeginTerm struct {
 	// The controllers that the fleet was created with. Ignored once the log names any.
 	Founders []*Node `protobuf:"bytes,3,rep,name=founders,proto3" json:"founders,omitempty"`
 	// If lost_entries is set, the member list that the leader keeps with its credentials. After a restore it is the newer.
-	MemberList    *MemberList `protobuf:"bytes,4,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
+	MemberList *MemberList `protobuf:"bytes,4,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
+	// With lost entries: the stores vouched for the log, and no operator did.
+	ByStores      bool `protobuf:"varint,5,opt,name=by_stores,json=byStores,proto3" json:"by_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1233,6 +1235,13 @@ func (x *BeginTerm) GetMemberList() *MemberList {
 		return x.MemberList
 	}
 	return nil
+}
+
+func (x *BeginTerm) GetByStores() bool {
+	if x != nil {
+		return x.ByStores
+	}
+	return false
 }
 
 type Enrolments struct {
@@ -2427,13 +2436,15 @@ type Snapshot struct {
 	// then may hold lost entries, and must be replaced.
 	JumpedTo uint64 `protobuf:"varint,6,opt,name=jumped_to,json=jumpedTo,proto3" json:"jumped_to,omitempty"`
 	// The entry at which it did so.
-	JumpedAt   uint64           `protobuf:"varint,270,opt,name=jumped_at,json=jumpedAt,proto3" json:"jumped_at,omitempty"`
-	Nodes      []*Node          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Tokens     []*Token         `protobuf:"bytes,8,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	MemberList *MemberList      `protobuf:"bytes,9,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
-	Services   []*ServiceRecord `protobuf:"bytes,10,rep,name=services,proto3" json:"services,omitempty"`
-	Receipts   []*OrderReceipt  `protobuf:"bytes,11,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	Audit      []*AuditRecord   `protobuf:"bytes,12,rep,name=audit,proto3" json:"audit,omitempty"`
+	JumpedAt uint64 `protobuf:"varint,270,opt,name=jumped_at,json=jumpedAt,proto3" json:"jumped_at,omitempty"`
+	// Every such jump was on the stores' word, so none has lost a durable entry.
+	JumpedOnlyByStores bool             `protobuf:"varint,271,opt,name=jumped_only_by_stores,json=jumpedOnlyByStores,proto3" json:"jumped_only_by_stores,omitempty"`
+	Nodes              []*Node          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Tokens             []*Token         `protobuf:"bytes,8,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	MemberList         *MemberList      `protobuf:"bytes,9,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
+	Services           []*ServiceRecord `protobuf:"bytes,10,rep,name=services,proto3" json:"services,omitempty"`
+	Receipts           []*OrderReceipt  `protobuf:"bytes,11,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Audit              []*AuditRecord   `protobuf:"bytes,12,rep,name=audit,proto3" json:"audit,omitempty"`
 	// The orders that come with every commit, such as publish, and those that changed nothing.
 	RoutineAudit []*AuditRecord `protobuf:"bytes,41,rep,name=routine_audit,json=routineAudit,proto3" json:"routine_audit,omitempty"`
 	// Oldest first.
@@ -2536,6 +2547,13 @@ func (x *Snapshot) GetJumpedAt() uint64 {
 		return x.JumpedAt
 	}
 	return 0
+}
+
+func (x *Snapshot) GetJumpedOnlyByStores() bool {
+	if x != nil {
+		return x.JumpedOnlyByStores
+	}
+	return false
 }
 
 func (x *Snapshot) GetNodes() []*Node {
@@ -4239,14 +4257,15 @@ const file_log_proto_rawDesc = "" +
 	"\frestart_soak\x18\xad\x01 \x01(\rH\x00R\vrestartSoak\x126\n" +
 	"\vbranch_read\x18\xae\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\n" +
 	"branchReadB\x06\n" +
-	"\x04kind\"\xb8\x01\n" +
+	"\x04kind\"\xd5\x01\n" +
 	"\tBeginTerm\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
 	"\n" +
 	"min_serial\x18\x02 \x01(\x04R\tminSerial\x12.\n" +
 	"\bfounders\x18\x03 \x03(\v2\x12.fleetwave.v1.NodeR\bfounders\x129\n" +
 	"\vmember_list\x18\x04 \x01(\v2\x18.fleetwave.v1.MemberListR\n" +
-	"memberList\"E\n" +
+	"memberList\x12\x1b\n" +
+	"\tby_stores\x18\x05 \x01(\bR\bbyStores\"E\n" +
 	"\n" +
 	"Enrolments\x127\n" +
 	"\n" +
@@ -4365,7 +4384,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\xa7\a\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\xdb\a\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05rules\x18( \x01(\rR\x05rules\x12\x14\n" +
@@ -4374,7 +4393,8 @@ const file_log_proto_rawDesc = "" +
 	"\x03now\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\x03now\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12\x1b\n" +
 	"\tjumped_to\x18\x06 \x01(\x04R\bjumpedTo\x12\x1c\n" +
-	"\tjumped_at\x18\x8e\x02 \x01(\x04R\bjumpedAt\x12(\n" +
+	"\tjumped_at\x18\x8e\x02 \x01(\x04R\bjumpedAt\x122\n" +
+	"\x15jumped_only_by_stores\x18\x8f\x02 \x01(\bR\x12jumpedOnlyByStores\x12(\n" +
 	"\x05nodes\x18\a \x03(\v2\x12.fleetwave.v1.NodeR\x05nodes\x12+\n" +
 	"\x06tokens\x18\b \x03(\v2\x13.fleetwave.v1.TokenR\x06tokens\x129\n" +
 	"\vmember_list\x18\t \x01(\v2\x18.fleetwave.v1.MemberListR\n" +

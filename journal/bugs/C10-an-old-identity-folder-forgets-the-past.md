@@ -1,7 +1,5 @@
 # C10. The identity folder that the guide says to keep undid revocations, and could cost every build
 
-Partly fixed: a fleet founded by mistake still takes the old one over if the old stores vouch for it after a reboot. See the last section.
-
 ## How it showed
 
 The folder from `fleet create` names no store. After a restore with it, an admin who had been revoked since the backup gave orders again, although
@@ -18,7 +16,7 @@ A relay or a store puts its member list in its greeting. `controller/recovery.go
 - A booting controller adopts it. It then founds no fleet, and asks the stores for their marks. Founding and restoring wait up to 3 s for greetings.
 - The leader of a restored log merges what only grows: revocations, servers, and the counts that end tokens and sessions. If the list is newer than
   its own, it first jumps to a later era (see C13). So a store that comes back after the restore still brings the revocations with it.
-- The leader of a log that has never lost an entry, and yet does not know the server that greets it, was founded by mistake. It serves that
+- The leader of a log that has never lost a durable entry, and yet does not know the server that greets it, was founded by mistake. It serves that
   server nothing, refuses orders, and says why. `overrule` lets it go on.
 
 A2 has the store's own guard against deleting builds.
@@ -44,4 +42,10 @@ if a controller answers it: `client.TestTheFirstCommandWaitsLongerForAFleetThatI
 The controller must now say too, in a header, that it has never seen such a list: `client.TestAFounderIsRefusedPromptlyByAFleetThatHasLostItsMajority`.
 
 A second attack broke that mend. After three restarts the mistaken log's term is above the old marks. If a bare majority of it then reboots, the old stores vouch for it,
-its next term counts as having lost entries, and so `State.Foreign` is false: it takes in the old member list and overwrites the marks. A mark would have to name its log.
+its next term counted as having lost entries, and so `State.Foreign` was false: it took in the old member list and overwrote the marks.
+
+The stores' word loses no durable entry, so it cannot explain an unknown server. Now only an operator's jump does. An operator's term begins at least an eighth into its era, and the stores'
+at the start, so the leader can tell (`BeginTerm.by_stores`, `jumped_only_by_stores` in the state, both new). A mistaken log also issues no member list over the old fleet's.
+And the stores do not vouch for a log of their mark's era that is shorter than the mark. Marks are unchanged, so those of 0.1.0 are protected too.
+A longer mistaken log still fences the stores, which costs the real log one election when it returns. A log that jumped under 0.1.0 counts as one that an operator has vouched for.
+The tests are `founded-by-mistake-and-rebooted.txtar` and `state.TestOnlyAnOperatorLetsALogTakeInAStoreThatItNeverKnew`. Nobody else has attacked this mend.

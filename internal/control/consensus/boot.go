@@ -27,6 +27,9 @@ const (
 	// eraTerms is the length of an era. An election adds only one to the term, so a jump to a later era passes every
 	// term that absent controllers can have reached.
 	eraTerms = 1_000_000
+	// overrideOffset is the least distance from the start of its era at which an operator's term begins. The witnesses' term begins
+	// at the very start, so whichever controller is elected can tell from its term who vouched for the log.
+	overrideOffset = eraTerms / 8
 )
 
 func era(term uint64) uint64 { return term / eraTerms }
@@ -183,6 +186,10 @@ func decideBoot(e evidence) bootDecision {
 		why := e.whyWitnessesCannotVouch(stores)
 		if why == "" && newest.OpenIntent {
 			why = "they cannot tell how a rollout ended that was about to succeed"
+		}
+		// Within an era no committed entry is lost, so a later log is at least as long as the marked one.
+		if why == "" && era(newest.LastTerm) == era(mark.Term) && newest.LastIndex < mark.Index {
+			why = fmt.Sprintf("they have marked %v, which belongs to another log", markOf(mark))
 		}
 		if why != "" && alone {
 			return wait("only the stores can vouch for this controller's disk, and %s", why)

@@ -230,7 +230,7 @@ func (e evidence) overrideTerm(known uint64) uint64 {
 	for _, t := range e.stores {
 		term = max(term, t.Fence)
 	}
-	return nextEra(max(term, known)) + (1+rand.Uint64N(maxErasOverruled))*eraTerms + rand.Uint64N(eraTerms/4)
+	return nextEra(max(term, known)) + (1+rand.Uint64N(maxErasOverruled))*eraTerms + overrideOffset + rand.Uint64N(overrideOffset)
 }
 
 // Outrank ends this term, and makes the next one begin in an era beyond a term of a log that has been lost. Like a restore, it is

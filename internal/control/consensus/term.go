@@ -47,6 +47,8 @@ type Term struct {
 	// LostEntries reports that entries which were committed, but not durable, may have been lost. Later terms report it
 	// too, until one of them commits a command. So a term's first command should be the one that handles the loss.
 	LostEntries bool
+	// ByStores reports that it was the witnesses, and no operator, who vouched for the log that has LostEntries.
+	ByStores bool
 
 	r        *replica
 	ctx      context.Context
@@ -89,6 +91,7 @@ func (r *replica) lead(number uint64) {
 			return
 		}
 		t.Start, t.LostEntries = barrier.index, era(number) > era(barrier.result.(uint64))
+		t.ByStores = t.LostEntries && number%eraTerms < overrideOffset
 		r.log.Info("leading", "term", number, "index", t.Start, "lost_entries", t.LostEntries)
 		if wait.Send(t.ctx, r.terms, t) && inherited {
 			t.closeInheritedIntent()

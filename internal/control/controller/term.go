@@ -69,7 +69,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	c.machine.Lock()
 	defer c.machine.Unlock()
 	c.machine.leading = elected.Context()
-	begin := &api.BeginTerm{LostEntries: elected.LostEntries, Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER)}
+	begin := &api.BeginTerm{LostEntries: elected.LostEntries, ByStores: elected.ByStores, Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER)}
 	if own := c.Identity.MemberList(); elected.LostEntries && fleet.Outranks(own, c.machine.current().MemberList()) {
 		begin.MemberList = own
 	}
@@ -199,14 +199,15 @@ func (t *term) appendToLog(cmd *api.Command) leaderdriver.Outcome {
 
 // MakeDurable also issues the member list as of that index, since only a durable one may be signed.
 func (e environment) MakeDurable(index uint64, done func()) {
-	memberList := e.state.MemberList()
+	// The list of a log that was founded by mistake must not replace the old fleet's, or the stores would be sent it.
+	memberList, mistaken := e.state.MemberList(), e.state.ForeignList(e.Identity.MemberList())
 	e.work.Go(func() {
 		for e.raft.MakeDurable(e.ctx, index) != nil {
 			if !wait.Sleep(e.ctx, makeDurableRetry) {
 				return
 			}
 		}
-		if memberList.Version > e.Identity.MemberList().GetVersion() {
+		if !mistaken && memberList.Version > e.Identity.MemberList().GetVersion() {
 			if err := e.Identity.IssueMemberList(memberList); err != nil {
 				e.Log.Error("cannot save the member list", "err", err)
 			}

@@ -17,7 +17,7 @@ import (
 // recoverMemberList adopts a member list, if it is newer than the state's.
 func (s *State) recoverMemberList(newer *api.MemberList) {
 	old := s.data.MemberList
-	if !fleet.Outranks(newer, old) {
+	if !fleet.Outranks(newer, old) || s.ForeignList(newer) {
 		return
 	}
 	s.data.Serial = max(s.data.Serial, newer.Version)
@@ -91,12 +91,25 @@ func (s *State) Lacks(other *api.MemberList) bool {
 }
 
 // Foreign reports whether a server, if the fleet has listed it, must belong to a log that ran before this one. That is so if this
-// log has never lost entries, and yet has no record of it.
-func (s *State) Foreign(server string) bool { return s.data.JumpedTo == 0 && s.byName[server] == nil }
+// log has never lost a durable entry, and yet has no record of it.
+func (s *State) Foreign(server string) bool {
+	return s.hasEveryDurableEntry() && s.byName[server] == nil
+}
+
+// ForeignList reports whether a member list has a store that is Foreign.
+func (s *State) ForeignList(list *api.MemberList) bool {
+	return slices.ContainsFunc(list.GetServers(), func(n *api.Node) bool {
+		return n.Role == api.Role_ROLE_STORE && s.Foreign(n.Name) && !s.Revoked(n.PublicKey)
+	})
+}
+
+// hasEveryDurableEntry is true until an operator restores the log or overrules a wait. Only durable member lists are handed out,
+// so the stores' word never explains why the log lacks a server.
+func (s *State) hasEveryDurableEntry() bool { return s.data.JumpedTo == 0 || s.data.JumpedOnlyByStores }
 
 // BeganAfter reports whether a server and its member list show that the fleet ran before this log did. The list's version does not
 // tell, since the two logs have counted theirs apart.
 func (s *State) BeganAfter(server *api.Node, list *api.MemberList) bool {
 	isIt := func(n *api.Node) bool { return bytes.Equal(n.PublicKey, server.PublicKey) }
-	return s.Foreign(server.Name) && slices.ContainsFunc(list.GetServers(), isIt)
+	return s.ForeignList(list) || s.Foreign(server.Name) && slices.ContainsFunc(list.GetServers(), isIt)
 }

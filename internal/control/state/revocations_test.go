@@ -101,3 +101,24 @@ func TestATermCanBeginWithTheLongestListOfKeys(t *testing.T) {
 	l.Must(begin)
 	expectRevoked(l, true, l.Node("h1"))
 }
+
+func TestOnlyAnOperatorLetsALogTakeInAStoreThatItNeverKnew(t *testing.T) {
+	l := New(t, 1, nil)
+	other := proto.CloneOf(l.MemberList())
+	other.Servers = append(other.Servers, &api.Node{Name: "stranger", Role: api.Role_ROLE_STORE, PublicKey: Hash("stranger")})
+	jump := func(byStores bool) {
+		other.Version = l.MemberList().Version + 1
+		l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true, ByStores: byStores, MemberList: other}}})
+	}
+	for range 2 {
+		if jump(true); !l.Foreign("stranger") || !l.BeganAfter(l.Node("h1"), other) {
+			t.Fatal("the stores' word made the log take another's store for its own")
+		}
+	}
+	if jump(false); l.Node("stranger") == nil {
+		t.Error("an operator's word did not bring the store back")
+	}
+	if jump(true); l.Foreign("late") {
+		t.Error("the stores' word undid the operator's")
+	}
+}

@@ -355,6 +355,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	if !begin.GetLostEntries() {
 		return
 	}
+	s.data.JumpedOnlyByStores = begin.GetByStores() && s.hasEveryDurableEntry()
 	s.data.Serial = max(s.data.Serial+serialJump, begin.GetMinSerial())
 	s.data.JumpedTo, s.data.JumpedAt = s.data.Serial, s.data.Index
 	s.data.ExtendsPermits = true // A lost entry may have said so.
