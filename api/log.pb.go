@@ -2666,7 +2666,7 @@ type ServiceRecord struct {
 	RollbackEpoch uint64 `protobuf:"varint,317,opt,name=rollback_epoch,json=rollbackEpoch,proto3" json:"rollback_epoch,omitempty"`
 	// The rollouts that have been rolled back, and whose endings wait for a SettleEnding. Nobody has been shown those.
 	ProvisionalEndings []string `protobuf:"bytes,420,rep,name=provisional_endings,json=provisionalEndings,proto3" json:"provisional_endings,omitempty"`
-	// The ended_index when an ending last gave way to the one at the deadline. No later leader would repeat a bar or a freeze up to there.
+	// The last change before an ending last gave way to the one at the deadline. No later leader would repeat a bar or a freeze up to there.
 	GaveWayIndex  uint64 `protobuf:"varint,421,opt,name=gave_way_index,json=gaveWayIndex,proto3" json:"gave_way_index,omitempty"`
 	Deleted       bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	FrozenBecause string `protobuf:"bytes,5,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`

@@ -60,3 +60,4 @@ program that had never been rolled back, once two later releases had succeeded w
 A second attack took down both hosts of two, on real processes, and had a host stop a program whose success it had missed. Both are mended (`missed-goals.txt`,
 `rollout.TestOneHostThatStoppedInVainSavesTheLastHealthyProgram`). Neighbouring hosts' turns are now further apart, so two waits in `crowding.txt` are 75 s longer. The changes to that
 transcript and to the excuse were read. The excuse counts its half deadline from the program's start, so only the transcript holds a host to the exact time.
+Somebody else then read the changes to `crowding.txt`, `unwritable-disk.txt` and the transcripts' world. They are as strict as before, except that the end of `fails_alone` was checked 75 s later. That is put back.

@@ -36,3 +36,9 @@ The log has a new command, `SettleEnding`, and a service's record has two more f
 
 Two tests required that a service is shown with a bar that is not durable. `TestALeaderThatIsStuckTakesARollback` now requires that the ending is shown
 and the bar is not. `TestALeaderThatWasFrozenShowsNothingNotDurableUntilAMajorityBacksItAgain` makes the same demands as before of a rollback at the deadline.
+
+## Attacked
+
+An ending that gave way showed a later withdrawal and its bar, which were not durable. One that two newer rollouts had overtaken was hidden again two seconds after its deadline.
+Both are mended (`provisional_test.go`). A new leader, a deletion, and the train after a verdict that gave way held. The changes to the two tests and to `explore`'s checker were read.
+The checker is stricter. The test of a frozen leader had lost its case of a verdict, which `TestALeaderThatWasFrozenShowsNoProvisionalEndingAndSendsNoGoal` brings back.

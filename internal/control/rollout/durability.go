@@ -137,9 +137,8 @@ func (d *durability) tickEvery() time.Duration {
 		if (storeless || len(svc.ProvisionalEndings) > 0) && !d.stuck() {
 			return storelessTick
 		}
-		// Keep the last entry recent enough for Inevitable and mayPublish. The ending may be that of a rollout which the newest overtook.
-		newestTwo := svc.Rollouts[max(0, len(svc.Rollouts)-2):]
-		if svc.EndedIndex > d.durableIndex && slices.ContainsFunc(newestTwo, d.stuckPastDeadline) ||
+		// Keep the last entry recent enough for Inevitable and mayPublish. The ending may be that of a rollout which was overtaken.
+		if svc.EndedIndex > d.durableIndex && slices.ContainsFunc(svc.Rollouts, d.stuckPastDeadline) ||
 			d.stuckOnRollback(svc) && !d.service(svc.Name()).goalPublished(svc) {
 			every = min(every, fleet.PermitLife/4)
 		}

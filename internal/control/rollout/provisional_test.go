@@ -121,3 +121,76 @@ func TestARollbackWhoseEndingGaveWayStillBarsItsBuild(t *testing.T) {
 		t.Error("the build is not barred")
 	}
 }
+
+func TestAnEndingThatGivesWayShowsNoLaterWithdrawalThatCouldBeLost(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{BakeMs: 20_000, DeadlineMs: 60_000, WavesPercent: []float64{100}})
+	wantSuccess(t, r.ending(r.ship("v1")))
+	v2 := r.ship("v2")
+	wantSuccess(t, r.ending(v2))
+	v3 := r.ship("v3")
+	r.runUntil("the last wave", func() bool { return r.allServe(v3.Release) })
+	r.order(rollbackOrder())
+	r.ending(v3)
+	r.cannotMakeDurable = true // That rollback is durable, and the next is not.
+	r.order(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: v2.Id}}})
+	r.runUntil("the ending shown", func() bool { return r.leader.Inevitable(v3) })
+	if r.Svc().Barred(v2.Release.Build) == nil || r.leader.MayShow(r.Svc()) {
+		t.Errorf("the bar is %v; it is shown: %v", r.Svc().Barred(v2.Release.Build), r.leader.MayShow(r.Svc()))
+	}
+}
+
+func TestAnEndingThatGaveWayStaysShownBehindTwoNewerRollouts(t *testing.T) {
+	r := newRig(t, 3, &api.Policy{BakeMs: 300_000, DeadlineMs: 600_000, WavesPercent: []float64{100}})
+	v2 := r.ship("v2")
+	r.runFor(2 * time.Minute)
+	r.ship("v3")
+	r.ship("v4")
+	r.cannotMakeDurable = true
+	r.runUntil("the ending shown", func() bool { return r.leader.Inevitable(v2) })
+	for end := r.Time + time.Minute; r.Time < end; {
+		if r.step(); !r.leader.Inevitable(v2) {
+			t.Fatalf("it is not shown %v after the deadline", r.Time-state.GiveUpAt(v2))
+		}
+	}
+}
+
+func TestALeaderThatWasFrozenShowsNoProvisionalEndingAndSendsNoGoal(t *testing.T) {
+	r, v2 := inLastBake(t)
+	r.runFor(5 * time.Second) // The permits run out.
+	r.cannotMakeDurable = true
+	r.Must(&api.Command{Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: v2.Id, Cause: api.Cause_CAUSE_VERDICT, Reason: "bad"}}})
+	r.Time += time.Hour
+	if effects := r.leader.Step(r.Stamp()); len(effects.Goals) > 0 || r.leader.MayShow(r.Svc()) || r.leader.Inevitable(v2) {
+		t.Error("it is shown, though another leader may have ended the rollout otherwise meanwhile")
+	}
+}
+
+func TestANewLeaderSettlesTheEndingOfADeletedService(t *testing.T) {
+	r, v2 := inLastBake(t)
+	r.order(rollbackOrder())
+	r.ending(v2)
+	r.Must(&api.Command{Kind: &api.Command_DeleteService{DeleteService: &api.ServiceOrder{}}})
+	r.elect()
+	if r.runFor(5 * time.Second); !r.leader.MayShow(r.Svc()) || r.intentOpen {
+		t.Errorf("the service is shown: %v; an intent is open: %v", r.leader.MayShow(r.Svc()), r.intentOpen)
+	}
+	wantCause(t, v2.Ending, api.Cause_CAUSE_OPERATOR)
+}
+
+func TestTheTrainGoesOnAfterAVerdictHasGivenWay(t *testing.T) {
+	r := newRig(t, 12, threeWaves())
+	r.land("base")
+	r.untilShipped("base")
+	r.crashes = is("bad")
+	r.land("bad")
+	r.runUntil("a verdict", func() bool { return r.Svc().Latest().Ending.GetCause() == api.Cause_CAUSE_VERDICT })
+	bad := r.Svc().Latest()
+	r.cannotMakeDurable = true
+	r.runUntil("the ending shown", func() bool { return r.leader.Inevitable(bad) })
+	r.cannotMakeDurable = false
+	if r.runFor(10 * time.Minute); r.Svc().Latest().Id != bad.Id {
+		t.Fatalf("the train has started %v", r.Svc().Latest())
+	}
+	r.land("fix")
+	r.untilShipped("fix")
+}

@@ -41,8 +41,9 @@ func (svc *Service) makeFinal(r *api.Rollout) {
 
 // giveWay replaces a provisional ending with the repeatable one. What else the rollback did, such as a bar, stands.
 func (svc *Service) giveWay(r *api.Rollout) {
-	if r.Ending.Cause != api.Cause_CAUSE_DEADLINE {
-		svc.GaveWayIndex = svc.EndedIndex
+	// No later leader would repeat a rollback with another cause, nor anything that has been ordered since the rollback.
+	if r.Ending.Cause != api.Cause_CAUSE_DEADLINE || svc.ChangedIndex > svc.EndedIndex {
+		svc.GaveWayIndex = max(svc.EndedIndex, svc.ChangedIndex)
 	}
 	r.Ending = repeatableEnding(r)
 	svc.makeFinal(r)
