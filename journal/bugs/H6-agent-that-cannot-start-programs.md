@@ -12,20 +12,20 @@ Old supervisors start all programs, so no bake uses the new agent's code for tha
 
 - An agent on trial rehearses before it reports that it serves. A supervisor of its own binary starts a small program as a user of its own, checks it, passes a client to it through the
   `http` front, and stops it. If that fails, a supervisor of the agent before does the same. If that one passes and the new one fails again, the new agent exits, and is rolled back as if it had crashed.
-- Each supervisor carries the name of the agent that started it. An agent kills those of a withdrawn agent, and their successors adopt the programs (H3).
+- Each supervisor carries the name of the agent that started it. An agent kills one of a withdrawn agent as soon as a program fails under it, or nothing healthy serves there. Its successor
+  adopts the programs (H3). The first version killed them all at the rollback, which broke clients' connections: `TestAnUpgradeUnderARealSystemdWithARebootInTheMiddle` showed that.
 
 A rehearsal is a test and not a proof. It does not try containers, the other fronts or downloads. A fault in the agent's own end of the supervisor's protocol fails both runs, and only causes a warning.
 Such an agent can still succeed, but its rollback now mends the hosts.
 
 ## Cost
 
-A fraction of a second for each host and upgrade, and up to a minute without orders about the agent if rehearsals hang. One block of user ids. When a supervisor is replaced, the connections inside its proxy break.
+A fraction of a second for each host and upgrade, and up to a minute without orders about the agent if rehearsals hang. One block of user ids. When a supervisor is replaced, the connections inside its proxy break. Until then a withdrawn agent's supervisor goes on serving, as in 0.1.0.
 An installed agent of 0.1.0 replaces no supervisors: after a rollback to it, drain or reboot the host.
 
 ## Tests
 
-The step `no-programs` of `TestUpgradesOfTheAgent`, `supervisor.TestARehearsalShowsWhetherABinaryCanRunPrograms` and `supervisor.TestSupervisorsAreReplacedByTheirOrigin`.
-By hand, on real processes: after an upgrade, a reboot and a rollback, the supervisor was the installed one and the program had kept its process id.
+The step `no-programs` of `TestUpgradesOfTheAgent`, `supervisor.TestARehearsalShowsWhetherABinaryCanRunPrograms` and `supervisor.TestASupervisorIsReplacedByItsOriginOnlyWhenAProgramFails`.
 
 ## Attacked
 

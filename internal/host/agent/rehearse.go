@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
@@ -47,19 +48,27 @@ func originOf(a launcher.Agent) string {
 	return fmt.Sprintf("%s %s %d", a.SHA256, r.Build, r.Sequence)
 }
 
-// replaceWithdrawnSupervisors has supervisors of this binary take over from those that a withdrawn agent started.
-func (u *upgrader) replaceWithdrawnSupervisors() {
+// replaceWithdrawnSupervisors has supervisors of this binary take over from those that a withdrawn agent started, when anything
+// goes wrong under them. It keeps watch until the next goal.
+func (u *upgrader) replaceWithdrawnSupervisors(ctx context.Context) {
+	if u.stopReplacing != nil {
+		u.stopReplacing()
+	}
 	if u.goal.GetStable() == nil || u.goal.Deleted || isWithdrawn(u.self.Release, u.goal) {
 		return
 	}
 	goal, self := u.goal, u.self.binary.SHA256
-	go supervisor.KillByOrigin(filepath.Join(u.dataDir, servicesDir), func(origin string) bool {
+	ctx, u.stopReplacing = context.WithCancel(ctx)
+	var once sync.Once
+	go supervisor.ReplaceByOrigin(ctx, filepath.Join(u.dataDir, servicesDir), func(origin string) bool {
 		var sum string
 		r := new(api.Release)
 		_, err := fmt.Sscan(origin, &sum, &r.Build, &r.Sequence)
 		withdrawn := err == nil && sum != self && isWithdrawn(r, goal)
 		if withdrawn {
-			u.log.Info("replacing a supervisor that a withdrawn agent started")
+			once.Do(func() {
+				u.log.Info("a supervisor that a withdrawn agent started will be replaced if anything fails under it")
+			})
 		}
 		return withdrawn
 	})

@@ -69,6 +69,8 @@ type upgrader struct {
 	// self is this process. It is among the programs, unless the goal assigns nothing.
 	self     *agentProgram
 	programs []*agentProgram
+	// stopReplacing ends the watch that replaceWithdrawnSupervisors has begun.
+	stopReplacing context.CancelFunc
 }
 
 // An agentProgram is a binary of the agent, as a program of fleet.AgentService.
@@ -150,7 +152,7 @@ func (u *upgrader) run(ctx context.Context, tell func(*api.SupervisorState)) {
 		case goal := <-u.goals:
 			isNew := goal.Epoch != u.goal.GetEpoch()
 			if u.goal = goal; isNew {
-				u.replaceWithdrawnSupervisors()
+				u.replaceWithdrawnSupervisors(ctx)
 			}
 		case order := <-u.orders:
 			done = order.Number

@@ -204,10 +204,27 @@ func TestNoRecordIsWrittenToAPlaceThatAnotherUserHasMade(t *testing.T) {
 	}
 }
 
-func TestSupervisorsAreReplacedByTheirOrigin(t *testing.T) {
+// replaceByOrigin begins to replace the rig's supervisor, and fails the test if that is over within a few tries.
+func (r *rig) replaceByOrigin(sparedBecause string) (replaced chan struct{}) {
+	replaced = make(chan struct{})
+	go func() {
+		defer close(replaced)
+		ReplaceByOrigin(r.Context(), filepath.Dir(r.dir), func(origin string) bool { return origin == Origin })
+	}()
+	select {
+	case <-replaced:
+		r.Fatal("it was killed although " + sparedBecause)
+	case <-time.After(troubleLasts / 2):
+	}
+	return replaced
+}
+
+func TestASupervisorIsReplacedByItsOriginOnlyWhenAProgramFails(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)
 	p := r.serve(supervisortest.Command("v1"))
-	KillByOrigin(filepath.Dir(r.dir), func(origin string) bool { return origin == Origin })
+	replaced := r.replaceByOrigin("its program was serving")
+	r.start([]string{"false"})
+	<-replaced
 	r.awaitAdoption(p)
 }
 
@@ -215,24 +232,13 @@ func TestSupervisorsAreReplacedByTheirOrigin(t *testing.T) {
 func TestASupervisorIsNotReplacedUntilItsSocketIsKept(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)
 	p := r.serve(supervisortest.Command("v1"))
+	r.start([]string{"false"})
+	supervisortest.Eventually(r, "a program has failed", func() bool { return inTrouble(r.dir) })
 	r.disconnect()
-	pid := r.supervisorPID()
-	_ = syscall.Kill(pid, syscall.SIGSTOP)
-	supervisortest.Eventually(r, "the supervisor is frozen", func() bool { return !running(pid) })
-	supervisortest.Eventually(r, "the client has gone", func() bool { return !hasAnswered(r.dir) })
-	killed := make(chan struct{})
-	go func() {
-		defer close(killed)
-		KillByOrigin(filepath.Dir(r.dir), func(origin string) bool { return origin == Origin })
-	}()
-	select {
-	case <-killed:
-		t.Fatal("it was killed although nobody else had its socket")
-	case <-time.After(time.Second):
-	}
-	_ = syscall.Kill(pid, syscall.SIGCONT)
+	supervisortest.Eventually(r, "the client has gone", func() bool { return !inTrouble(r.dir) })
+	replaced := r.replaceByOrigin("nobody else had its socket")
 	r.connect()
-	<-killed
+	<-replaced
 	r.expect("/", "v1")
 	r.awaitAdoption(p)
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -185,12 +186,34 @@ func sweepLeft(ctx context.Context, dir, runDir string) error {
 	return err
 }
 
-// answering has the connections of this process on which a state has come, and with it the supervisor's sockets, by folder.
+// answering has an *answers for each folder whose supervisor has sent this process a state, and with it its sockets.
 var answering sync.Map
 
-func hasAnswered(dir string) bool {
-	_, ok := answering.Load(filepath.Clean(dir))
-	return ok
+// troubleLasts is how long a program's fault is remembered. The agent takes such a program off the list at once.
+const troubleLasts = 5 * time.Second
+
+// answers is what a supervisor's states have shown.
+type answers struct {
+	serving atomic.Bool               // a healthy program has the traffic
+	fault   atomic.Pointer[time.Time] // when a program with a fault was last listed
+}
+
+func (a *answers) note(state *api.SupervisorState) {
+	a.serving.Store(slices.ContainsFunc(state.Programs, func(p *api.Program) bool { return p.Phase == api.Program_PHASE_SERVING && p.Healthy }))
+	if slices.ContainsFunc(state.Programs, func(p *api.Program) bool { return p.Fault != api.Program_FAULT_UNSPECIFIED && !p.Healthy }) {
+		a.fault.Store(new(time.Now()))
+	}
+}
+
+// inTrouble reports whether a folder's supervisor has said that nothing healthy serves under it, or that a program has just failed.
+func inTrouble(dir string) bool {
+	found, ok := answering.Load(filepath.Clean(dir))
+	if !ok {
+		return false
+	}
+	a := found.(*answers)
+	fault := a.fault.Load()
+	return !a.serving.Load() || fault != nil && time.Since(*fault) < troubleLasts
 }
 
 // exchange passes orders and states until the connection or the context ends. It reports whether any state arrived.
@@ -209,14 +232,15 @@ func (c *Client) exchange(ctx context.Context, conn *net.UnixConn, first *api.Su
 	}()
 	go func() {
 		defer close(states)
-		defer answering.CompareAndDelete(filepath.Clean(c.dir), conn)
+		heard := new(answers)
+		defer answering.CompareAndDelete(filepath.Clean(c.dir), heard)
 		for in := bufio.NewReader(socketKeeper{conn, &c.kept}); ; answered = true {
 			state := new(api.SupervisorState)
 			if readMessage(in, state) != nil {
 				return
 			}
-			if !answered {
-				answering.Store(filepath.Clean(c.dir), conn)
+			if heard.note(state); !answered {
+				answering.Store(filepath.Clean(c.dir), heard)
 			}
 			state.Done = max(state.Done, done)
 			states <- state

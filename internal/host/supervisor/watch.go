@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -90,23 +91,26 @@ var Origin string
 
 const originEnv = "ORIGIN"
 
-// KillByOrigin kills the supervisors of the folders within parent whose Origin matches. Their clients start successors, which adopt the programs.
+// ReplaceByOrigin kills the supervisors of the folders within parent whose Origin matches. Their clients start successors, which adopt
+// the programs. It returns when none is left, or the context ends.
 //
-// It waits for each to have answered its client, which then holds the sockets open, but no longer than for any silent supervisor.
-func KillByOrigin(parent string, matches func(origin string) bool) {
-	giveUp := time.Now().Add(fleet.SupervisorKillAfter)
-	killEach(parent+"/", func(path, dir string) bool {
-		environment, _ := os.ReadFile(path + "/environ")
-		for variable := range strings.SplitSeq(string(environment), "\x00") {
-			if origin, ok := strings.CutPrefix(variable, originEnv+"="); ok && matches(origin) {
-				for !hasAnswered(dir) && time.Now().Before(giveUp) {
-					time.Sleep(redialPause)
+// That breaks the connections inside a supervisor's proxy, so each is spared for as long as all goes well under it. One that has not
+// answered its client is spared too, since nobody else has its sockets yet.
+func ReplaceByOrigin(ctx context.Context, parent string, matches func(origin string) bool) {
+	for spared := true; spared; spared = spared && wait.Sleep(ctx, troubleLasts/5) {
+		spared = false
+		killEach(parent+"/", func(path, dir string) bool {
+			environment, _ := os.ReadFile(path + "/environ")
+			for variable := range strings.SplitSeq(string(environment), "\x00") {
+				if origin, ok := strings.CutPrefix(variable, originEnv+"="); ok && matches(origin) {
+					troubled := inTrouble(dir)
+					spared = spared || !troubled
+					return troubled
 				}
-				return true
 			}
-		}
-		return false
-	})
+			return false
+		})
+	}
 }
 
 // killEach kills each supervisor whose folder begins with a prefix, and whose path in /proc matches.
