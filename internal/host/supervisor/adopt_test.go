@@ -228,6 +228,22 @@ func TestASupervisorIsReplacedByItsOriginOnlyWhenAProgramFails(t *testing.T) {
 	r.awaitAdoption(p)
 }
 
+// Under stop-first nothing serves during a sound rollout, and a successor would kill what is draining or starting.
+func TestASupervisorIsNotReplacedWhileAProgramDrainsOrStarts(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.DrainMs, r.run.Health.StartTimeoutMs = time.Hour.Milliseconds(), time.Hour.Milliseconds()
+	id := r.start([]string{"sh", "-c", `trap 'until [ -e go ]; do sleep 0.01; done; echo saved; exit' TERM; echo running; while :; do sleep 0.05; done`})
+	supervisortest.Eventually(r, "it runs", func() bool {
+		return strings.Contains(r.log(), "running") && strings.Contains(r.log(), "started as process")
+	})
+	r.replaceByOrigin("its program was starting")
+	r.stop(id)
+	replaced := r.replaceByOrigin("its program was draining")
+	r.touch("go")
+	supervisortest.Eventually(r, "it has saved its work", func() bool { return strings.Contains(r.log(), "saved") })
+	<-replaced
+}
+
 // An agent that has only just started may come to replace a supervisor before it has been sent that supervisor's sockets.
 func TestASupervisorIsNotReplacedUntilItsSocketIsKept(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)

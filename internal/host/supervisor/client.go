@@ -194,18 +194,23 @@ const troubleLasts = 5 * time.Second
 
 // answers is what a supervisor's states have shown.
 type answers struct {
-	serving atomic.Bool               // a healthy program has the traffic
-	fault   atomic.Pointer[time.Time] // when a program with a fault was last listed
+	sound    atomic.Bool               // a healthy program has the traffic, or one is on its way to it
+	draining atomic.Bool               // a program is draining, which a successor would cut short
+	fault    atomic.Pointer[time.Time] // when a program with a fault was last listed
 }
 
 func (a *answers) note(state *api.SupervisorState) {
-	a.serving.Store(slices.ContainsFunc(state.Programs, func(p *api.Program) bool { return p.Phase == api.Program_PHASE_SERVING && p.Healthy }))
+	a.draining.Store(slices.ContainsFunc(state.Programs, func(p *api.Program) bool { return p.Phase == api.Program_PHASE_DRAINING }))
+	a.sound.Store(slices.ContainsFunc(state.Programs, func(p *api.Program) bool {
+		return p.Phase == api.Program_PHASE_SERVING && p.Healthy || p.Phase == api.Program_PHASE_STARTING || p.Phase == api.Program_PHASE_READY
+	}))
 	if slices.ContainsFunc(state.Programs, func(p *api.Program) bool { return p.Fault != api.Program_FAULT_UNSPECIFIED && !p.Healthy }) {
 		a.fault.Store(new(time.Now()))
 	}
 }
 
-// inTrouble reports whether a folder's supervisor has said that nothing healthy serves under it, or that a program has just failed.
+// inTrouble reports whether a folder's supervisor has said that nothing healthy serves or starts under it, or that a program has just failed.
+// It is false while a program drains.
 func inTrouble(dir string) bool {
 	found, ok := answering.Load(filepath.Clean(dir))
 	if !ok {
@@ -213,7 +218,7 @@ func inTrouble(dir string) bool {
 	}
 	a := found.(*answers)
 	fault := a.fault.Load()
-	return !a.serving.Load() || fault != nil && time.Since(*fault) < troubleLasts
+	return (!a.sound.Load() || fault != nil && time.Since(*fault) < troubleLasts) && !a.draining.Load()
 }
 
 // exchange passes orders and states until the connection or the context ends. It reports whether any state arrived.
