@@ -48,4 +48,6 @@ The stores' word loses no durable entry, so it cannot explain an unknown server.
 at the start, so the leader can tell (`BeginTerm.by_stores`, `jumped_only_by_stores` in the state, both new). A mistaken log also issues no member list over the old fleet's.
 And the stores do not vouch for a log of their mark's era that is shorter than the mark. Marks are unchanged, so those of 0.1.0 are protected too.
 A longer mistaken log still fences the stores, which costs the real log one election when it returns. A log that jumped under 0.1.0 counts as one that an operator has vouched for.
-The tests are `founded-by-mistake-and-rebooted.txtar` and `state.TestOnlyAnOperatorLetsALogTakeInAStoreThatItNeverKnew`. Nobody else has attacked this mend.
+The tests are `founded-by-mistake-and-rebooted.txtar` and `state.TestOnlyAnOperatorLetsALogTakeInAStoreThatItNeverKnew`.
+Somebody else read this mend for a sound fleet that would wait for good, found none, and ran nothing. A restored log has an operator's term, a mark is of a committed entry, and a retired store stays known.
+If the stores vouch for an overruled log before it has committed a command, the operator's word is lost, and may have to be given again.

@@ -34,3 +34,4 @@ By reasoning: a stop-first rollback from a program that hangs and ignores its si
 Somebody else found that with `inherit` a program without `run.data` was still killed after half a second, as in the middle of a migration, and took that exception away. The other changed tests were read.
 A third reader put it back: it had let such a program take clients at any time in its drain, and `TestAProgramThatGetsReadyAfterItWasStoppedTakesNoTraffic` had been loosened to allow that.
 That test again demands the kill before the program is ready. `TestAProgramThatIsStillStartingGetsItsSignalAndItsDrain` asks for stop-first with `inherit` alone.
+A fourth read that test. It is as strict for the other fronts, and the case that it gives up is the open one, which `knownbugs` has.

@@ -32,3 +32,4 @@ Somebody else read both changes. The one at gates takes the leader's word that a
 J2 itself, as in 8811, so the operator no longer lifts it if the last commit was merged while a rollback had the service frozen. Before that narrowing, at 0757d9b, seeds 8811 and 8803 each passed
 their first run (`--mixed --minutes 3 --hosts-per-region 2 --host-memory-mb 40`).
 With the narrowing, 8811 passed its first run too.
+A third person read the narrowing. It only takes away an order that helped the last commit, so the run is stricter.

@@ -1,5 +1,7 @@
 # N5. A round of a trial counted although the parent was started after the suspect's last failure
 
+Partly fixed: the unfair round is mended, but `fleetwave-lab incidents` still fails, because too many culprits are reverted late. [T5](T5-reverted-after-its-fix.md#cost) has the figures.
+
 ## How it showed
 
 In `explore --seed 51801761` the suspect crashed for the last time at 38.16 s, and its parent was started at 38.46 s. The round counted. That commit was bad, but
@@ -28,3 +30,5 @@ A canary that is always slow to start a program left every trial without a resul
 (`TestACulpritIsConvictedAlthoughItsParentIsAlwaysSlowToStart`). The test above expected no conviction in just that case, and now demands that the unfair round does not count.
 `explore` no longer accepts a round in which the parent began after the failure.
 A third person read that change and the changed test and checker, which are as strict.
+The change to `incidents` was read too. It plays up to five minutes more only for a culprit that has no name yet. That loosens "never found" by so much at the end of a shift, but such a culprit
+still counts as missed, and the limit of 6% is as it was.

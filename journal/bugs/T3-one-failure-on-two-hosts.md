@@ -62,3 +62,4 @@ The changed tests and transcripts were read. `hostsDoNotFlip` let any number of 
 The case under stop-first stays open: a host could tell only by moving its traffic back and forth, or by running the build after its rollback.
 On real processes, one outage then barred a sound build because an unrelated one had stalled before it. That is mended (`rollout.TestAStallUnderTrafficIsNoEvidenceAgainstAnUnrelatedBuild`).
 The new `hostsDoNotFlip` was read, and is stricter. An outage in each of two rollouts of the same build or commits still brings a bar.
+A later reader compared `check`'s `activation.go`, `faults.go` and `success.go`, and `explore`'s `checker.go`, `faults.go` and `repository.go`, with 0.1.0's. Each loosening is explained here, or in A4, H3 or H14.
