@@ -28,3 +28,6 @@ CI jobs that sign in under one name share 1,024 connections to each node, and 16
 Beyond that the client is told to ask again (`breakin.TestRolloutsThatNobodyReadsTakeLittleOfAControllersMemory`).
 Through a follower, unread streams of `WatchStatus` made it grow by 677 MB, since it waited on five bytes that were not counted. It now counts every part, and takes in only 128 KiB of each stream ahead
 (`breakin.TestStatusesThatNobodyReadsTakeLittleOfAFollowersMemory`). The same calls at the leader or at a relay took about 110 MB, and `GetRollout` through a follower 55 MB.
+
+`TestStalledCallsCostLittleMemoryAndKeepNobodyOut` then failed twice, at 213 MB against its 210. Version 0.1.0 had been within 5 MB of that whenever the test's controller was a follower,
+which passed each unfinished call on to the leader. A call whose body has a bound is now read whole first, as a stranger's always was.

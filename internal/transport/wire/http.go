@@ -184,9 +184,20 @@ func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if member == nil {
 		g.serveStranger(w, r)
-	} else {
+	} else if quotaOf(member).requestBytes == 0 || awaitBody(w, r, new(bytes.Buffer)) {
 		g.next.ServeHTTP(w, r)
 	}
+}
+
+// awaitBody reads a request's whole body into a buffer, or refuses the call. Otherwise a controller would pass an unfinished call on
+// to the leader, and hold far more memory for it.
+func awaitBody(w http.ResponseWriter, r *http.Request, into *bytes.Buffer) (ok bool) {
+	if _, err := into.ReadFrom(r.Body); err != nil {
+		refuse(w, r, connect.CodeResourceExhausted, err)
+		return false
+	}
+	r.Body = io.NopCloser(into)
+	return true
 }
 
 func (g *authHandler) serveStranger(w http.ResponseWriter, r *http.Request) {
@@ -194,14 +205,10 @@ func (g *authHandler) serveStranger(w http.ResponseWriter, r *http.Request) {
 	for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
 		r.Header.Del(header)
 	}
-	// Wait for the whole body here, or a controller would pass an unfinished call on to the leader. A buffer that grew as it
-	// went would take half as much memory again.
-	body := bytes.NewBuffer(make([]byte, 0, anonymousQuota.requestBytes+bytes.MinRead))
-	if _, err := body.ReadFrom(r.Body); err != nil {
-		refuse(w, r, connect.CodeResourceExhausted, err)
+	// A buffer that grew as it went would take half as much memory again.
+	if !awaitBody(w, r, bytes.NewBuffer(make([]byte, 0, anonymousQuota.requestBytes+bytes.MinRead))) {
 		return
 	}
-	r.Body = io.NopCloser(body)
 
 	sock := socketOf(r.Context().Value(connKey{}).(*tls.Conn))
 	sock.answering.Add(1)
