@@ -989,8 +989,10 @@ type SupervisorState struct {
 	Traffic []*ReleaseTraffic `protobuf:"bytes,70,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	// The version of Fleetwave that the supervisor runs.
 	FleetwaveVersion string `protobuf:"bytes,11,opt,name=fleetwave_version,json=fleetwaveVersion,proto3" json:"fleetwave_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The supervisor is draining its programs before it exits, and starts no more. One of version 0.1.0 does not say so.
+	Exiting       bool `protobuf:"varint,12,opt,name=exiting,proto3" json:"exiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SupervisorState) Reset() {
@@ -1070,6 +1072,13 @@ func (x *SupervisorState) GetFleetwaveVersion() string {
 		return x.FleetwaveVersion
 	}
 	return ""
+}
+
+func (x *SupervisorState) GetExiting() bool {
+	if x != nil {
+		return x.Exiting
+	}
+	return false
 }
 
 type ReleaseTraffic struct {
@@ -1669,7 +1678,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
-	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\x90\x02\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xaa\x02\n" +
 	"\x0fSupervisorState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x13\n" +
@@ -1678,7 +1687,8 @@ const file_host_proto_rawDesc = "" +
 	"\funresponsive\x18\n" +
 	" \x01(\bR\funresponsive\x126\n" +
 	"\atraffic\x18F \x03(\v2\x1c.fleetwave.v1.ReleaseTrafficR\atraffic\x12+\n" +
-	"\x11fleetwave_version\x18\v \x01(\tR\x10fleetwaveVersion\"\xc8\x01\n" +
+	"\x11fleetwave_version\x18\v \x01(\tR\x10fleetwaveVersion\x12\x18\n" +
+	"\aexiting\x18\f \x01(\bR\aexiting\"\xc8\x01\n" +
 	"\x0eReleaseTraffic\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +

@@ -45,3 +45,10 @@ These asserted that the serving program dies, or used that to kill it, and were 
 Somebody else saw the tests fail without the fix, killed 240 supervisors around a switch, and ran a health command in an adopted container. Three things broke, and are mended. One failed start of the
 successor cost the program its life (`TestTheProgramAndItsSocketWaitForASupervisorThatCannotStartAtOnce`). After an adoption, a stop-first candidate's own crash was not counted (`adoption.txt`).
 And in the two changed scenarios the supervisor and the program were drawn on different hosts, so no host lost both: now the first host does again. The other changed tests, and the checker's change, were read.
+
+## A supervisor that is slow to exit
+
+The script `blame-supervisor` failed under the race detector, which makes every process a second slower to exit. After SIGTERM the host kept asking the exiting supervisor to start the
+build, and each refusal counted as a failure. With the two excuses, the second host reached five failures before it had blamed the build. The leader took it for a host that cannot run the
+build, and gave the build to a third. A slow drain would do the same. `SupervisorState` now has `exiting`, and the host waits for the next supervisor, and meanwhile reports that it is blocked.
+A supervisor of 0.1.0 does not send the field, and is asked as before. The test is `exiting-supervisor.txt`, in which one loss counted as seven failures. The script is unchanged.

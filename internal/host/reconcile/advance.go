@@ -77,7 +77,8 @@ func (m *Machine) start() {
 		return
 	}
 	r := m.want
-	if !m.holds(r) || !m.reached(m.retryAt(r)) {
+	// A supervisor that is exiting would refuse the start, and each refusal would count as a failure of the release on this host.
+	if !m.holds(r) || !m.reached(m.retryAt(r)) || m.supervisor.Exiting {
 		// No permit is needed yet. A host with nothing healthy asks anyway, to find out whether it is cut off.
 		if !m.served() && !m.withoutPermit && m.mayHaveLastGood() {
 			m.permit(r)

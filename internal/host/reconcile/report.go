@@ -74,7 +74,7 @@ func (m *Machine) blocked() bool {
 		return false
 	}
 	held := m.Holding(m.want.Build)
-	return m.blockedStarts >= MaxTries || m.isUnsavedCandidate(m.want) || !held.Whole && held.Trouble != nil
+	return m.blockedStarts >= MaxTries || m.supervisor.GetExiting() || m.isUnsavedCandidate(m.want) || !held.Whole && held.Trouble != nil
 }
 
 // trouble says why the host is not healthy on its goal, or recently was not. It gives the most important reason.
@@ -109,6 +109,8 @@ func (m *Machine) trouble() string {
 		return fmt.Sprintf("%s failed verification: %v", name(release), m.verificationOf(release.Build).err)
 	case m.secretTrouble(release) != nil:
 		return fmt.Sprintf("cannot start %s: %v", name(release), m.secretTrouble(release))
+	case m.supervisor.GetExiting():
+		return "waiting for the supervisor, which is shutting down"
 	case m.waitIsUnusual():
 		return "waiting for a permit, but " + m.whyNoPermit()
 	}

@@ -146,7 +146,10 @@ func (w *world) do(words []string) {
 	case "crash":
 		w.end(w.program(args[0]), api.Program_FAULT_CRASHED, "crashed")
 	case "kill-supervisor":
-		w.supervisor.Programs = nil
+		w.supervisor.Programs, w.supervisor.Exiting = nil, false
+	case "terminate-supervisor": // which refuses to start anything until kill-supervisor ends it
+		w.supervisor.Exiting = true
+		w.do([]string{"stop-supervisor"})
 	case "replace-supervisor": // and the next one adopts the serving program
 		w.supervisor.Programs = slices.DeleteFunc(w.supervisor.Programs, func(p *api.Program) bool { return p.Phase != api.Program_PHASE_SERVING })
 		w.supervisor.Programs[0].AdoptedNs = int64(w.now)
@@ -404,8 +407,14 @@ func (w *world) obey(order *api.SupervisorOrder) {
 		if start.StartTimeoutMs != start.Release.Run.Health.StartTimeoutMs {
 			w.say("(with %v to get ready)", fleet.Millis(start.StartTimeoutMs))
 		}
-		switch w.habits[p.Release.Build] {
+		habit := w.habits[p.Release.Build]
+		if w.supervisor.Exiting {
+			habit = "refused"
+		}
+		switch habit {
 		case "slow":
+		case "refused":
+			w.end(p, api.Program_FAULT_HOST, "was not started: the supervisor is shutting down")
 		case "needs-room":
 			if slices.ContainsFunc(w.supervisor.Programs, func(other *api.Program) bool { return other != p && other.Phase != api.Program_PHASE_ENDED }) {
 				w.end(p, api.Program_FAULT_CRASHED, "crashed")

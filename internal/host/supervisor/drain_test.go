@@ -85,6 +85,7 @@ func TestASupervisorThatIsExitingRefusesNewClientsAndFinishesWithTheOthers(t *te
 			}
 			return errors.Is(err, syscall.ECONNREFUSED)
 		})
+		supervisortest.Eventually(r, "the agent is told", func() bool { return r.state.Load().GetExiting() })
 		fmt.Fprint(conn, "!")
 		if rest, _ := in.ReadString('!'); !strings.HasSuffix(rest, "v1!") {
 			r.Errorf("the last client got %q", rest)

@@ -383,7 +383,9 @@ func (s *supervisor) notifyAgent() {
 func (s *supervisor) state() *api.SupervisorState {
 	now := s.now()
 	s.noteAwake(now)
-	state := &api.SupervisorState{Version: protocolVersion, FleetwaveVersion: Version, AtNs: int64(now), Traffic: s.meters.read(now)}
+	state := &api.SupervisorState{
+		Version: protocolVersion, FleetwaveVersion: Version, AtNs: int64(now), Traffic: s.meters.read(now), Exiting: s.exiting,
+	}
 	for _, p := range s.programs {
 		status := proto.CloneOf(p.status)
 		if p == s.serving && s.isPassing(p, now) {
