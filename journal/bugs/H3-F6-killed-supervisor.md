@@ -52,3 +52,11 @@ The script `blame-supervisor` failed under the race detector, which makes every 
 build, and each refusal counted as a failure. With the two excuses, the second host reached five failures before it had blamed the build. The leader took it for a host that cannot run the
 build, and gave the build to a third. A slow drain would do the same. `SupervisorState` now has `exiting`, and the host waits for the next supervisor, and meanwhile reports that it is blocked.
 A supervisor of 0.1.0 does not send the field, and is asked as before. The test is `exiting-supervisor.txt`, in which one loss counted as seven failures. The script is unchanged.
+
+## Process numbers that are used again
+
+`TestDrainingAHostStopsWhatAKilledSupervisorLeft` failed once on a busy machine, where process numbers came round in about 15 s. No process survived in over 800 further runs.
+The case was then run in a PID namespace whose init gives the number of each reaped stray to a new process at once.
+
+That showed a fault in the sweep. It chose its processes before and during its search of `/proc`, and took their numbers on trust afterwards. So it could kill a stranger, or wait for ever
+for one that it may not kill. It now compares start times after the search, which costs one more read for each marked process. No test of the project's own forces this yet.

@@ -198,13 +198,13 @@ func (t *tree) Stop(ctx context.Context) error {
 func sweepMarked(ctx context.Context, o Owner, spared *Description) error {
 	var known []process
 	list := func() []int {
-		roots := stillAlive(known)
 		for _, pid := range numbersIn("/proc") {
 			if m := markOf(pid); m != 0 && m.owner() == o && (spared == nil || m != mark(spared.Mark)) && !inAnothersCgroup(pid, o) {
-				roots = append(roots, pid)
+				known = append(known, statusOf(pid).process)
 			}
 		}
-		known = withDescendants(roots)
+		// The search may take seconds on a busy host, and a number may have gone to a stranger meanwhile.
+		known = withDescendants(stillAlive(known))
 		return pidsOf(known)
 	}
 	return killAll(ctx, list, func() bool { return true })
