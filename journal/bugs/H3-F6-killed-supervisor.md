@@ -60,3 +60,6 @@ The case was then run in a PID namespace whose init gives the number of each rea
 
 That showed a fault in the sweep. It chose its processes before and during its search of `/proc`, and took their numbers on trust afterwards. So it could kill a stranger, or wait for ever
 for one that it may not kill. It now compares start times after the search, which costs one more read for each marked process. No test of the project's own forces this yet.
+
+It also gave the test's failure, although the stray was dead: `expectGone` knew a process only by its number. It now compares a stray's start time too, and quotes the process's status. `supervisortest.Alive`
+no longer takes a zombie that is being reaped (state X) to be alive. With the sweep of marked processes taken out, the test still fails every time.

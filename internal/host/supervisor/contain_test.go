@@ -54,6 +54,10 @@ func (r *rig) stray() int {
 		return found != nil
 	})
 	pid := number(r, found[1])
+	if r.strays == nil {
+		r.strays = map[int]string{}
+	}
+	r.strays[pid] = supervisortest.StartTime(pid)
 	if process, err := os.FindProcess(pid); err == nil {
 		r.Cleanup(func() { _ = process.Kill() })
 	}
@@ -66,8 +70,10 @@ const leavesAStray = `(env -i setsid sh -c 'trap "" TERM; echo stray=$$; exec sl
 
 func (r *rig) expectGone(pid int) {
 	r.Helper()
-	if supervisortest.Alive(pid) {
-		r.Fatalf("the program is reported as gone, but its process %d is alive", pid)
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	started, isStray := r.strays[pid]
+	if supervisortest.Alive(pid) && (!isStray || supervisortest.StartTime(pid) == started) {
+		r.Fatalf("the program is reported as gone, but its process %d is alive: %s", pid, stat)
 	}
 }
 

@@ -72,6 +72,7 @@ type rig struct {
 	disconnect context.CancelFunc
 	state      *atomic.Pointer[api.SupervisorState]
 	orders     uint64
+	strays     map[int]string // when each started
 }
 
 func newRig(t testing.TB, front api.Run_Front) *rig {
