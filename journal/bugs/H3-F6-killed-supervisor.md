@@ -63,3 +63,6 @@ for one that it may not kill. It now compares start times after the search, whic
 
 It also gave the test's failure, although the stray was dead: `expectGone` knew a process only by its number. It now compares a stray's start time too, and quotes the process's status. `supervisortest.Alive`
 no longer takes a zombie that is being reaped (state X) to be alive. With the sweep of marked processes taken out, the test still fails every time.
+
+A test of draining once took a reused process id for a stray, most likely: that could be forced, but not proved for the run in question. The tests now know a stray by its start time too.
+Somebody else read that change, and it is as strict. The same search found that the sweep trusted ids across its scan. That is mended, but has no test of its own.
