@@ -18,7 +18,8 @@ ldd /usr/sbin/nginx /bin/cp /bin/sed | grep -Eo '/[^ :]+\.so[^ :]*' | sort -u >"
 } | while read -r name; do
 	if [ -e "$name" ]; then echo "$(readlink -f "${name%/*}/")/${name##*/}"; fi
 done | sed 's|^/*||' | grep -Ev '^\.?$' | sort -u >"$work/files"
-tar -C / --no-recursion --ignore-failed-read -cf "$work/image/system.tar" -T "$work/files"
+# tar exits with 1 if a folder such as /tmp changes meanwhile, although only the folder itself is taken.
+tar -C / --no-recursion --ignore-failed-read -cf "$work/image/system.tar" -T "$work/files" || [ $? = 1 ]
 
 # The second has the users and the site.
 mkdir "$work/root/etc" "$work/root/srv"

@@ -25,3 +25,5 @@ By reasoning: with `traffic: judge`, the train waits for as long as the stable b
 ## Attacked
 
 By reading only: Fleetwave cannot tell this outage from a stranger who makes about half of all requests fail, on the canaries and on the stable build. So such a stranger can now hold the train up, though not get anybody blamed.
+
+In one of ten later runs, on an overloaded machine, `bad-build-in-a-traffic-outage` reverted the commit too late. Its record was not kept, and six runs with records all passed. That is open, as X6.
