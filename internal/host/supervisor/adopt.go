@@ -168,23 +168,17 @@ var errUnknownEnding = errors.New("ended with a status that only its first super
 
 // resume does for an adopted process what startProcess does for a new one.
 func (p *process) resume(s spec, log io.Writer) {
-	var markStarted, markOutputClosed context.CancelFunc
+	var markStarted context.CancelFunc
 	p.started, markStarted = context.WithCancel(context.Background())
 	markStarted()
 	p.refusals = contain.Refusals(p.container)
 	p.tether, _ = newTether(p.pid, false)
 
-	p.outputClosed, markOutputClosed = context.WithCancel(context.Background())
 	held, _ := findHeld(p.container.Processes(), map[string]bool{p.outputName: true})
 	pipe := held[p.outputName]
-	output, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", pipe.pid, pipe.fd), os.O_RDONLY|unix.O_NONBLOCK, 0)
-	go func() {
-		defer markOutputClosed()
-		if err == nil {
-			s.secrets.Copy(io.MultiWriter(&p.output, log), output)
-			output.Close()
-		}
-	}()
+	if output, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", pipe.pid, pipe.fd), os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
+		p.pipe = passOn(io.MultiWriter(&p.output, log), output, s.secrets)
+	}
 }
 
 // drain signals a program that has no supervisor, and gives it time to exit.

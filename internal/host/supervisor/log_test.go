@@ -1,9 +1,13 @@
 package supervisor
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 func TestALogOnADiskThatHangsHoldsNoProgramUp(t *testing.T) {
@@ -17,5 +21,26 @@ func TestALogOnADiskThatHangsHoldsNoProgramUp(t *testing.T) {
 		if n, err := log.Write([]byte("line\n")); n != 5 || err != nil {
 			t.Fatal(n, err)
 		}
+	}
+}
+
+func TestACrashIsExplainedByItsLastWordsEvenIfTheLogIsSlow(t *testing.T) {
+	for name, first := range map[string]string{"alone": "", "a child keeps the output open": "sleep 300 & "} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, api.Run_FRONT_NONE)
+			// Nobody reads this log, so a write to it hangs once it holds 64 KiB. The last words then wait behind that write.
+			path := filepath.Join(r.dir, logName)
+			if err := errors.Join(os.MkdirAll(r.dir, 0o700), syscall.Mkfifo(path, 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			log, err := os.OpenFile(path, os.O_RDWR, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer log.Close()
+			p := r.serve([]string{"sh", "-c", first + `until [ -e go ]; do sleep 0.01; done; yes | head -c 100000; echo last words; exit 3`})
+			r.touch("go")
+			r.awaitFault(p.Id, api.Program_FAULT_CRASHED, `status 3, after writing "last words"`)
+		})
 	}
 }

@@ -26,9 +26,6 @@ import (
 const selfPath = "/proc/self/exe"
 
 const (
-	// lastOutputWait bounds the wait for a dead process's output, which its children may be keeping open.
-	lastOutputWait = 20 * time.Millisecond
-
 	// emptyPoll is how often a container is checked for processes that have outlived its first one.
 	emptyPoll = 10 * time.Millisecond
 
@@ -40,16 +37,16 @@ const (
 type process struct {
 	pid        int
 	output     tail.Buffer
+	pipe       *outputPipe
 	container  contain.Container
 	limiter    contain.Limiter
 	refusals   int // contain.Refusals, before the command began
 	tether     *tether
 	outputName string // what its output's pipe is called in /proc/PID/fd
 
-	started      context.Context // done once the starter has become the command
-	exited       context.Context // done once the first process has exited
-	err          error           // why it exited; nil for status 0
-	outputClosed context.Context // done once nothing is left that could write to its output
+	started context.Context // done once the starter has become the command
+	exited  context.Context // done once the first process has exited
+	err     error           // why it exited; nil for status 0
 }
 
 func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Writer) (*process, error) {
@@ -107,15 +104,10 @@ func startProcess(containers contain.Runtime, s spec, socket *os.File, log io.Wr
 		return nil, fmt.Errorf("was not started: %w", err)
 	}
 
-	var markStarted, markExited, markOutputClosed context.CancelFunc
+	var markStarted, markExited context.CancelFunc
 	p.started, markStarted = context.WithCancel(context.Background())
 	p.exited, markExited = context.WithCancel(context.Background())
-	p.outputClosed, markOutputClosed = context.WithCancel(context.Background())
-	go func() {
-		s.secrets.Copy(io.MultiWriter(&p.output, log), output)
-		output.Close()
-		markOutputClosed()
-	}()
+	p.pipe = passOn(io.MultiWriter(&p.output, log), output, s.secrets)
 	s.Inherits = socket != nil
 	go func() {
 		p.err = awaitExit(starter.Process, control, s, markStarted)
@@ -209,7 +201,7 @@ func (p *process) exitError() error {
 	if err == nil {
 		err = errors.New("exited with status 0")
 	}
-	wait.Sleep(p.outputClosed, lastOutputWait)
+	p.pipe.awaitLastWords()
 	switch cause, last := p.output.Cause(), strings.TrimSpace(p.output.LastLine()); {
 	case cause != "" && cause != last:
 		return fmt.Errorf("%w, after writing %q and last %q", err, tail.Shorten(cause, quotedBytes), tail.Shorten(last, quotedBytes/3))
@@ -239,7 +231,7 @@ func (p *process) kill() {
 	_ = p.container.Stop(context.Background())
 	p.tether.cut()
 	<-p.exited.Done()
-	wait.Sleep(p.outputClosed, lastOutputWait)
+	p.pipe.awaitLastWords()
 }
 
 // killWithin is kill, but goes on in the background if the context ends. A health command that hangs on a dead disk must
