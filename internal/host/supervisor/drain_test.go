@@ -128,7 +128,7 @@ func TestAProgramThatGetsReadyAfterItWasStoppedTakesNoTraffic(t *testing.T) {
 	eachFront(t, func(r *rig) {
 		r.run.DrainMs = time.Hour.Milliseconds()
 		r.serve(supervisortest.Command("good"))
-		id := r.start(append([]string{"sh", "-c", `trap '' TERM; echo stubborn; until [ -e go ]; do sleep 0.01; done; exec "$@"`, "sh"},
+		id := r.start(append([]string{"sh", "-c", `trap 'echo signalled' TERM; echo stubborn; until [ -e go ]; do sleep 0.01; done; exec "$@"`, "sh"},
 			supervisortest.Command("bad")...))
 		supervisortest.Eventually(r, "it runs", func() bool {
 			return strings.Contains(r.log(), "stubborn") && strings.Count(r.log(), "started as process") == 2
@@ -140,6 +140,8 @@ func TestAProgramThatGetsReadyAfterItWasStoppedTakesNoTraffic(t *testing.T) {
 			r.expect("/", "good")
 			return
 		}
+		// The signal may come a while after the order, and would kill a Go program that is only just starting.
+		supervisortest.Eventually(r, "it is signalled", func() bool { return strings.Contains(r.log(), "signalled") })
 		r.touch("go")
 		supervisortest.Eventually(r, "it listens", func() bool { return strings.Contains(r.log(), "bad is listening") })
 		r.switchBy(longPermit(), id)
