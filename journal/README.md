@@ -142,3 +142,4 @@ day and a 10 GB program.
 | [second-check](second-check.md) | A check from outside of faults that are never healed, and of the newer features in combination. |
 | [outside-checks](outside-checks.md) | Each run of the two checks from outside, and the bug behind each scenario that failed. |
 | [bugs-found](bugs-found.md) | Each bug that a fault test or a check found, and its fix. |
+| [flaky-tests](flaky-tests.md) | Each test that failed now and then, its cause, and its mend. |
