@@ -257,7 +257,11 @@ func (f *Fleet) start(ctx context.Context) error {
 	tokens := map[api.Role]string{api.Role_ROLE_CONTROLLER: ""}
 	for _, n := range f.Nodes {
 		if _, ok := tokens[n.Role]; !ok {
-			created, err := c.CreateToken(ctx, &api.CreateTokenRequest{Role: n.Role, TtlMs: startTimeout.Milliseconds()})
+			request := &api.CreateTokenRequest{Role: n.Role, TtlMs: startTimeout.Milliseconds()}
+			if n.Role == api.Role_ROLE_HOST {
+				request.MaxHosts = uint32(len(f.Nodes))
+			}
+			created, err := c.CreateToken(ctx, request)
 			if err != nil {
 				return fmt.Errorf("the controllers did not come up: %w", err)
 			}
