@@ -376,3 +376,51 @@ func TestARevertCountsOnlyIfItLeavesNothingOfTheChangeInTheServicesPaths(t *test
 		})
 	}
 }
+
+func TestARevertOfPartOfAFileDoesNotCountAlthoughGitReportsAConflict(t *testing.T) {
+	// Each case has a file as it is at first, after the bad commit, after an edit, and after the revert. Each word is a line.
+	for name, c := range map[string]struct {
+		versions [4]string
+		counts   bool
+	}{
+		"whole, beside an edit":           {[4]string{"a 1 2 3 b next", "A 1 2 3 B next", "A 1 2 3 B edit", "a 1 2 3 b edit"}, true},
+		"half, beside an edit":            {[4]string{"a 1 2 3 b next", "A 1 2 3 B next", "A 1 2 3 B edit", "a 1 2 3 B edit"}, false},
+		"the half beside the edit":        {[4]string{"a 1 2 3 b next", "A 1 2 3 B next", "A 1 2 3 B edit", "A 1 2 3 b edit"}, false},
+		"half of one hunk":                {[4]string{"a b next", "A B next", "A B edit", "a B edit"}, false},
+		"whole, of an edited line":        {[4]string{"a 1 2 3 b", "A 1 2 3 B", "x y A 1 2 3 B2", "x y a 1 2 3 b2"}, true},
+		"all but an edited line":          {[4]string{"a 1 2 3 b", "A 1 2 3 B", "x y A 1 2 3 B2", "x y a 1 2 3 B2"}, false},
+		"whole, of a removal":             {[4]string{"1 a b next", "1 next", "x 1 edit", "x 1 a b edit"}, true},
+		"half of a removal":               {[4]string{"1 a b next", "1 next", "x 1 edit", "x 1 a edit"}, false},
+		"whole, of a line that is common": {[4]string{"1 2 next", "1 2 A } next", "} 1 2 A } edit", "} 1 2 edit"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newRevertWorld(t)
+			version := func(i int) string { return strings.ReplaceAll(c.versions[i], " ", "\n") }
+			w.change("code.txt", version(0))
+			bad := w.change("code.txt", version(1))
+			w.change("code.txt", version(2))
+			w.write("code.txt", version(3)+"\n")
+			revert := w.commit("Revert\n\nThis reverts commit " + bad + ".")
+			if counts := w.revertOf(bad) == revert; counts != c.counts {
+				t.Errorf("that it counts is %v", counts)
+			}
+		})
+	}
+}
+
+// revertOf pushes the branch, and returns the commit that a builder takes for the revert of another, or "".
+func (w revertWorld) revertOf(id string) string {
+	w.t.Helper()
+	w.git("push", "origin", "main")
+	space, release := w.builder(Config{}).workspace("web")
+	defer release()
+	tip, err := space.mirror.fetch(w.t.Context(), w.service.Source)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	later, err := space.mirror.commitsAfter(w.t.Context(), w.job(id), tip)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return FindRevert(records(later), id)
+}

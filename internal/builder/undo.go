@@ -215,27 +215,56 @@ func (m *mirror) remainsAfter(ctx context.Context, paths []string, revert *api.C
 		} else if len(changed) == 0 {
 			continue
 		}
-		var left []string
 		tree, err := m.applyChange(ctx, revert.Commit, id, parent)
 		if _, oldGit := errors.AsType[refusal](err); oldGit || errors.Is(err, errConflict) {
-			// Git cannot tell, as when later commits have changed the same lines. The revert must at least have touched every file.
-			left, err = m.untouchedBy(ctx, paths, revert, changed)
+			// Git cannot tell, as when later commits have changed the same lines or those beside them.
+			remains, err = m.remainsInLines(ctx, paths, changed, &api.Change{Commit: id, Before: parent}, revert)
 		} else if err == nil {
-			left, err = m.changedFiles(ctx, paths, revert.Commit, tree)
+			changed, err = m.changedFiles(ctx, paths, revert.Commit, tree)
+			remains = len(changed) > 0
 		}
-		if remains = len(left) > 0; err != nil || !remains {
+		if err != nil || !remains {
 			return false, err
 		}
 	}
 	return remains, nil
 }
 
-// untouchedBy returns those of some files that a change leaves alone.
-func (m *mirror) untouchedBy(ctx context.Context, paths []string, change *api.Change, files []string) ([]string, error) {
-	touched, err := m.changedFiles(ctx, paths, change.Before, change.Commit)
-	slices.Sort(touched)
-	return slices.DeleteFunc(files, func(file string) bool {
-		_, found := slices.BinarySearch(touched, file)
-		return found
-	}), err
+// remainsInLines reports whether a revert has left alone one of the files of a change, or some of its lines in one.
+func (m *mirror) remainsInLines(ctx context.Context, paths, files []string, change, revert *api.Change) (bool, error) {
+	touched, err := m.changedFiles(ctx, paths, revert.Before, revert.Commit)
+	if err != nil {
+		return false, err
+	}
+	different, err := m.changedFiles(ctx, paths, change.Before, revert.Commit)
+	if err != nil {
+		return false, err
+	}
+	wasTouched, differs := setOf(touched), setOf(different)
+	versions := []string{change.Before, change.Commit, revert.Before, revert.Commit}
+	for _, file := range files {
+		if !differs[file] {
+			continue // It is as it was before the change.
+		} else if !wasTouched[file] {
+			return true, nil
+		}
+		var steps [3]diff
+		for i := range steps {
+			if steps[i], err = m.diff(ctx, file, versions[i], versions[i+1]); err != nil {
+				return false, err
+			}
+		}
+		if leavesPart(steps[0], steps[1], steps[2]) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func setOf(names []string) map[string]bool {
+	set := make(map[string]bool, len(names))
+	for _, name := range names {
+		set[name] = true
+	}
+	return set
 }
