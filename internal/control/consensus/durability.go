@@ -195,14 +195,25 @@ func (t *Term) keepMarked(ctx context.Context, store string, witnesses []string)
 	var nonce []byte
 	ours := t.r.foreign == nil
 	for ctx.Err() == nil {
-		committed, _, changed := t.progress()
+		t.mu.Lock()
+		committed, changed := t.committed, (<-chan struct{})(t.changed)
+		excused, unmarked := t.excused, slices.Contains(t.unmarked, store)
+		t.mu.Unlock()
 		if committed > 0 && !ours { // Only now has the FSM applied the entries of earlier terms.
 			ours = !t.r.foreign(store)
 		}
-		if committed > 0 && ours {
-			mark := t.r.sign(&api.Mark{Term: t.Number, Index: committed, Witnesses: witnesses})
-			reply, err := t.r.link(store, wire.Guard).Call(ctx, &api.GuardCall{Probe: true, Mark: mark, Nonce: nonce})
+		if !ours {
+			t.noteHeard(store) // It must not be excused either.
+		} else if committed > 0 {
+			call := &api.GuardCall{Probe: true}
+			if !unmarked {
+				call.Mark, call.Nonce = t.r.sign(&api.Mark{Term: t.Number, Index: committed, Witnesses: witnesses, Excused: excused}), nonce
+			}
+			reply, err := t.r.link(store, wire.Guard).Call(ctx, call)
 			t.noteRefusal(store, err)
+			if _, refused := errors.AsType[guardcall.Refusal](err); refused || err == nil {
+				t.noteHeard(store)
+			}
 			state, err := witness.Verify(t.r.id, reply.GetTestimony())
 			switch {
 			case err != nil:
@@ -216,6 +227,7 @@ func (t *Term) keepMarked(ctx context.Context, store string, witnesses []string)
 				// Either another controller leads, or one fenced the stores and then failed. Only a later term can mark
 				// them now, so step down.
 				_ = t.r.raiseTerm(ctx, state.Fence)
+			case unmarked:
 			case state.Mark == nil:
 				// The store has no mark, and would take a deposed leader's for the latest. So confirm the leadership
 				// after receiving the store's nonce, and only then send the nonce back.

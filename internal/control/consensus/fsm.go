@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"io"
 
@@ -14,10 +15,11 @@ import (
 // MaxStateBytes is the largest snapshot that can be sent to a controller that is catching up.
 const MaxStateBytes = guardcall.MaxBodyBytes
 
-// stateFormat opens every snapshot.
-const stateFormat = 1
+// A snapshot opens with its format. In the second, the header is followed by the length and the names of the unmarked stores.
+const stateFormat, formatWithUnmarked = 1, 2
 
-// A tag identifies a proposal. It is stored in the entry's Extensions. A barrier is an entry with no command.
+// A tag identifies a proposal. It is stored in the entry's Extensions. A barrier is an entry with no command. If it has
+// data, that names the stores that get no marks from then on (see excuse.go).
 type tag struct {
 	Term, Serial uint64
 	Barrier      bool
@@ -33,6 +35,7 @@ type fsmAdapter struct {
 	used            bool   // the FSM may not be blank
 	replica         *replica
 	lastCommandTerm uint64
+	unmarked        []string
 }
 
 func newFSMAdapter(fsm raft.FSM) (*fsmAdapter, error) {
@@ -71,9 +74,11 @@ func (m *fsmAdapter) Apply(entry *raft.Log) any {
 	if !proposed.Barrier {
 		m.used = true
 		result, m.lastCommandTerm = m.fsm.Apply(entry), entry.Term
+	} else if stores := []string(nil); json.Unmarshal(entry.Data, &stores) == nil {
+		m.used, m.unmarked = true, stores
 	}
 	if t := m.replica.term.Load(); t != nil && t.Number == entry.Term {
-		t.noteApplied(proposed.Serial, outcome{result, entry.Index})
+		t.noteApplied(proposed.Serial, outcome{result, entry.Index}, m.unmarked)
 	}
 	return nil
 }
@@ -84,28 +89,53 @@ func (m *fsmAdapter) StoreConfiguration(uint64, raft.Configuration) {}
 
 func (m *fsmAdapter) Snapshot() (raft.FSMSnapshot, error) {
 	snapshot, err := m.fsm.Snapshot()
-	return headedSnapshot{snapshot, stateHeader{stateFormat, m.lastCommandTerm}}, err
+	return headedSnapshot{snapshot, m.header()}, err
+}
+
+func (m *fsmAdapter) header() []byte {
+	if len(m.unmarked) == 0 {
+		header, _ := binary.Append(nil, binary.BigEndian, stateHeader{stateFormat, m.lastCommandTerm})
+		return header
+	}
+	header, _ := binary.Append(nil, binary.BigEndian, stateHeader{formatWithUnmarked, m.lastCommandTerm})
+	names, _ := json.Marshal(m.unmarked)
+	return append(binary.BigEndian.AppendUint32(header, uint32(len(names))), names...)
+}
+
+// readHeader reads a snapshot up to where the FSM's own part begins.
+func readHeader(snapshot io.Reader) (header stateHeader, unmarked []string, err error) {
+	var size uint32
+	if err = binary.Read(snapshot, binary.BigEndian, &header); err == nil && header.Format == formatWithUnmarked {
+		if err = binary.Read(snapshot, binary.BigEndian, &size); err == nil {
+			names, _ := io.ReadAll(io.LimitReader(snapshot, int64(size)))
+			err = json.Unmarshal(names, &unmarked)
+		}
+	}
+	if err != nil {
+		return header, nil, fmt.Errorf("reading a snapshot: %w", err)
+	}
+	if header.Format != stateFormat && header.Format != formatWithUnmarked {
+		return header, nil, fmt.Errorf("a snapshot has format %d, and this version reads only up to %d: upgrade it", header.Format, formatWithUnmarked)
+	}
+	return header, unmarked, nil
 }
 
 func (m *fsmAdapter) Restore(state io.ReadCloser) error {
-	var header stateHeader
-	if err := binary.Read(state, binary.BigEndian, &header); err != nil {
-		return fmt.Errorf("reading a snapshot: %w", err)
+	header, unmarked, err := readHeader(state)
+	if err != nil {
+		return err
 	}
-	if header.Format != stateFormat {
-		return fmt.Errorf("a snapshot has format %d, and this version reads only %d: upgrade it", header.Format, stateFormat)
-	}
-	m.used, m.lastCommandTerm = true, header.LastCommandTerm
+	m.used, m.lastCommandTerm, m.unmarked = true, header.LastCommandTerm, unmarked
 	return m.fsm.Restore(state)
 }
 
 type headedSnapshot struct {
 	raft.FSMSnapshot
-	header stateHeader
+	header []byte
 }
 
 func (s headedSnapshot) Persist(sink raft.SnapshotSink) error {
-	if err := binary.Write(sink, binary.BigEndian, s.header); err != nil {
+	if _, err := sink.Write(s.header); err != nil {
 		return err
 	}
 	return s.FSMSnapshot.Persist(sink)

@@ -63,6 +63,7 @@ type Term struct {
 	lastRound  time.Time
 	durability
 	intent
+	excuses
 }
 
 type outcome struct {
@@ -80,6 +81,7 @@ func (r *replica) lead(number uint64) {
 	t := &Term{Number: number, r: r, slots: make(chan struct{}, maxProposals), changing: wait.NewMutex(),
 		proposals:  map[uint64]chan outcome{},
 		durability: durability{held: map[string]uint64{}, marked: map[string]uint64{}, refused: map[string]string{}, changed: make(chan struct{})}}
+	t.heardAt = map[string]time.Time{}
 	inherited := r.disk.openIntent()
 	t.intent = intent{settling: wait.NewMutex(), inherited: inherited, flagsEntries: inherited}
 	t.ctx, t.end = context.WithCancelCause(r.ctx)
@@ -93,6 +95,7 @@ func (r *replica) lead(number uint64) {
 		t.Start, t.LostEntries = barrier.index, era(number) > era(barrier.result.(uint64))
 		t.ByStores = t.LostEntries && number%eraTerms < overrideOffset
 		r.log.Info("leading", "term", number, "index", t.Start, "lost_entries", t.LostEntries)
+		r.tasks.Go(t.keepExcuses)
 		if wait.Send(t.ctx, r.terms, t) && inherited {
 			t.closeInheritedIntent()
 		}
@@ -146,10 +149,10 @@ func (t *Term) propose(ctx context.Context, command []byte, barrier bool) (outco
 	return outcome{}, t.stopped(ctx)
 }
 
-func (t *Term) noteApplied(serial uint64, o outcome) {
+func (t *Term) noteApplied(serial uint64, o outcome, unmarked []string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.committed = o.index
+	t.committed, t.unmarked = o.index, unmarked
 	t.updateDurable()
 	if applied := t.proposals[serial]; applied != nil {
 		delete(t.proposals, serial)

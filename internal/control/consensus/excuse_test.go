@@ -1,0 +1,127 @@
+package consensus
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// afterALongOutage runs a fleet in which controller c and the second store have been down for a long time.
+func afterALongOutage(t *testing.T, tune tuning, run func(w *world, a, b, c, marked, excused *box)) {
+	t.Parallel()
+	tune.excuseAfter = 10 * time.Second
+	simulate(t, 3, 2, tune, func(t *testing.T, w *world) {
+		a, b, c, _, _ := w.cast()
+		w.powerCut(c, w.stores[1])
+		time.Sleep(2 * tune.excuseAfter)
+		run(w, a, b, c, w.stores[0], w.stores[1])
+	})
+}
+
+func (w *world) mustHave(word string, want fate) {
+	w.t.Helper()
+	if f := w.fateOf(word); f != want {
+		w.t.Fatalf("%s was %s, and not %s:%s", word, f, want, w.statuses())
+	}
+}
+
+func TestAStoreThatHasLongBeenSilentDoesNotKeepTheOthersFromVouching(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, standard, func(t *testing.T, w *world) {
+		_, b, c, _, _ := w.cast()
+		w.powerCut(c, w.stores[1])
+		time.Sleep(10 * time.Minute)
+		for _, word := range []string{"V", "W"} { // The second leader need not wait as long again.
+			w.mustMakeDurable(word)
+			time.Sleep(5 * time.Second)
+			w.powerCut(b)
+			w.start(b)
+			w.mustHave(word, kept)
+		}
+	})
+}
+
+func TestAnExcusedStoreMakesNothingDurableWhileTheOthersMayVouchWithoutIt(t *testing.T) {
+	tune := standard
+	tune.trailingLogs = 0
+	afterALongOutage(t, tune, func(w *world, a, b, c, marked, excused *box) {
+		for _, controller := range []*box{a, b} { // A later leader must know it from its snapshot.
+			must(0, controller.node.replica.Load().raft.Snapshot().Error())
+		}
+		w.powerCut(marked)
+		w.start(excused)
+		if <-a.order("V") {
+			w.t.Fatal("the leader has relied on the excused store")
+		}
+		w.powerCut(a, b)
+		w.start(a, b, c)
+		w.withhold(a, c)
+		w.withhold(b, c)
+		if <-w.mustLead().order("W") {
+			w.t.Fatal("the next leader has relied on the excused store")
+		}
+		w.start(marked)
+		w.mustMakeDurable("X")
+	})
+}
+
+func TestAStoreThatIsBackIsMarkedAndAskedAgainWhateverAnOldMarkSays(t *testing.T) {
+	afterALongOutage(t, standard, func(w *world, _, _, c, marked, excused *box) {
+		w.powerCut(marked) // It keeps the mark that excuses the other.
+		w.start(c, excused)
+		time.Sleep(9 * time.Second)
+		a, b, c, _, _ := w.cast()
+		old := b.disk.read()
+		w.powerCut(c)
+		w.mustMakeDurable("W")
+		w.powerCut(a, b, excused)
+		w.start(c, marked)
+		w.restartOn(b, old)
+		w.mustHave("W", stalled)
+		if why := b.node.Status().Waiting; !strings.Contains(why, "store s1 gave no answer") {
+			w.t.Errorf("it waits because %q", why)
+		}
+	})
+}
+
+func TestAnExcusedStoreGetsNoMarkUntilASpareControllerKnowsThatItIsBack(t *testing.T) {
+	afterALongOutage(t, standard, func(w *world, a, b, _, marked, excused *box) {
+		w.start(excused)
+		w.kill(a, b)
+		w.start(a, b)
+		w.mustMakeDurable("V")
+		time.Sleep(ample)
+		w.powerCut(marked)
+		if <-w.mustLead().order("W") {
+			w.t.Error("the leader has relied on the excused store")
+		}
+	})
+}
+
+func TestAnOperatorCanGoOnWithOnlyAnExcusedStore(t *testing.T) {
+	afterALongOutage(t, standard, func(w *world, a, b, _, marked, excused *box) {
+		backup := must(w.mustTerm().Backup(w.within(ample)))
+		w.powerCut(a, b, marked)
+		w.start(excused)
+		w.restartOn(a, image{})
+		time.Sleep(5 * time.Second)
+		must(a.node.Restore(backup, 0))
+		w.mustMakeDurable("W")
+	})
+}
+
+// CONSENSUS_SEEDS=1000 runs more.
+func TestRandomFaultsLoseNothingWhileStoresAreExcused(t *testing.T) {
+	t.Parallel()
+	hasty := standard
+	hasty.excuseAfter = heardWithin
+	for seed := range fromEnv("CONSENSUS_SEEDS", 4) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			if r := explore(t, seed, hasty, true); len(r.wrongs) > 0 {
+				t.Error(r.wrongs[0])
+			}
+		})
+	}
+}

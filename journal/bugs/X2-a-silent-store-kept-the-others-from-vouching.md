@@ -1,0 +1,30 @@
+# X2. One silent store kept a bare majority from restarting
+
+## How it showed
+
+A region's outage took one controller of three and one store. Ten minutes later a second controller rebooted, and waited for that store. The fleet had no leader until the region was back, or an operator overruled the wait.
+
+## Cause
+
+A mark in any one store makes an entry durable. So a booting controller had to ask them all, however long one had been silent.
+
+## Fix
+
+After five minutes of silence the leader commits an entry which says that the store gets no marks. Every later leader inherits that. Once it is durable, the marks in the other
+stores excuse the store, and a booting controller believes such a mark if it is the highest, and of the same term as the newest log.
+
+The store gets marks again once one controller more than a majority has an entry of a later term. A first design only overwrote the excusing marks. That loses a decision if
+a store's old disk brings such a mark back while a controller's disk is old too, which P10 covers today.
+
+## Cost
+
+By reasoning: one election when an excused store is back. Until a controller is to spare, that store is no witness, so a bare majority that loses all its other stores
+meanwhile is without one ([F4](F4-no-rollback-without-stores.md)). No rule avoids that: if one side may restart without the store, the other may not rely on it.
+It takes one more fault than the old wait, and leaves a leader that can roll back.
+
+A mark has one more field, and a barrier entry may have data. While a store is unmarked, snapshots and backups have format 2, which version 0.1.0 refuses.
+
+## Tests
+
+`consensus/excuse_test.go`. `model/guard.pml` with `EXCUSES` holds in 12 million states, and refutes four flaws, the first design among them.
+With `LAST_TO_EXCUSE=5`, which was run once, it holds in 29 million.
