@@ -4337,8 +4337,10 @@ type Ending struct {
 	Ignored []string `protobuf:"bytes,160,rep,name=ignored,proto3" json:"ignored,omitempty"`
 	// For a stall: on some hosts the release failed while it had the traffic, and then did well without any.
 	FailedOnlyUnderTraffic bool `protobuf:"varint,161,opt,name=failed_only_under_traffic,json=failedOnlyUnderTraffic,proto3" json:"failed_only_under_traffic,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// For a stall: the traffic went worse, and there was no control to tell the build from an outage.
+	WorseWithoutControl bool `protobuf:"varint,162,opt,name=worse_without_control,json=worseWithoutControl,proto3" json:"worse_without_control,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
@@ -4437,6 +4439,13 @@ func (x *Ending) GetIgnored() []string {
 func (x *Ending) GetFailedOnlyUnderTraffic() bool {
 	if x != nil {
 		return x.FailedOnlyUnderTraffic
+	}
+	return false
+}
+
+func (x *Ending) GetWorseWithoutControl() bool {
+	if x != nil {
+		return x.WorseWithoutControl
 	}
 	return false
 }
@@ -5848,7 +5857,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfindings\x18\x05 \x03(\tR\bfindings\x12'\n" +
 	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\x12\x1f\n" +
 	"\vextra_hosts\x18\a \x01(\rR\n" +
-	"extraHosts\"\xa3\x03\n" +
+	"extraHosts\"\xd8\x03\n" +
 	"\x06Ending\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.fleetwave.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -5859,7 +5868,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\amissing\x18\a \x03(\v2\x19.fleetwave.v1.MissingHostR\amissing\x12\x1a\n" +
 	"\bcanaries\x18d \x03(\tR\bcanaries\x12\x19\n" +
 	"\aignored\x18\xa0\x01 \x03(\tR\aignored\x12:\n" +
-	"\x19failed_only_under_traffic\x18\xa1\x01 \x01(\bR\x16failedOnlyUnderTraffic\"\xc7\x02\n" +
+	"\x19failed_only_under_traffic\x18\xa1\x01 \x01(\bR\x16failedOnlyUnderTraffic\x123\n" +
+	"\x15worse_without_control\x18\xa2\x01 \x01(\bR\x13worseWithoutControl\"\xc7\x02\n" +
 	"\bIncident\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fleetwave.v1.Incident.KindR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +

@@ -1856,6 +1856,7 @@ type Fail struct {
 	Repeatable bool `protobuf:"varint,270,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
 	// See Ending.
 	FailedOnlyUnderTraffic bool `protobuf:"varint,271,opt,name=failed_only_under_traffic,json=failedOnlyUnderTraffic,proto3" json:"failed_only_under_traffic,omitempty"`
+	WorseWithoutControl    bool `protobuf:"varint,272,opt,name=worse_without_control,json=worseWithoutControl,proto3" json:"worse_without_control,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1928,6 +1929,13 @@ func (x *Fail) GetRepeatable() bool {
 func (x *Fail) GetFailedOnlyUnderTraffic() bool {
 	if x != nil {
 		return x.FailedOnlyUnderTraffic
+	}
+	return false
+}
+
+func (x *Fail) GetWorseWithoutControl() bool {
+	if x != nil {
+		return x.WorseWithoutControl
 	}
 	return false
 }
@@ -4310,7 +4318,7 @@ const file_log_proto_rawDesc = "" +
 	"\bfindings\x18\x04 \x03(\tR\bfindings\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x98\x02\n" +
 	"\x04Fail\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -4319,7 +4327,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"repeatable\x18\x8e\x02 \x01(\bR\n" +
 	"repeatable\x12:\n" +
-	"\x19failed_only_under_traffic\x18\x8f\x02 \x01(\bR\x16failedOnlyUnderTraffic\"E\n" +
+	"\x19failed_only_under_traffic\x18\x8f\x02 \x01(\bR\x16failedOnlyUnderTraffic\x123\n" +
+	"\x15worse_without_control\x18\x90\x02 \x01(\bR\x13worseWithoutControl\"E\n" +
 	"\fSettleEnding\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x1b\n" +
 	"\tgives_way\x18\x02 \x01(\bR\bgivesWay\"L\n" +

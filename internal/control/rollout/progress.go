@@ -45,6 +45,7 @@ type progress struct {
 	openWave    waveProgress
 	best        bestProgress
 	firstHost   firstHost
+	control     controlHistory
 	attestation *attestation
 
 	// failure is the command that will roll the rollout back, once the permits for its release have expired.
@@ -80,6 +81,7 @@ func (p *progress) observe(svc *state.Service) {
 	p.fetched = p.fetched || count(p.holding) >= state.Needed(p.Rollout)
 
 	p.gatherEvidence()
+	p.watchControl()
 	p.timeFirstHost()
 	p.noteBestProgress()
 }
@@ -134,6 +136,9 @@ func (p *progress) checkForFailure(waitingFor string) {
 	}
 	if reason := p.whyBuildIsBad(); reason != "" {
 		p.fail(api.Cause_CAUSE_VERDICT, reason)
+	} else if reason := p.traffic.whyBad(); reason != "" && len(p.Waves) > 0 {
+		p.fail(api.Cause_CAUSE_STALLED, reason+", which an outage could explain too")
+		p.failure.GetFail().WorseWithoutControl = true
 	} else if reason := p.whyStalled(); reason != "" {
 		p.fail(api.Cause_CAUSE_STALLED, reason)
 		p.failure.GetFail().FailedOnlyUnderTraffic = !p.evidence.wellWithoutTraffic.IsEmpty()

@@ -1,6 +1,7 @@
 package rollout_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,6 +69,79 @@ func TestWhatAVerdictFromTheTrafficDoesToARollout(t *testing.T) {
 				t.Errorf("barred: %v", barred)
 			}
 		})
+	}
+}
+
+// serveTraffic has the relay report, after each step, on the hosts that serve the running rollout's release and on the others.
+func (r *rig) serveTraffic(fails func(*host) bool) {
+	r.Svc().Spec.Policy.Traffic = &api.TrafficPolicy{WarmUpMs: 1000}
+	r.afterStep = func() {
+		running := r.Svc().Running()
+		if running == nil {
+			return
+		}
+		sum := &api.TrafficSum{Rollout: running.Id, Region: r.hosts[0].Region, Candidate: traffic.NewArm(), Control: traffic.NewArm()}
+		for _, h := range r.hosts {
+			arm, score := sum.Control, lowest
+			if h.serving.GetId() == running.Release.Id {
+				arm = sum.Candidate
+			}
+			if fails(h) {
+				score = highest
+			}
+			arm.HostsByFailureScore[score]++
+			arm.HostsByLatencyScore[lowest]++
+		}
+		if err := r.leader.Summary("relay", &api.Summary{Traffic: &api.TrafficSums{Sums: []*api.TrafficSum{sum}}}); err != nil {
+			r.T.Fatal(err)
+		}
+	}
+}
+
+func newTrafficRig(t *testing.T, waves ...float64) *rig {
+	r := newRig(t, 8, &api.Policy{WavesPercent: waves, BakeMs: 20_000})
+	r.mergeAndBuild("c1")
+	r.runUntil("c1 live", func() bool { return r.stageOf("c1") == "live" })
+	return r
+}
+
+func TestAnOutageOfTheTrafficInTheLastWaveBarsNothing(t *testing.T) {
+	for _, waves := range [][]float64{{100}, {25, 100}} {
+		for _, lasts := range []time.Duration{15 * time.Second, 20 * time.Minute} {
+			r, outage := newTrafficRig(t, waves...), false
+			r.serveTraffic(func(*host) bool { return outage })
+			r.mergeAndBuild("c2")
+			r.runUntil("the last wave", func() bool { return len(r.Svc().Running().GetWaves()) == len(waves) })
+			first := r.Svc().Running()
+			outage = true
+			r.runFor(lasts)
+			outage = false
+			if wantCause(t, first.Ending, api.Cause_CAUSE_STALLED); len(r.Svc().Bars) > 0 {
+				t.Fatalf("with the waves %v, an outage of %v has brought %v", waves, lasts, r.Svc().Bars)
+			}
+			r.runUntil("c2 live", func() bool { return r.stageOf("c2") == "live" })
+		}
+	}
+}
+
+func TestABuildWhoseTrafficIsWorseWithoutAControlIsRolledBackAtOnceAndBarredTheSecondTime(t *testing.T) {
+	for _, onlyEverywhere := range []bool{false, true} {
+		r := newTrafficRig(t, 100)
+		hasIt := func(h *host) bool { return h.serving.GetCommit() == "c2" }
+		lacksIt := func(h *host) bool { return !hasIt(h) }
+		r.serveTraffic(func(h *host) bool { return hasIt(h) && !(onlyEverywhere && slices.ContainsFunc(r.hosts, lacksIt)) })
+		r.mergeAndBuild("c2")
+		r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
+		tries := r.Svc().Rollouts[1:]
+		if took := fleet.Millis(tries[0].Ending.Ended.FleetMs - tries[0].Accepted.FleetMs); len(tries) != 2 || took > 15*time.Second {
+			t.Fatalf("it had %d rollouts, and the first took %v", len(tries), took)
+		}
+		if exposed := len(r.exposed(tries[1])); !onlyEverywhere && exposed > len(r.hosts)/2 {
+			t.Errorf("the second rollout has reached %d hosts", exposed)
+		}
+		if r.Svc().CommitByID("c2").CulpritBecause == "" {
+			t.Error("its commit has not been named")
+		}
 	}
 }
 

@@ -229,7 +229,8 @@ func mustPauseForStall(svc *state.Service, build string) bool {
 }
 
 // pauseAfterStall is the gap between a stalled rollout and a retry of a build that has stalled or run out of time. The first is
-// short, since a host may only have met an outage. If its stage stalls twice in a row, that is unlikely to change soon.
+// short, since a host may only have met an outage. If its stage stalls twice in a row, that is unlikely to change soon. Where only
+// the traffic went worse, the next rollout's control will show whether an outage is still going on.
 func pauseAfterStall(svc *state.Service, stalled *api.Rollout) time.Duration {
 	for _, r := range slices.Backward(svc.Rollouts[:slices.Index(svc.Rollouts, stalled)]) {
 		if r.StageIndex == stalled.StageIndex && r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
@@ -238,6 +239,9 @@ func pauseAfterStall(svc *state.Service, stalled *api.Rollout) time.Duration {
 		if r.StageIndex == stalled.StageIndex && r.Ending.Cause == api.Cause_CAUSE_STALLED {
 			return 5 * time.Minute
 		}
+	}
+	if stalled.Ending.WorseWithoutControl {
+		return retryPause
 	}
 	return time.Minute
 }

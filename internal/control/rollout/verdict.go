@@ -31,7 +31,11 @@ func (p *progress) whyBuildIsBad() string {
 	if len(p.Waves) == 0 {
 		return "" // No host has been told to run it, whatever a relay says.
 	}
-	return cmp.Or(p.failedOnHosts(), p.worseThanControl(), p.silencedHosts())
+	worse := p.traffic.whyBad()
+	if worse != "" && p.outageMayExplainTraffic() {
+		worse = ""
+	}
+	return cmp.Or(p.failedOnHosts(), p.failedComparison(), worse, p.silencedHosts())
 }
 
 func (p *progress) silencedHosts() string {

@@ -198,7 +198,34 @@ func (svc *Service) accept(r *api.Rollout, changes []*api.SettingsChange) {
 	}
 }
 
+// WasWorseWithoutControl reports whether an earlier rollout in r's stage has stalled for that reason, with the same release or with
+// commits that r carries too.
+func (svc *Service) WasWorseWithoutControl(r *api.Rollout) bool {
+	for _, earlier := range slices.Backward(svc.Rollouts) {
+		same := earlier.Release.Id == r.Release.Id
+		sameCommits := max(earlier.FromSeq, r.FromSeq) < earlier.ToSeq && earlier.ToSeq <= r.ToSeq
+		switch {
+		case earlier.StageIndex != r.StageIndex || !same && !sameCommits:
+		case earlier.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED:
+			return false
+		case earlier.Ending.GetWorseWithoutControl():
+			return true
+		}
+	}
+	return false
+}
+
+// keepControl gives such a rollout a first wave of half of the hosts, if it would otherwise have no control either and there is time.
+func (svc *Service) keepControl(r *api.Rollout) {
+	const bakesNeeded = 3 // One for each wave, and as much again for the starts and the verdicts.
+	if len(r.Policy.WavesPercent) == 1 && bakesNeeded*fleet.Millis(r.Policy.BakeMs) < fleet.TimeAllowed(r.Policy) && svc.WasWorseWithoutControl(r) {
+		r.Policy = fleet.ShallowCopy(r.Policy)
+		r.Policy.WavesPercent = []float64{50, 100}
+	}
+}
+
 func (svc *Service) addRollout(r *api.Rollout) {
+	svc.keepControl(r)
 	svc.Rollouts, svc.PolicyWithLogins = append(svc.Rollouts, r), nil
 	svc.hideLogins(r)
 }
@@ -369,7 +396,7 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		}
 	case cause == api.Cause_CAUSE_STALLED && (opened || r.HostCount == 0), cause == api.Cause_CAUSE_DEADLINE && s.now() >= GiveUpAt(r):
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
-		r.Ending.FailedOnlyUnderTraffic = failure.FailedOnlyUnderTraffic
+		r.Ending.FailedOnlyUnderTraffic, r.Ending.WorseWithoutControl = failure.FailedOnlyUnderTraffic, failure.WorseWithoutControl
 		if failure.Repeatable && cause == api.Cause_CAUSE_DEADLINE {
 			svc.giveWay(r)
 		}

@@ -80,7 +80,9 @@ type Verdict struct {
 	Controlled bool
 	// ControlFails means that the candidate fails many requests somewhere, and the control too many for that to count against it.
 	ControlFails bool
-	Evidence     string
+	// ControlIsWorse means that most of the control has become worse somewhere, whatever the candidate does.
+	ControlIsWorse bool
+	Evidence       string
 }
 
 func (v Verdict) String() string { return string(v.Result) + ": " + v.Evidence }
@@ -182,6 +184,7 @@ func judge(sums []*api.TrafficSum) Verdict {
 		places = append(places, regions[name])
 	}
 	v := Verdict{Result: Good, Hosts: fleet.hostsThatCanDecide(), Requests: fleet.candidate.requests}
+	v.ControlIsWorse = slices.ContainsFunc(places, func(c *comparison) bool { return c.control.mostlyWorse(failed) || c.control.mostlyWorse(slow) })
 	for _, c := range places {
 		switch hosts := c.census(); {
 		case c.plainlyFails():
@@ -228,6 +231,8 @@ func (c *comparison) hostsThatCanDecide() int {
 	}
 	return int(max(scored, c.candidate.leastFailing.from(0)-hosts.working))
 }
+
+func (a *arm) mostlyWorse(m measure) bool { return 2*a.count(m, worseScore) > a.count(m, minScore) }
 
 // seemsWell reports whether the arm's hosts are probably as they were. A few hosts can show that only by all doing well.
 func (a *arm) seemsWell(m measure) bool {

@@ -196,6 +196,8 @@ func adviceAfterRollback(r *api.Rollout) string {
 	switch cause := r.Ending.Cause; {
 	case cause == api.Cause_CAUSE_DEADLINE:
 		return "\nThe build may be shipped again. First see what `fleetwave doctor` finds."
+	case r.Ending.WorseWithoutControl:
+		return "\nThe build may be shipped again, and is barred if its traffic then goes worse while the stable build's does not."
 	case cause == api.Cause_CAUSE_STALLED:
 		return "\nThe build may be shipped again. First repair or exclude the hosts that could not run it."
 	case cause == api.Cause_CAUSE_INCIDENT:
