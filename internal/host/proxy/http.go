@@ -217,7 +217,11 @@ func (e *exchange) finish(r *http.Request) {
 	} else {
 		e.versions.note(r)
 	}
-	if failed := isFailure(e.answer); !failed || !e.mayBeClientsFault(r) {
+	failed := isFailure(e.answer)
+	if !failed && e.answer.StatusCode < http.StatusBadRequest {
+		e.backend.Meter.noteServed(r)
+	}
+	if !failed || !e.mayBeClientsFault(r) {
 		// A client that hangs up is not the program's failure, though it may show that the program was slow.
 		e.backend.Meter.count(e.latency, failed && e.hungUp.Err() == nil)
 	}

@@ -13,9 +13,29 @@ import (
 
 // A Meter counts requests. It is safe for concurrent use.
 type Meter struct {
+	// repertoire is nil if nothing is to be learnt. hasPast means that earlier programs had taught it enough to tell unusual requests.
+	repertoire *Repertoire
+	hasPast    bool
+
 	mu        sync.Mutex
 	failed    uint64
 	byLatency [traffic.Buckets]uint64
+}
+
+// NewMeter returns the meter of one release. All of a service's releases share a repertoire.
+func NewMeter(repertoire *Repertoire) *Meter {
+	return &Meter{repertoire: repertoire, hasPast: repertoire.Served() >= traffic.MinPast}
+}
+
+// noteServed takes a request that the program has neither failed nor refused.
+func (m *Meter) noteServed(r *http.Request) {
+	if m != nil && m.repertoire != nil {
+		m.repertoire.learn(r)
+	}
+}
+
+func (m *Meter) isUnusual(r *http.Request) bool {
+	return m != nil && m.hasPast && m.repertoire.isUnusual(r)
 }
 
 func (m *Meter) count(latency time.Duration, failed bool) {

@@ -25,7 +25,7 @@ func (e *exchange) isMalformed(r *http.Request) bool {
 
 // mayBeClientsFault reports whether the client may be why an exchange failed.
 func (e *exchange) mayBeClientsFault(r *http.Request) bool {
-	if e.malformed || e.waitedForClient >= slowClient {
+	if e.malformed || e.waitedForClient >= slowClient || e.backend.Meter.isUnusual(r) {
 		return true
 	}
 	if e.answer != nil {

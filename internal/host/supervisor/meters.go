@@ -20,10 +20,13 @@ const (
 
 // meters count the requests of the releases that were started last, with the newest at the end. A restart keeps its
 // release's meter.
-type meters []*releaseMeter
+type meters struct {
+	releases   []*releaseMeter
+	repertoire proxy.Repertoire
+}
 
 type releaseMeter struct {
-	proxy.Meter
+	*proxy.Meter
 	release, rollout, contents string
 
 	// The meter's readings when the previous period and this one began, and the time of the latter.
@@ -36,19 +39,21 @@ func (all *meters) of(release *api.Release) *proxy.Meter {
 	if release.GetRun().GetFront() != api.Run_FRONT_HTTP {
 		return nil
 	}
-	m := &releaseMeter{release: release.Id, rollout: release.Rollout, contents: fleet.ReleaseID(release.Build, release.Run)}
-	if i := slices.IndexFunc(*all, func(o *releaseMeter) bool { return o.release == m.release && o.rollout == m.rollout }); i >= 0 {
-		m = (*all)[i]
-		*all = slices.Delete(*all, i, i+1)
-	} else if len(*all) == maxMeters {
-		*all = slices.Delete(*all, 0, 1)
+	m := &releaseMeter{
+		Meter: proxy.NewMeter(&all.repertoire), release: release.Id, rollout: release.Rollout, contents: fleet.ReleaseID(release.Build, release.Run),
 	}
-	*all = append(*all, m)
-	return &m.Meter
+	if i := slices.IndexFunc(all.releases, func(o *releaseMeter) bool { return o.release == m.release && o.rollout == m.rollout }); i >= 0 {
+		m = all.releases[i]
+		all.releases = slices.Delete(all.releases, i, i+1)
+	} else if len(all.releases) == maxMeters {
+		all.releases = slices.Delete(all.releases, 0, 1)
+	}
+	all.releases = append(all.releases, m)
+	return m.Meter
 }
 
-func (all meters) read(now time.Duration) (readings []*api.ReleaseTraffic) {
-	for _, m := range all {
+func (all *meters) read(now time.Duration) (readings []*api.ReleaseTraffic) {
+	for _, m := range all.releases {
 		total := m.Read()
 		if traffic.Requests(total)-traffic.Requests(m.current) >= periodRequests && now >= m.periodBegan+periodTime {
 			m.previous, m.current, m.periodBegan = m.current, total, now

@@ -1,0 +1,97 @@
+package proxy
+
+import (
+	"hash/maphash"
+	"net/http"
+	"strings"
+	"sync"
+)
+
+// Most programs answer some odd request with a 5xx, and a stranger can send that to the hosts of a new build alone. So a failure counts
+// only if the request is like those that this host's programs have served.
+
+const (
+	// A request is known by its method, and by this many parts of its target. The last part is all that is left.
+	targetParts = 6
+	// A place varies, as one with an id or a name does, if over one in this many of its requests went on in a new way.
+	variesOneIn = 20
+	// A place also varies once there is no room for what follows it.
+	maxBranches, maxPlaces = 256, 1 << 14
+)
+
+// A Repertoire is the tree of the requests that one service's programs have served. When in doubt, it takes a request to be usual.
+// Its zero value is empty, and it is safe for concurrent use.
+type Repertoire struct {
+	mu     sync.Mutex
+	root   place
+	places int
+}
+
+// A place is the beginning that some requests share.
+type place struct {
+	served uint64
+	next   map[uint64]*place // by the hash of the next part
+	full   bool
+}
+
+func (p *place) varies() bool { return p.full || uint64(len(p.next))*variesOneIn > p.served }
+
+var partSeed = maphash.MakeSeed()
+
+// partsOf appends the hashes of a request's parts. Each part of the target begins with its slash or question mark, and the end is a part too.
+func partsOf(r *http.Request, parts []uint64) []uint64 {
+	parts = append(parts, maphash.String(partSeed, r.Method))
+	rest := r.RequestURI
+	for len(parts) < targetParts && rest != "" {
+		end := strings.IndexAny(rest[1:], "/?") + 1
+		if end == 0 {
+			end = len(rest)
+		}
+		parts, rest = append(parts, maphash.String(partSeed, rest[:end])), rest[end:]
+	}
+	return append(parts, maphash.String(partSeed, rest))
+}
+
+// learn adds a request that a program has served.
+func (rep *Repertoire) learn(r *http.Request) {
+	parts := partsOf(r, make([]uint64, 0, targetParts+1))
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	at := &rep.root
+	for _, part := range parts {
+		at.served++
+		if at.next[part] == nil {
+			if at.full = len(at.next) == maxBranches || rep.places == maxPlaces; at.full {
+				return
+			}
+			if at.next == nil {
+				at.next = map[uint64]*place{}
+			}
+			at.next[part] = &place{}
+			rep.places++
+		}
+		at = at.next[part]
+	}
+}
+
+// isUnusual reports whether a request leaves the tree at a place which requests hardly ever leave.
+func (rep *Repertoire) isUnusual(r *http.Request) bool {
+	parts := partsOf(r, make([]uint64, 0, targetParts+1))
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	at := &rep.root
+	for _, part := range parts {
+		if at.next[part] == nil {
+			return !at.varies()
+		}
+		at = at.next[part]
+	}
+	return false
+}
+
+// Served returns how many requests it has learnt from.
+func (rep *Repertoire) Served() uint64 {
+	rep.mu.Lock()
+	defer rep.mu.Unlock()
+	return rep.root.served
+}

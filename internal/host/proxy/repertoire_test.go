@@ -1,0 +1,86 @@
+package proxy
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
+)
+
+func requestOf(line string) *http.Request {
+	method, target, _ := strings.Cut(line, " ")
+	return httptest.NewRequest(method, target, nil)
+}
+
+func TestARequestIsUnusualOnlyWhereOthersDoNotVary(t *testing.T) {
+	var rep Repertoire
+	for i := range 1000 {
+		for _, line := range []string{"GET /", "POST /api/cart", fmt.Sprintf("GET /wiki/page-%d/text", i), fmt.Sprintf("GET /find?q=%d", i)} {
+			rep.learn(requestOf(line))
+		}
+	}
+	for line, unusual := range map[string]bool{
+		"GET /": false, "POST /api/cart": false, "GET /wiki/another/text": false, "GET /find?q=new": false,
+		"GET /boom": true, "GET /?boom": true, "PUT /": true, "POST /api/boom": true, "POST /api/cart/boom": true, "POST /api": true,
+	} {
+		if rep.isUnusual(requestOf(line)) != unusual {
+			t.Errorf("%s: unusual is %v", line, !unusual)
+		}
+	}
+}
+
+func TestARepertoireIsBoundedAndThenTakesRequestsToBeUsual(t *testing.T) {
+	var rep Repertoire
+	for i := range 4 * maxPlaces {
+		rep.learn(requestOf(fmt.Sprintf("GET /%d/%d/a/b/c/d/e", i%200, i/200)))
+	}
+	for range 1000 {
+		rep.learn(requestOf("POST /late"))
+	}
+	if rep.places > maxPlaces || rep.isUnusual(requestOf("POST /late")) {
+		t.Errorf("it has %d places, and a request that has often been served is unusual: %v", rep.places, rep.isUnusual(requestOf("POST /late")))
+	}
+}
+
+func TestAFailureCountsOnlyIfEarlierProgramsHaveServedSuchRequests(t *testing.T) {
+	var rep Repertoire
+	// release returns how to ask a new program, which fails one path, and its meter.
+	release := func(fails string) (func(path string, times int), *Meter) {
+		program := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == fails {
+				w.WriteHeader(http.StatusInternalServerError)
+			}
+		}))
+		t.Cleanup(program.Close)
+		backend, router := NewBackend(program.Listener.Addr().String(), &api.Run{Front: api.Run_FRONT_HTTP}), NewRouter()
+		backend.Meter = NewMeter(&rep)
+		router.Switch(backend, func() bool { return true })
+		return func(path string, times int) {
+			for range times {
+				router.passRequest(httptest.NewRecorder(), requestOf("GET "+path))
+			}
+		}, backend.Meter
+	}
+	wantFailed := func(m *Meter, want uint64, why string) {
+		if got := m.Read().Failed; got != want {
+			t.Errorf("%d failures were counted, although %s", got, why)
+		}
+	}
+
+	ask, first := release("/boom")
+	ask("/shop", traffic.MinPast)
+	ask("/boom", 5)
+	wantFailed(first, 5, "no earlier program says what is usual")
+
+	ask, sound := release("/boom")
+	ask("/boom", 5)
+	wantFailed(sound, 0, "no program has ever served that request")
+
+	ask, bad := release("/shop")
+	ask("/shop", 5)
+	wantFailed(bad, 5, "the earlier programs served that request")
+}
