@@ -133,8 +133,8 @@ func (p *progress) awaitsSecondLooks() *roaring.Bitmap {
 
 // failedOnHosts returns why the accusers justify a verdict, or "" if they do not. One accuser could be an accident, so it
 // takes two, unless the service has only one host.
-func (p *progress) failedOnHosts() string {
-	accusers, spare := p.accusers(), fleet.MayBeMissing(int(p.HostCount))
+func (p *progress) failedOnHosts(accusers *roaring.Bitmap) string {
+	spare := fleet.MayBeMissing(int(p.HostCount))
 	if p.noProgressTooLong() {
 		// Other hosts are missing too. The build is at fault if it alone has used up more than half of the spare hosts.
 		spare /= 2

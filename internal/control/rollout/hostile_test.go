@@ -31,6 +31,41 @@ func TestARelaysErrorTextCanBeLoggedAndPrinted(t *testing.T) {
 	}
 }
 
+func TestOneRelaysWordRollsABuildBackAndDoesNotBarIt(t *testing.T) {
+	for name, lie := range map[string]func(*rig, *api.Rollout){
+		"failures": func(r *rig, of *api.Rollout) {
+			r.hosts[0].failed = of.Id // One true failure is too few.
+			r.lie = func(a *api.Aggregate) {
+				for _, set := range a.Facts {
+					if kind := set.Fact.Kind; set.Fact.Subject == of.Id &&
+						(kind == api.Fact_KIND_FAILED || kind == api.Fact_KIND_GAVE_UP || kind == api.Fact_KIND_FALLBACK_STARTS) {
+						set.Hosts = fleet.EncodeHosts(r.Counted(r.Svc()))
+					}
+				}
+			}
+		},
+		"traffic": func(r *rig, of *api.Rollout) {
+			r.sendTraffic(of, highest)
+			for _, h := range r.hosts[1:] {
+				h.worse = false
+			}
+		},
+		"silence": func(r *rig, _ *api.Rollout) { r.kills = is("v2") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 120, threeWaves())
+			r.ending(r.ship("v1"))
+			r.Svc().Spec.Policy.Traffic = &api.TrafficPolicy{WarmUpMs: 1000}
+			v2 := r.ship("v2")
+			lie(r, v2)
+			ending := r.ending(v2)
+			if wantCause(t, ending, api.Cause_CAUSE_STALLED); len(r.Svc().Bars) > 0 || !strings.Contains(ending.Reason, "no proof") {
+				t.Errorf("the reason is %q, and the bars are %v", ending.Reason, r.Svc().Bars)
+			}
+		})
+	}
+}
+
 func TestATrainWhoseBuildTurnsUpAtTheLastMomentGoesOn(t *testing.T) {
 	r := newRig(t, 3, nil)
 	for _, h := range r.hosts {

@@ -47,6 +47,7 @@ type progress struct {
 	firstHost   firstHost
 	control     controlHistory
 	attestation *attestation
+	accusation  accusation
 
 	// failure is the command that will roll the rollout back, once the permits for its release have expired.
 	failure *api.Command
@@ -57,7 +58,7 @@ type progress struct {
 func newProgress(t *term, svc *state.Service, r *api.Rollout) *progress {
 	return &progress{
 		bake: newBake(t, r.Service, r.Release, cmp.Or(svc.PolicyWithLogins, r.Policy)), Rollout: r, tried: roaring.New(), evidence: newEvidence(),
-		firstHost: firstHost{startedAt: map[uint32]time.Duration{}},
+		firstHost: firstHost{startedAt: map[uint32]time.Duration{}}, accusation: accusation{startedAt: map[string]*roaring.Bitmap{}},
 	}
 }
 
@@ -81,6 +82,7 @@ func (p *progress) observe(svc *state.Service) {
 	p.fetched = p.fetched || count(p.holding) >= state.Needed(p.Rollout)
 
 	p.gatherEvidence()
+	p.noteWitnesses()
 	p.watchControl()
 	p.timeFirstHost()
 	p.noteBestProgress()
@@ -89,10 +91,15 @@ func (p *progress) observe(svc *state.Service) {
 // decide returns the rollout's next step. It is rolled back if there is a reason to, and otherwise goes on with its waves.
 // waitingFor is what the service was last waiting for, which a rollback at the deadline gives as its reason.
 func (p *progress) decide(waitingFor string) decision {
+	challenges := p.seekProofs()
 	if p.checkForFailure(waitingFor); p.failure != nil {
-		return decision{command: p.failure}
+		return decision{command: p.failure, challenges: challenges}
+	}
+	if since := p.accusation.unprovenSince; since != 0 {
+		return decision{wait: waitf("hosts to prove what their relays report against the build").until(since + proofPatience), challenges: challenges}
 	}
 	d := p.nextWaveStep()
+	d.challenges = append(d.challenges, challenges...)
 	if ends, baking := state.BakedAt(p.Rollout); baking {
 		d.analyses = p.dueAnalyses(len(p.Waves), fleet.Millis(state.OpenWave(p.Rollout).Reached.FleetMs), ends, p.oldCohort)
 	}
@@ -134,8 +141,10 @@ func (p *progress) checkForFailure(waitingFor string) {
 	if p.failure != nil {
 		return
 	}
-	if reason := p.whyBuildIsBad(); reason != "" {
+	if reason := p.whyBuildIsProvenBad(); reason != "" {
 		p.fail(api.Cause_CAUSE_VERDICT, reason)
+	} else if p.awaitsProofs() {
+		return
 	} else if reason := p.traffic.whyBad(); reason != "" && len(p.Waves) > 0 {
 		p.fail(api.Cause_CAUSE_STALLED, reason+", which an outage could explain too")
 		p.failure.GetFail().WorseWithoutControl = true

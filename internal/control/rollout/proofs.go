@@ -39,6 +39,14 @@ func (t *term) newProofs(challenge *api.Challenge) *proofs {
 // want says whose proofs are wanted now.
 func (p *proofs) want(hosts *roaring.Bitmap) { p.wanted = hosts.Clone() }
 
+// provenAmong returns those of the hosts that have given a proof. Nil proofs have none.
+func (p *proofs) provenAmong(hosts *roaring.Bitmap) *roaring.Bitmap {
+	if p == nil {
+		return roaring.New()
+	}
+	return roaring.And(p.proven, hosts)
+}
+
 // due returns the challenge for the wanted hosts that have given no proof, unless they have just been sent it.
 func (p *proofs) due(now time.Duration) []*api.Challenge {
 	if p == nil {

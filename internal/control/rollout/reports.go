@@ -36,7 +36,7 @@ const (
 )
 
 // reports merges what the relays say about the hosts. Relays are not trusted: a lie here can delay a rollout or roll it
-// back, but cannot forge a success, which needs the hosts' own proofs.
+// back, but cannot forge a success or bar a build, which need the hosts' own proofs.
 type reports struct {
 	known  *state.State   // for which services and hosts exist
 	relays []*relayReport // sorted by name

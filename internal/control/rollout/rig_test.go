@@ -34,7 +34,8 @@ type rig struct {
 	cannotMakeDurable bool
 	// intentOpen says whether the log ends with an open intent.
 	intentOpen bool
-	// lie changes what the relay says.
+	// relays each say the same about every host, and lie changes that.
+	relays  []string
 	lie     func(*api.Aggregate)
 	compare func(*rollout.Analysis) rollout.Finding
 	// switchTakes is how long a host has nothing serving when it switches.
@@ -58,12 +59,13 @@ type host struct {
 	failed     string // the last rollout whose release failed here
 	failures   uint32 // of that release
 	rounds     int    // of those failures, the first and each that followed a sound start
+	worse      bool   // its requests have gone worse
 	broken     bool   // the stable build keeps failing here
 }
 
 func newRig(t *testing.T, hosts int, policy *api.Policy) *rig {
 	never := func(*host, string) bool { return false }
-	r := &rig{Log: statetest.New(t, hosts, policy), crashes: never, kills: never, lie: func(*api.Aggregate) {}}
+	r := &rig{Log: statetest.New(t, hosts, policy), crashes: never, kills: never, relays: []string{"relay"}, lie: func(*api.Aggregate) {}}
 	for number := range uint32(hosts) {
 		r.hosts = append(r.hosts, &host{Node: r.Host(number + 1), started: map[string]bool{}})
 	}
@@ -261,9 +263,10 @@ func (r *rig) report() {
 		}
 	}
 	r.lie(aggregate)
-	if err := r.leader.Summary("relay",
-		&api.Summary{PresentHosts: fleet.EncodeHosts(present), Aggregates: []*api.Aggregate{aggregate}}); err != nil {
-		r.T.Fatal(err)
+	for _, relay := range r.relays {
+		if err := r.leader.Summary(relay, &api.Summary{PresentHosts: fleet.EncodeHosts(present), Aggregates: []*api.Aggregate{aggregate}}); err != nil {
+			r.T.Fatal(err)
+		}
 	}
 }
 
@@ -275,7 +278,7 @@ func (r *rig) answer(c *api.Challenge) {
 			continue
 		}
 		if c.FailedIn != "" {
-			if h.failed == c.FailedIn && !h.dead && !c.ByTraffic {
+			if !h.dead && (!c.ByTraffic && h.failed == c.FailedIn || c.ByTraffic && h.worse && h.serving.GetId() == c.Release) {
 				batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, fleet.Prove(fleet.ProofKey(secret, h.Node), c))
 			}
 			continue

@@ -157,6 +157,7 @@ func TestAHostThatRestartsInTheLastBakeBakesAgain(t *testing.T) {
 func TestABuildThatKillsItsHostsGoesNoFurther(t *testing.T) {
 	r := newRig(t, 120, threeWaves())
 	r.kills = is("v1")
+	r.relays = []string{"relay", "another relay"}
 	v1 := r.ship("v1")
 	wantCause(t, r.ending(v1), api.Cause_CAUSE_VERDICT)
 	if len(r.exposed(v1)) != 6 {

@@ -20,6 +20,9 @@ func (r *rig) sendTraffic(of *api.Rollout, score int) {
 	sum := &api.TrafficSum{Rollout: of.Id, Region: r.hosts[0].Region, Candidate: traffic.NewArm(), Control: traffic.NewArm()}
 	sum.Candidate.HostsByFailureScore[score], sum.Candidate.HostsByLatencyScore[lowest] = 5, 5
 	sum.Control.HostsByFailureScore[lowest], sum.Control.HostsByLatencyScore[lowest] = 10, 10
+	for _, h := range r.hosts {
+		h.worse = score == highest
+	}
 	if err := r.leader.Summary("relay", &api.Summary{Traffic: &api.TrafficSums{Sums: []*api.TrafficSum{sum}}}); err != nil {
 		r.T.Fatal(err)
 	}
@@ -86,7 +89,7 @@ func (r *rig) serveTraffic(fails func(*host) bool) {
 			if h.serving.GetId() == running.Release.Id {
 				arm = sum.Candidate
 			}
-			if fails(h) {
+			if h.worse = fails(h); h.worse {
 				score = highest
 			}
 			arm.HostsByFailureScore[score]++

@@ -26,16 +26,19 @@ const (
 	hopelessFailures = 5
 )
 
-// whyBuildIsBad returns the reason for a verdict against the build, or is empty if there is none.
+// whyBuildIsBad returns the reason for a verdict against the build, by the relays' reports, or is empty if there is none.
 func (p *progress) whyBuildIsBad() string {
 	if len(p.Waves) == 0 {
 		return "" // No host has been told to run it, whatever a relay says.
 	}
-	worse := p.traffic.whyBad()
-	if worse != "" && p.outageMayExplainTraffic() {
-		worse = ""
+	return cmp.Or(p.failedOnHosts(p.accusers()), p.failedComparison(), p.worseTraffic(), p.silencedHosts())
+}
+
+func (p *progress) worseTraffic() string {
+	if reason := p.traffic.whyBad(); reason != "" && !p.outageMayExplainTraffic() {
+		return reason
 	}
-	return cmp.Or(p.failedOnHosts(), p.failedComparison(), worse, p.silencedHosts())
+	return ""
 }
 
 func (p *progress) silencedHosts() string {

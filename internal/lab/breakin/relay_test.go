@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/agent"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -131,5 +132,45 @@ func TestOneStolenStoreMakesNothingReady(t *testing.T) {
 	})
 	if b.Ready != nil || len(b.Stores) != 1 || told.Goals != nil || told.Directory != nil {
 		t.Errorf("the build is %v, and the store was told %v", b, told)
+	}
+}
+
+// The thief has the key of one relay, to which no host is connected. Every host is healthy, and says so through an honest relay.
+func TestAStolenRelayAloneCannotGetASoundBuildBarred(t *testing.T) {
+	f := newTarget(t)
+	f.ship("v1")
+	must(f.admin.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: &api.Service{
+		Name: service, Run: &api.Run{Command: []string{"./run"}, User: devtest.Me(t)}, Policy: &api.Policy{BakeMs: 8000, DeadlineMs: 40_000},
+	}}))(t)
+	f.Halt(f.Of(relay)[0])
+	conn, _ := f.linkToLeader(f.steal(relay))
+	thief := f.steal(relay)
+	go func() {
+		everybody := fleet.EncodeHosts(roaring.BitmapOf(1, 2, 3))
+		for m := new(api.FromLeader); conn.Receive(m, fleet.MaxLeaderLinkBytes) == nil; {
+			for _, signed := range m.Goals {
+				goal := new(api.Goal)
+				thief.Open(signed, goal)
+				lie := &api.Aggregate{Service: service, Troubles: map[uint32]string{1: "made up", 2: "made up", 3: "made up"}}
+				for _, a := range goal.Assignments {
+					if !fleet.HasCandidate(goal, a) {
+						continue
+					}
+					for _, kind := range []api.Fact_Kind{api.Fact_KIND_STARTED, api.Fact_KIND_FAILED, api.Fact_KIND_GAVE_UP, api.Fact_KIND_FALLBACK_STARTS} {
+						lie.Facts = append(lie.Facts, &api.FactSet{Fact: &api.Fact{Kind: kind, Subject: a.Release.Rollout}, Hosts: everybody})
+					}
+				}
+				if len(lie.Facts) > 0 {
+					conn.Send(&api.ToLeader{Summary: &api.Summary{PresentHosts: everybody, Aggregates: []*api.Aggregate{lie}}})
+				}
+			}
+		}
+	}()
+
+	build := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(build, "run"), []byte("#!/bin/sh\n# the security fix\nexec sleep 600\n"), 0o755))(t)
+	output, _ := f.Command("ship", build, "--service", service).CombinedOutput() // A stolen relay may hold it up.
+	if barred := must(f.admin.GetService(t.Context(), &api.GetServiceRequest{Service: service}))(t).Barred; len(barred) > 0 {
+		t.Errorf("a build that failed nowhere is barred:\n%s", output)
 	}
 }

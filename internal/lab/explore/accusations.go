@@ -28,13 +28,8 @@ type attempt struct {
 	successorFailed bool
 }
 
-// A spell is a time in which something was so. An open one has no end.
-type spell struct {
-	who      string
-	from, to time.Duration
-}
-
-func (s spell) reaches(since time.Duration) bool { return s.to == 0 || s.to >= since }
+// A spell is a time in which something was so.
+type spell struct{ from, to time.Duration }
 
 // An excuse lets an accusation of something sound pass. It covers only what happened to one build, in one place, at one time.
 type excuse struct {
@@ -45,7 +40,6 @@ type excuse struct {
 // The names of the excuses.
 const (
 	failedInAWave    = "it failed in a wave from an outside cause, on two hosts or on the only one"
-	relayWasStolen   = "a relay was stolen during its rollout"
 	cameAfterABadOne = "it came after a build that was rejected"
 	failedAlone      = "it failed three times by accident, where too few canaries were left for a trial"
 	lostItsTrial     = "it failed its whole trial by accident, and its parent did not"
@@ -285,11 +279,6 @@ func (c *checker) excuseVerdict(r *api.Rollout) *excuse {
 		}
 		if harmed[a.where] = true; len(harmed) >= min(2, int(r.HostCount)) {
 			return &excuse{failedInAWave, a.where, a.failedAt}
-		}
-	}
-	for _, theft := range c.thefts {
-		if theft.reaches(since) {
-			return &excuse{relayWasStolen, theft.who, max(theft.from, since)}
 		}
 	}
 	return nil

@@ -46,9 +46,8 @@ type checker struct {
 	order      stageOrder
 
 	attempts map[*world.Program]*attempt
-	// accused has the bars and the culprits that stood at the last entry of the log, and thefts the times at which relays were stolen.
+	// accused has the bars and the culprits that stood at the last entry of the log.
 	accused map[string]bool
-	thefts  []*spell
 	changes map[string]change // by mark
 	// borrowed has the counted hosts that have stood in for canaries.
 	borrowed map[uint32]bool

@@ -287,10 +287,9 @@ func skewClock(w *run) (string, func()) {
 // stealRelay ends with a restart, since the thief has dropped messages.
 func stealRelay(w *run) (string, func()) {
 	r := pick(w, w.relays)
-	theft := &spell{who: r.Name, from: w.now()}
-	r.stolen, w.checker.thefts = true, append(w.checker.thefts, theft)
+	r.stolen = true
 	return "steal " + r.Name, func() {
-		r.stolen, theft.to = false, w.now()
+		r.stolen = false
 		if !r.Down() {
 			r.PowerOff()
 			r.Start()

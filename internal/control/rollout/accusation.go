@@ -1,0 +1,106 @@
+package rollout
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+)
+
+// The relays' reports are enough to roll a build back, but a stolen relay could have made them up. So a bar needs the hosts' own proofs.
+// The leader asks for those at the first sign of trouble, and so usually has them before the verdict is due.
+
+// proofPatience is how long a verdict waits for its proofs, before the rollout ends as stalled.
+const proofPatience = 5 * time.Second
+
+// accusation is what stands behind the relays' word against a rollout's release.
+type accusation struct {
+	// What the hosts have proved. Each is nil while there is no reason to ask.
+	failure      *proofs // that the release has failed
+	worseTraffic *proofs // that their requests have gone worse
+	// startedAt has, for each relay, the hosts that it has reported to have started the release.
+	startedAt map[string]*roaring.Bitmap
+	// unprovenSince is when a verdict began to wait for proofs, or zero if none is waiting.
+	unprovenSince time.Duration
+}
+
+// seekProofs returns the challenges that are due.
+func (p *progress) seekProofs() []*api.Challenge {
+	a := &p.accusation
+	if !p.failed.IsEmpty() && a.failure == nil {
+		a.failure = p.newProofs(&api.Challenge{Service: p.Service, Release: p.Release.Id, FailedIn: p.Id})
+	}
+	if a.failure != nil {
+		a.failure.want(p.failed)
+	}
+	// Any host has a bad moment now and then, so these proofs are not saved up from one suspicion to the next.
+	if !p.traffic.decides() || p.traffic.whyBad() == "" && !p.traffic.watch.Confirming() {
+		a.worseTraffic = nil
+	} else {
+		if a.worseTraffic == nil {
+			a.worseTraffic = p.newProofs(&api.Challenge{Service: p.Service, Release: p.Release.Id, FailedIn: p.Id, ByTraffic: true})
+		}
+		a.worseTraffic.want(p.started)
+	}
+	return slices.Concat(a.failure.due(p.now()), a.worseTraffic.due(p.now()))
+}
+
+// whyBuildIsProvenBad is whyBuildIsBad, without the reasons that one relay could have made up. The leader makes comparisons itself.
+func (p *progress) whyBuildIsProvenBad() string {
+	if p.whyBuildIsBad() == "" {
+		return ""
+	}
+	var worse, silenced string
+	if p.worseTrafficIsProven() {
+		worse = p.worseTraffic()
+	}
+	if p.silenceHasTwoWitnesses() {
+		silenced = p.silencedHosts()
+	}
+	return cmp.Or(p.failedOnHosts(p.accusation.failure.provenAmong(p.accusers())), p.failedComparison(), worse, silenced)
+}
+
+// worseTrafficIsProven reports whether two hosts have proved it, or one of two, and in some region more than chance explains.
+func (p *progress) worseTrafficIsProven() bool {
+	proven := p.accusation.worseTraffic.provenAmong(p.assigned)
+	return (count(proven) > 1 || count(p.assigned) <= 2) && slices.ContainsFunc(p.state.Regions(), func(region *state.Region) bool {
+		return proven.AndCardinality(region.Hosts) > p.assigned.AndCardinality(region.Hosts)/flakyOneIn
+	})
+}
+
+// noteWitnesses records which relays have seen which hosts start the release.
+func (p *progress) noteWitnesses() {
+	for _, relay := range p.reports.relays {
+		seen := cmp.Or(p.accusation.startedAt[relay.name], roaring.New())
+		seen.Or(relay.hostsWith(p.Service, fact{kind: api.Fact_KIND_STARTED, subject: p.Id}))
+		p.accusation.startedAt[relay.name] = seen
+	}
+}
+
+// silenceHasTwoWitnesses reports whether more than one relay has lost a host that had started the release. Silent hosts can prove nothing.
+func (p *progress) silenceHasTwoWitnesses() bool {
+	witnesses, silent := 0, p.silent()
+	for _, seen := range p.accusation.startedAt {
+		if seen.Intersects(silent) {
+			witnesses++
+		}
+	}
+	return witnesses > 1
+}
+
+// awaitsProofs reports whether the relays' reports call for a verdict. It stalls the rollout if that has gone unproven for too long.
+func (p *progress) awaitsProofs() bool {
+	a, reason := &p.accusation, p.whyBuildIsBad()
+	if reason == "" {
+		a.unprovenSince = 0
+		return false
+	}
+	if a.unprovenSince = cmp.Or(a.unprovenSince, p.now()); p.now() >= a.unprovenSince+proofPatience {
+		p.fail(api.Cause_CAUSE_STALLED, "relays report that "+reason+", but there is no proof of it")
+	}
+	return true
+}

@@ -1,0 +1,36 @@
+# S8. One stolen relay got any sound build barred
+
+## How it showed
+
+A thief with a relay's key, and no host connected, said that every host had given up on the candidate. The build was barred within two seconds, and stayed so after the relay had been revoked.
+
+## Cause
+
+A success and a failure on canaries rested on the hosts' own proofs, but a verdict in a wave rested on the relays' facts alone.
+
+## Fix
+
+A verdict now counts only what one relay cannot make up (`rollout/accusation.go`):
+
+| The verdict | Needs |
+|---|---|
+| failures | Enough accusers that have each proved a failure. A host is challenged as soon as its first is reported, and answers without waiting for its supervisor. |
+| the traffic | Proofs from two hosts, or from one in a wave of two, and from more than one in twenty in some region. They are asked for while the verdict is being confirmed. |
+| silence | Two relays that have each lost a host which had started the build. |
+| a comparison | Nothing more, since the leader makes it. |
+
+So the proofs are usually in before the verdict is due. If they are not, the rollout opens no wave and waits for 5 s, and then ends as stalled. A proof that comes later bars nothing: the next rollout does.
+The challenges are those that canaries already answer, so agents and relays of version 0.1.0 take part.
+
+A host proves that the build has failed, and not that it failed twice while the stable one did not. So a thief can still turn a true outage into a bar. A stricter challenge would not help while
+old agents must be believed, since a relay could pass any host off as one.
+
+## Cost
+
+By reasoning: no time in the usual case, and one round trip under a new leader. A build that freezes its hosts for good is rolled back 5 s later and is not barred, if all those hosts had one relay. The same goes for a
+small fault in the traffic that begins late, which a host's own test of all its requests can miss. A thief can have hosts challenged twice a second. No format has changed.
+
+## Tests
+
+`rollout.TestOneRelaysWordRollsABuildBackAndDoesNotBarIt` and `breakin.TestAStolenRelayAloneCannotGetASoundBuildBarred`. `explore` no longer excuses a bar because a relay was stolen.
+In `rollout.TestABuildThatKillsItsHostsGoesNoFurther` the hosts now report through two relays, and in the tests of the traffic they give their proofs. What those assert has not changed.
