@@ -70,11 +70,11 @@ func (p *people) setSecret(bad bool) {
 // themselves.
 func (p *people) repairSettings() {
 	marks, changes := marksOf(p.service().Spec.Run), p.checker.changes
+	if isBadMark(marks[1]) || changes[marks[1]].undone { // First, since a file is refused while its secret has no usable version.
+		p.setSecret(false)
+	}
 	if isBadMark(marks[0]) || changes[marks[0]].undone {
 		p.apply(false, true)
-	}
-	if isBadMark(marks[1]) || changes[marks[1]].undone {
-		p.setSecret(false)
 	}
 }
 
