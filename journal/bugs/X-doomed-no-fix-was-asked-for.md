@@ -1,6 +1,4 @@
-# X-doomed. Nobody was asked for a fix while every commit on top of a culprit was tried
-
-Partly fixed: no fix is asked for early if the bad commit cannot be named. That is X4, in the last section.
+# X-doomed and X4. Nobody was asked for a fix while every commit on top of a culprit was tried
 
 ## How it showed
 
@@ -12,7 +10,7 @@ Without canaries, a culprit was named after 33 s and could not be reverted. The 
 
 ## Fix
 
-Both are shown once the newest commit has been barred on top of a culprit that is not about to be reverted. The train still tries the commits in between, because one may be a fix
+Both are shown once the newest commit has been barred on top of a fault that is neither on trial nor about to be reverted. The train still tries the commits in between, because one may be a fix
 that another bad commit hides. `random-day-without-canaries`, which showed this with seed 7322, passed when it was played again. That proves little, since
 the seed does not fix which commits are bad: the scenario's clients draw from the same generator.
 
@@ -22,10 +20,9 @@ None.
 
 ## Tests
 
-`TestAFixIsAskedForAsSoonAsTheNewestCommitHasFailedOnTopOfACulprit`.
+`TestAFixIsAskedForAsSoonAsTheNewestCommitHasFailedOnTopOfACulprit` and `TestAFixIsAskedForAlthoughNoCulpritCanBeNamed`.
 
-## What is left
+## Attacked
 
-With the first run's commits pinned, and another version of this fix, a later bad commit was never named, and the train was still rolling out failing commits after 390 s.
-Why it went unnamed has not been found out. X4's test has a simpler history, in which the bad commit has no parent that succeeded. The likely fix is to ask once a commit has been barred
-on top of any fault whose search is over, named or not.
+The first fix asked only if the culprit had been named. With the first run's commits pinned, a later bad commit never was, and the train was still rolling out failing commits after 390 s. That was X4.
+Why it went unnamed has not been found out, and X4's test has a simpler history, in which the bad commit has no parent that succeeded. The name no longer matters.

@@ -66,3 +66,16 @@ func TestAFixIsAskedForAsSoonAsTheNewestCommitHasFailedOnTopOfACulprit(t *testin
 		t.Error("a fix is asked for although the newest commit may be one")
 	}
 }
+
+func TestAFixIsAskedForAlthoughNoCulpritCanBeNamed(t *testing.T) {
+	r := newRig(t, 3, nil)
+	r.crashes = is(commits(0, 12)...)
+	r.mergeAndBuild("c0") // It has no parent that has succeeded.
+	r.runUntil("a failure", func() bool { return r.Svc().Line().Head().Failing() })
+	r.mergeAndBuild(commits(1, 12)...)
+	r.runUntil("the newest commit's failure", func() bool { return r.Svc().Line().Head().Failing() })
+	r.runUntil("another rollout", func() bool { return r.Svc().Running() != nil })
+	if !r.leader.Status(r.Svc()).NeedsFix || r.Culprits() != nil {
+		t.Errorf("no fix is asked for while the commits in between are tried, and the culprits are %v", r.Culprits())
+	}
+}

@@ -62,7 +62,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 
 		PendingSettings: svc.PendingSettings(), Overdue: live.rollbacks.overdueHosts(), LacksHosts: live.train.hostShortage(svc),
 		Canaries: live.canaries.status(svc), Stages: s.Stages(svc), ForgeTrouble: svc.Forge.GetTrouble(),
-		Health: s.health(svc), NeedsFix: live.waiting.needsFix || failsOnTopOfACulprit(svc), RefusedStep: live.rejections.repeated(s.now()),
+		Health: s.health(svc), NeedsFix: live.waiting.needsFix || failsOnTopOfAFault(svc), RefusedStep: live.rejections.repeated(s.now()),
 		Incident: proto.CloneOf(cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), svc.Incident(api.Incident_KIND_BUILDS))),
 	}
 	if s.now() > s.began+buildqueue.LostAfter {
@@ -288,13 +288,14 @@ func (s statusReader) HostStatus(host *api.Node, services []*state.Service) *api
 	return status
 }
 
-// failsOnTopOfACulprit reports whether the newest commit has failed on top of a culprit that only a person will revert. The branch then needs
-// a fix, although the train may still be trying the commits in between.
-func failsOnTopOfACulprit(svc *state.Service) bool {
+// failsOnTopOfAFault reports whether the newest commit has been barred on top of a fault that no revert is about to remove. The branch then
+// needs a fix, whether or not a culprit is ever named, although the train may still be trying the commits in between.
+func failsOnTopOfAFault(svc *state.Service) bool {
 	head := svc.Line().Head()
 	if head == nil || head.Status != state.Barred || head.Ahead || head.Fault == nil {
 		return false
 	}
-	culprit := head.Fault
-	return culprit.CulpritBecause != "" && !culprit.Fixed && culprit.RevertedBy == "" && !svc.RevertPending(culprit.Commit)
+	fault := head.Fault
+	onTrial := fault.Suspect && fault.CulpritBecause == ""
+	return !onTrial && !fault.Fixed && fault.RevertedBy == "" && !svc.RevertPending(fault.Commit)
 }

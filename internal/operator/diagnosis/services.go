@@ -222,8 +222,12 @@ func badCommits(s *api.ServiceStatus) (problems []Problem) {
 		})
 	}
 	if s.NeedsFix && len(problems) == 0 && s.Incident == nil {
+		detail := "They are waiting for " + s.WaitingFor
+		if running(s) || s.WaitingFor == "" {
+			detail = "The newest has failed, and needs a fix. Older ones are still being tried"
+		}
 		problems = []Problem{{
-			Kind: Stuck, Title: "The commits of " + s.Service + " have stopped shipping", Detail: sentences("They are waiting for " + s.WaitingFor),
+			Kind: Stuck, Title: "The commits of " + s.Service + " have stopped shipping", Detail: sentences(detail),
 			Next: "`fleetwave commits " + s.Service + "`",
 		}}
 	}
