@@ -4998,8 +4998,10 @@ type BuildResult struct {
 	Control       string `protobuf:"bytes,9,opt,name=control,proto3" json:"control,omitempty"`
 	ControlFailed bool   `protobuf:"varint,10,opt,name=control_failed,json=controlFailed,proto3" json:"control_failed,omitempty"`
 	// The commit had been built, and was built again beside its control for a trial on hosts. This is then the control's build, if one was published.
-	Pair          bool   `protobuf:"varint,11,opt,name=pair,proto3" json:"pair,omitempty"`
-	ControlBuild  string `protobuf:"bytes,12,opt,name=control_build,json=controlBuild,proto3" json:"control_build,omitempty"`
+	Pair         bool   `protobuf:"varint,11,opt,name=pair,proto3" json:"pair,omitempty"`
+	ControlBuild string `protobuf:"bytes,12,opt,name=control_build,json=controlBuild,proto3" json:"control_build,omitempty"`
+	// The commit was built once more, by itself, after that pair had been made. The control's fields are copied from the pair.
+	AfterControl  bool `protobuf:"varint,13,opt,name=after_control,json=afterControl,proto3" json:"after_control,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5116,6 +5118,13 @@ func (x *BuildResult) GetControlBuild() string {
 		return x.ControlBuild
 	}
 	return ""
+}
+
+func (x *BuildResult) GetAfterControl() bool {
+	if x != nil {
+		return x.AfterControl
+	}
+	return false
 }
 
 // One commit on the first-parent line of a service's branch. The fields about its build, its canary run and its blame are
@@ -5928,7 +5937,7 @@ const file_fleet_proto_rawDesc = "" +
 	"STATE_OPEN\x10\x01\x12\x10\n" +
 	"\fSTATE_MERGED\x10\x02\x12\x12\n" +
 	"\x0eSTATE_DECLINED\x10\x03\x12\x13\n" +
-	"\x0fSTATE_WITHDRAWN\x10\x04\"\xec\x02\n" +
+	"\x0fSTATE_WITHDRAWN\x10\x04\"\x91\x03\n" +
 	"\vBuildResult\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12\x18\n" +
 	"\abuilder\x18\x02 \x01(\tR\abuilder\x12)\n" +
@@ -5943,7 +5952,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0econtrol_failed\x18\n" +
 	" \x01(\bR\rcontrolFailed\x12\x12\n" +
 	"\x04pair\x18\v \x01(\bR\x04pair\x12#\n" +
-	"\rcontrol_build\x18\f \x01(\tR\fcontrolBuild\"\x96\t\n" +
+	"\rcontrol_build\x18\f \x01(\tR\fcontrolBuild\x12#\n" +
+	"\rafter_control\x18\r \x01(\bR\fafterControl\"\x96\t\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +

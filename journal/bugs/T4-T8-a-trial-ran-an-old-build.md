@@ -1,8 +1,5 @@
 # T4 and T8. A trial on hosts compared a new build with an old one
 
-Partly fixed: the two builds of a pair run side by side. If the mirror heals after the suspect has fetched from it and before its parent does, the sound commit is still convicted.
-Building the parent first would close that, but the pair would then often come after the trial, which would have to be repeated.
-
 ## How it showed
 
 T4: for 40 s a mirror served a package that kept every new build from starting. A sound commit was reverted, its revert was named, no incident was
@@ -19,7 +16,12 @@ The parent ran the build that it already had. That differs from the suspect's in
 As soon as a commit is a suspect on hosts, one builder makes it and its parent again, and publishes both (`state/trials.go`). Only a trial of that pair convicts.
 If the suspect comes out with other bytes, those are tried by themselves first, and may simply pass. The control is the commit directly before, even if `source.paths` ignores it.
 
+The two fetch from a mirror at slightly different moments, and it may heal in between. So once the suspect's half of the pair has failed, it is built once more, by itself,
+and only that build can be convicted. A sound commit now needs a mirror that is broken, heals for its parent, and breaks again. Building the parent first, and the suspect only after it,
+would have been simpler, but a mirror that goes up and down would then do just that in one pair of four.
+
 The trial does not wait for the pair. Beside the parent's old build it can still clear the suspect or show an outage, and if the pair has the same bytes it simply goes on.
+If only a builder's result is missing at its end, its last round lasts for up to one more bake.
 If the new control fails, the old build is tried again. If that fails too there is an outage. If it does well, there is an incident of spoilt builds, in which the pair is
 made again and again, on another builder if there is one. The first new build that does well ends it, and all that failed meanwhile is built again.
 
@@ -29,7 +31,7 @@ This replaces `onlyOldBuildsPass`, `NewRecipe`, `RecipeChangedMs` and `leastLife
 
 ## Cost
 
-By reasoning: two more builds for each suspect on hosts. A conviction comes up to one bake later, and one build and one more trial later if builds are slow or not reproducible.
+By reasoning: three more builds for each suspect on hosts. A conviction comes up to two bakes later, and two builds, two runs and one more trial later if builds are slow or not reproducible.
 [T5](T5-reverted-after-its-fix.md#cost) has the figures of the lab for both fixes together.
 The messages between builders and controllers, `BuildResult` and `Incident` have new fields. A builder of version 0.1.0 publishes no control, so with only such builders a
 commit that fails on hosts is named, and not reverted.
@@ -44,4 +46,7 @@ an old build gets nobody named or barred. The tests' `trial` and rig now play a 
 
 ## Attacked
 
-A mirror that heals in the middle of a pair broke it, as the first lines say. The changed tests, `trial`, the rig and the lab's builders were read, and are as strict.
+The changed tests, `trial`, the rig and the lab's builders were read, and are as strict.
+
+A mirror that heals in the middle of a pair broke the first fix, which had no third build (`TestAMirrorThatHealsBetweenTheTwoBuildsOfAPairGetsNobodyBlamed`).
+`Reproduce` and `TestASecondCulpritInARowIsRevertedOnlyOnceItHasLostToANewBuild` now play that build too.

@@ -229,7 +229,7 @@ func (q *Queue) needsBuilding(now time.Duration, svc *state.Service, e *state.En
 	switch failingFor := built - fleet.Millis(e.FirstFailed.GetFleetMs()); {
 	case e.Status == state.Unbuilt:
 		return true
-	case e.Status == state.Failed && e.Suspect && e.Control.Pair == nil:
+	case e.Status == state.Failed && e.Suspect && e.Control.AwaitsBuilder():
 		return true
 	case e.AwaitsPair():
 		last := fleet.Millis(e.Control.Pair.Ended.FleetMs)

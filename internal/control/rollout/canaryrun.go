@@ -147,10 +147,21 @@ func (c *canaryRound) decide(svc *state.Service) (d decision) {
 			d.challenges = append(d.challenges, proofs.due(c.now())...)
 		}
 	}
-	if !slices.Contains(end.Sides, nil) {
+	if !slices.Contains(end.Sides, nil) && !c.waitsForBuilder(svc, end) {
 		d.command = &api.Command{Decided: c.stamp, Kind: &api.Command_EndCanaryRound{EndCanaryRound: end}}
 	}
 	return d
+}
+
+// waitsForBuilder reports whether a trial's last round lacks only a builder's result to convict the suspect. It then goes on for up to one
+// more bake, which is less than it would take to hold the trial again.
+func (c *canaryRound) waitsForBuilder(svc *state.Service, end *api.EndCanaryRound) bool {
+	suspect := c.runs[0]
+	if suspect.record.Round != 2 || end.Sides[0].Result != api.CanaryRun_RESULT_FAILED || end.Sides[1].HealthyHosts == nil {
+		return false
+	}
+	return svc.Line().Entry(svc.CommitByID(suspect.record.Commit)).Control.AwaitsBuilder() &&
+		c.now() < fleet.Millis(suspect.record.Opened.FleetMs+2*suspect.policy.BakeMs)
 }
 
 // nextToOpen returns the run to open now, or nil. Opening the first opens them all. A control goes ahead if it was too late last time,

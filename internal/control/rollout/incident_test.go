@@ -236,6 +236,29 @@ func TestAMirrorThatSpoilsBuildsIsAnIncidentAfterWhichTheyAreMadeAgain(t *testin
 	}
 }
 
+func TestAMirrorThatHealsBetweenTheTwoBuildsOfAPairGetsNobodyBlamed(t *testing.T) {
+	for _, reproducible := range []bool{true, false} {
+		t.Run(fmt.Sprint("reproducible=", reproducible), func(t *testing.T) {
+			r := newCanaryRig(t, 2, 2)
+			fetches, spoilt := 0, map[string]bool{}
+			r.crashes = func(_ *host, build string) bool { return spoilt[build] }
+			r.buildWith(func(word string) string {
+				if !reproducible {
+					word += r.Time.String()
+				}
+				if fetches++; fetches <= 2 { // The commit's first build, and its half of the pair.
+					word += " spoilt"
+					spoilt[statetest.BuildID(word)] = true
+				}
+				return word
+			})
+			r.Merge("sound")
+			r.untilShipped("sound")
+			r.wantNobodyBlamed()
+		})
+	}
+}
+
 func TestBuildsThatAreNeverTheSameTwiceHideNeitherACulpritNorAnOutage(t *testing.T) {
 	r := newCanaryRig(t, 2, 2)
 	bad := map[string]bool{}

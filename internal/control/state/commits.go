@@ -186,6 +186,7 @@ func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommi
 	} else if pair && done.Conflicts { // The commit itself has been built, so the conflict is its control's.
 		result.Conflicts, result.Failure = false, "the commit before it conflicts with leaving the others out"
 	}
+	svc.line.Entry(c).completePair(result)
 	c.Results = withResult(c.Results, result)
 	if done.Build == "" {
 		svc.requeue(c)
@@ -315,14 +316,14 @@ func (svc *Service) WorthRetrying(e *Entry) bool {
 	return e == svc.line.Head() && e.Seq > svc.ShippedSeq && !e.Convicted && !e.lostToEarlierBuild() && !e.Ahead && (e.Fault == nil || !e.Fault.Suspect)
 }
 
-// BuildJob returns what a builder needs to know to build a commit. A suspect is built beside its parent.
+// BuildJob returns what a builder needs to know to build a commit. A suspect is built beside its parent, and for a trial on hosts then once more by itself.
 func (svc *Service) BuildJob(c *api.Commit) *api.ClaimCommitResponse {
 	job := &api.ClaimCommitResponse{Service: svc.Spec, Commit: proto.CloneOf(c), CleanCheckout: true}
 	for _, id := range c.Without {
 		job.LeaveOut = append(job.LeaveOut, svc.Change(svc.CommitByID(id)))
 	}
 	switch e := svc.line.Entry(c); {
-	case e == nil || !e.Suspect:
+	case e == nil || !e.Suspect || e.Control.paired && !e.Control.Conclusive:
 	case e.Status == Failed:
 		job.Control, job.PublishControl = e.Control.commit, true
 		for _, id := range e.Control.without {

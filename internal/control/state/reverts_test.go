@@ -318,6 +318,7 @@ func TestASecondCulpritInARowIsRevertedOnlyOnceItHasLostToANewBuild(t *testing.T
 		t.Fatalf("after it has lost to an old build, the second commit is %v", second)
 	}
 	l.Paired("second", "second", "sound again")
+	l.Built("second")
 	if trialBeside(l, "second", "sound again", fails, outlasts, fails, outlasts); !pending(l, "second") {
 		t.Errorf("after it has lost to a new build, the second commit is %v", l.Svc().CommitByID("second"))
 	}

@@ -10,6 +10,7 @@ import (
 
 // A trial on hosts convicts only if its two builds were made together. Otherwise they may differ in more than the suspect's change: in
 // the builder, the build command, or whatever a mirror served. So a builder makes the suspect and its parent again, as a pair.
+// A mirror may heal between the moments at which the two fetch from it, so the suspect is then built once more, and must fail in that build too.
 //
 // While there is no pair, or its control has failed, the trial is held beside the build that the parent has passed with. That can clear
 // the suspect, or show an outage. If that build does well where the same commit's new build has failed, something spoils new builds.
@@ -28,7 +29,12 @@ type Control struct {
 	without []string
 	// spoilt means that the pair's control has failed on the canaries.
 	spoilt bool
+	// paired means that Build is the pair's control.
+	paired bool
 }
+
+// AwaitsBuilder reports whether the control will be conclusive once builders have done what they have been asked to.
+func (c Control) AwaitsBuilder() bool { return !c.Conclusive && (c.Pair == nil || c.paired) }
 
 // controlFor returns a suspect's control. It is given what the branch is built without just before the suspect.
 func (w *walk) controlFor(e *Entry, leftOutBefore []string) Control {
@@ -52,7 +58,7 @@ func (w *walk) controlFor(e *Entry, leftOutBefore []string) Control {
 	if build := control.Pair.GetControlBuild(); svc.Build(build) != nil && svc.Barred(build) == nil {
 		control.spoilt = len(svc.standing(build, svc.nextDigest, control.Pair.Ended.FleetMs).Failures) > 0
 		if !control.spoilt {
-			control.Build, control.Conclusive = build, true
+			control.Build, control.paired, control.Conclusive = build, true, control.Pair.AfterControl
 		}
 	}
 	return control
@@ -63,10 +69,20 @@ func (e *Entry) AwaitsPair() bool {
 	return e.Suspect && e.Status == Failed && !e.Control.Conclusive && e.Canaries.Last.Round == failuresToConvict && e.Canaries.lostTwice()
 }
 
-// wantsPair reports whether a builder should make a suspect and its control together.
+// wantsPair reports whether a builder should make a suspect and its control together, or the suspect once more after that.
 func (svc *Service) wantsPair(e *Entry) bool {
 	return e.Suspect && e.Status == Failed &&
-		(e.Control.Pair == nil || e.AwaitsPair() || e.Control.Conclusive && svc.Build(e.Control.Build).GetReady() == nil)
+		(e.Control.AwaitsBuilder() || e.AwaitsPair() || e.Control.paired && svc.Build(e.Control.Build).GetReady() == nil)
+}
+
+// completePair takes a build that a suspect has had by itself. If that began after its pair had been made, it replaces the suspect's half of the pair.
+func (e *Entry) completePair(result *api.BuildResult) {
+	if e == nil || !e.Control.paired || result.Pair || result.Build == "" || !slices.Equal(result.Without, e.without) {
+		return
+	}
+	if pair := e.Control.Pair; result.Ended.FleetMs-result.TookMs >= pair.Ended.FleetMs {
+		result.Pair, result.AfterControl, result.Control, result.ControlBuild = true, true, pair.Control, pair.ControlBuild
+	}
 }
 
 // lacksControl reports whether a suspect has lost to its parent's old build, and could be built again, while its parent could not.

@@ -151,12 +151,14 @@ func (l *Log) Paired(id, word, control string) {
 	l.Finish("builder-a", &api.FinishCommitRequest{Commit: id, ControlBuild: l.Publish(control), Build: l.Publish(word), BuiltFrom: "ref-" + id})
 }
 
-// Reproduce plays a builder whose builds are reproducible, for every suspect that has yet to be built beside its control.
+// Reproduce plays a builder whose builds are reproducible, for every suspect that has yet to be built beside its control, and after it.
 func (l *Log) Reproduce() {
 	l.T.Helper()
-	for _, e := range l.Svc().Line() {
-		if e.Suspect && e.Status == state.Failed && !e.Control.Conclusive && l.Svc().MayBuild(e.Commit) {
-			l.Finish("builder-a", &api.FinishCommitRequest{Commit: e.Id, Build: e.Build, ControlBuild: e.Control.Build, BuiltFrom: "ref-" + e.Id})
+	for range 2 {
+		for _, e := range l.Svc().Line() {
+			if e.Suspect && e.Status == state.Failed && !e.Control.Conclusive && l.Svc().MayBuild(e.Commit) {
+				l.Finish("builder-a", &api.FinishCommitRequest{Commit: e.Id, Build: e.Build, ControlBuild: e.Control.Build, BuiltFrom: "ref-" + e.Id})
+			}
 		}
 	}
 }
