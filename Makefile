@@ -71,9 +71,11 @@ $(GITEA)/gitea:
 	cd $(GITEA) && go build -buildvcs=false -o gitea .
 
 # Needs root. Runs both checks from outside, the second even if the first fails.
+# PREVIOUS is the previous version's binary, for the scenarios that upgrade from it.
 SEED ?= 1
+CHECK = bin/fleetwave --seed $(SEED) $(if $(PREVIOUS),--previous $(PREVIOUS))
 check: build
-	check/fleet/run.py bin/fleetwave --seed $(SEED); fleet=$$?; check/trains/run.py bin/fleetwave --seed $(SEED) && exit $$fleet
+	check/fleet/run.py $(CHECK); fleet=$$?; check/trains/run.py $(CHECK) && exit $$fleet
 
 # Needs root. Runs the reproductions of the open bugs, which are expected to fail.
 known-bugs:
