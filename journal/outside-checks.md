@@ -55,3 +55,21 @@ At 671b26b, 13 scenarios of `check/fleet`, with `mixed` for four minutes, and 24
 the fix, so the train rolled them out one by one. 43 more rollouts failed on hosts, and 32 of those ended after the last push. `status` sets `needsFix` only
 when nothing is left to try, which was after 407 s. It lists the culprit, but leaves out the warning that it "needs a fix or a revert" while any later commit
 is rolling out. The scenario's operator waits for `needsFix`, and so never reverted it. All three rules were the same at f3092f0.
+
+## At 26a4aeb
+
+Somebody who wrote none of the product ran both checks, whole and unchanged, with the seeds 8101 and 8102. They ran at the same time on four cores, which
+other scenarios shared, so those cores were hardly ever idle.
+
+    FAIL: 1 violations in 1 of 47 scenarios, 1 conflicts, 0 harness errors; 288 rollouts, 904 faults, 617 orders, 2721 starts, 104690 requests, 966 s, seed 8101
+    FAIL: 4 of 73 scenarios failed, 10 violations, 0 harness errors; 520 commits, 37 reverts, 421 rollouts, 152 faults, 5278 starts, 167414 requests, 39982 answers of where, 1581 s, seed 8102
+
+| Check | Scenario | Bug | What happened |
+|---|---|---|---|
+| `check/fleet` | `rollback-without-stores` | F4 | Every host obeyed the rollback at once, but four tries of the order were each answered with "unknown". The ending was shown 37 s later, as out of time. |
+| `check/trains` | `outage-in-the-last-wave` | T11 | A sound build was barred, and its commit named, for an outage of the traffic. |
+| `check/trains` | `stranger-at-a-trial`, `stranger-in-a-wave` | S16 = T12 | A stranger's requests got a sound build barred, and at the trial its commit reverted. |
+| `check/trains` | `second-culprit-without-canaries` | T20 | The second culprit was never named. `status` gave a range of three commits. |
+
+All four were among the README's known issues at that commit. No scenario needed a second try, and the judges caught all of their doctored records.
+The conflict is the same as before, in `withdrawn-cut-off`.
