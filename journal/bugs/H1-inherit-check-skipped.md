@@ -27,3 +27,8 @@ By reasoning: with `inherit` and `health.http`, a wave waits until the old progr
 
 Somebody else found that a predecessor on an overlapping address (H9) did not count as sharing the socket, though it may get the check. It does now:
 `TestAProgramIsNotCheckedWhileItsPredecessorHasAnOverlappingAddress`.
+
+## Since then
+
+Each program has a socket of its own (W18), and is checked through that before its switch. So no wave waits for the old program, and the tests above are replaced as W18 says. A check is still
+*not made* if a front on an overlapping address, or the steering of the `kernel` front, takes it.

@@ -10,18 +10,18 @@ All programs share that one socket, and nothing looked at it again.
 
 ## Fix
 
-The supervisor makes the socket listen again: at each check, every millisecond of a drain, and when a program starts or ends. It says so in the log. The
-programs that had the socket then may have given up on it, so each must next show that it accepts a connection. If it fails or exits, and another program
-shared the socket, the failure is put down to the host, and the program is restarted.
+Each program has a socket of its own (W18), so it can shut down only that. The kernel moves the clients that were waiting in it to the serving program. One that does this while it serves fails its checks.
+
+The first fix made the shared socket listen again, every millisecond of a drain, and excused the programs that had been harmed. It lost the clients in the backlog.
 
 ## Cost
 
-Clients that were in the backlog, or that come in that millisecond, are still lost: the kernel drops them at the `shutdown`.
+See W18.
 
 ## Tests
 
-`TestTheSocketOutlivesAProgramThatShutsItDown`, `TestAProgramIsNeitherHealthyNorBlamedIfAnotherHasStoppedItFromAccepting`.
+`TestAProgramThatShutsItsSocketDownHarmsNoOther`.
 
 ## Attacked
 
-Somebody else read the fix, ran the reproduction, and ran the tests under the race detector. Nothing broke.
+Somebody else read the first fix, ran the reproduction, and ran the tests under the race detector. Nothing broke.

@@ -1,8 +1,5 @@
 # W18. With front: inherit, a program could begin to accept after its rollback
 
-Partly fixed: a program can still begin to accept late in two cases. Its supervisor may be frozen while it is not. And it must be let go on to receive its stop signal (H13), so one that
-ignores the signal runs for another half second. If it has `run.data` or is stop-first, it then runs until it is seen to serve. Closing those needs a socket for each program, which the kernel steers clients to only at the switch.
-
 ## How it showed
 
 The documents admitted it. A program that was started under a permit, and took long to start, began to accept whenever it chose, even if its host was cut off and the rollout had
@@ -10,22 +7,39 @@ been rolled back meanwhile.
 
 ## Cause
 
-With `inherit` there is no switch that a permit could guard.
+All programs shared one socket, so there was no switch that a permit could guard.
 
 ## Fix
 
-Until it says `READY=1` or has a client, the program runs only under a permit. When one runs out the supervisor stops it with SIGSTOP, and asks the agent for another. The pauses do not
-count towards `start_timeout`. An agent of 0.1.0 answers these requests too.
+The first fix paused a starting program with SIGSTOP whenever its permit ran out. That left two cases, which somebody else showed by tests: a frozen supervisor, and a program that had to be let go on
+to get its stop signal (H13). It is replaced.
+
+Each program now inherits a socket of its own on the front's address (`proxy/group.go`). All are one `SO_REUSEPORT` group, and a BPF program gives each client to the socket of the program that has been
+switched to, or else to the front's own, where clients wait. It gives a health check to the program that it is meant for. The kernel asks it too where to move the clients that wait in a socket which
+closes, so they keep their connections and their addresses. The sockets keep the BPF program alive, so the serving program gets its clients with no supervisor and no agent.
+
+That removes the pauses, the early kills (H13), the checks that could not be made beside another program (H1), the mending of a socket that was shut down (H12), and the freezing of a program that goes on accepting.
+
+Two other designs were thought through, and not built. A classic BPF program needs no root, but chooses by a position in the group, which changes whenever a program shuts its socket down, and cannot move waiting
+clients. The `kernel` front's steering ends with the supervisor, and passes waiting clients through the proxy.
 
 ## Cost
 
-By reasoning: a start that takes over two seconds pauses for one round trip to the leader every two seconds. It stands still during a failover, and while the agent is down. The program sees SIGCONT.
+**It takes root and Linux 5.14. On any other host the program's socket is on a private port, behind the `tcp` front.** The rule holds there too, but clients come from 127.0.0.1, at the proxy's speed, and their
+connections break if the supervisor is killed. In 0.1.0 they did not. The log says so at each start.
+
+By reasoning: a start makes one more socket, by one more short process where ports are filtered. The old program's signal waits up to a second for it to accept the clients that were on their way. Those in the backlog of a
+program that hangs wait until it is killed, where its successor used to take them. A program without `health.http` now gets an empty connection at each check. The front's socket keeps `SO_REUSEPORT`, so another process
+of root's can bind its address, though it gets no client. Another service's supervisor does not. A supervisor of 0.1.0 goes on sharing its socket until it is replaced. No message has changed.
 
 ## Tests
 
-`TestAProgramThatInheritsGoesOnStartingOnlyUnderAPermit`, `TestAPausedProgramGetsItsStopSignal`.
+`inherit_test.go`, mostly on both kinds of host. Besides, none of 627,781 requests failed in 1,000 switches, and none of 356,650 in 300 switches among stops, unswitched programs and killed supervisors.
 
-## Attacked
+These asserted how the shared socket was managed, and were replaced:
 
-Somebody else saw the tests fail without the fix, and showed both of the remaining cases by a test. A socket for each program was not built.
-For a while every program that ignored its signal ran until it was seen to serve. One without `run.data` that is not stop-first is again killed after half a second, which leaves a part of H13 open.
+- The tests of the pause, by `TestAProgramThatInheritsGetsNoClientBeforeItsSwitch` and `TestAProgramThatInheritsGetsNoClientWhileItsSupervisorIsFrozen`.
+- H1's tests of checks that were not made, by `TestAProgramThatInheritsIsCheckedBesideItsPredecessor` and `TestAProgramThatInheritsCanMoveToAnOverlappingAddress`.
+  `TestACheckThatASharedSocketPreventsShowsNoCure` is `TestAnotherProgramsHealthShowsNoCure`, and no longer expects the new program to be unchecked.
+- H12's, by `TestAProgramThatShutsItsSocketDownHarmsNoOther`, which allows no failed request.
+- `TestAProgramWithoutTheTrafficDiesWithItsSupervisor` asked such a program for its child's number as a client. It now reads that from the log.

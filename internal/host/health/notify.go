@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -18,7 +17,6 @@ type Notifier struct {
 	// Name is for $NOTIFY_SOCKET. It is an abstract name, so that a program can reach it as any user.
 	Name string
 	conn *net.UnixConn
-	said atomic.Bool
 }
 
 // NewNotifier opens a socket with a new name.
@@ -38,12 +36,6 @@ func NewNotifier() (*Notifier, error) {
 // Close closes the socket.
 func (n *Notifier) Close() { n.conn.Close() }
 
-// SaidReady reports whether READY=1 has come since ForgetReady, even after AwaitReady has returned.
-func (n *Notifier) SaidReady() bool { return n.said.Load() }
-
-// ForgetReady forgets any READY=1 that has come so far.
-func (n *Notifier) ForgetReady() { n.said.Store(false) }
-
 // AwaitReady reports whether a process of the given user sent READY=1 before the context ended. Later messages are read
 // and dropped until Close, because a program that goes on sending them would otherwise block.
 func (n *Notifier) AwaitReady(ctx context.Context, uid uint32) bool {
@@ -57,7 +49,6 @@ func (n *Notifier) AwaitReady(ctx context.Context, uid uint32) bool {
 				return
 			}
 			if sentBy(control[:controlSize], uid) && slices.Contains(strings.Split(string(message[:size]), "\n"), "READY=1") {
-				n.said.Store(true)
 				markReady()
 			}
 		}

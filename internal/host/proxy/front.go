@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -30,9 +31,13 @@ type Front struct {
 	steering atomic.Pointer[steering]
 
 	mu       sync.Mutex
-	socket   int // -1 once closed. It is kept out of Go's poller, which would wake for every client that an inheriting program accepts.
+	socket   int // -1 once closed
 	kind     api.Run_Front
 	listener net.Listener // nil while this process does not accept from the socket
+	watched  *os.File     // a copy of the socket while the kind is FRONT_INHERIT
+	group    *group       // nil until a program has inherited a socket
+	lastID   uint32       // of its members
+	admitted *Member      // may be nil
 	http     *httpServer  // nil until the kind has been FRONT_HTTP; its clients may outlast a change of kind
 }
 
@@ -47,25 +52,55 @@ type SocketMaker func(family int) (int, error)
 
 // ListenOn is Listen with a socket from elsewhere, unless sockets is nil.
 func ListenOn(sockets SocketMaker, address string, router *Router, others ...*Front) (*Front, error) {
-	f, err := listen(sockets, address, router, false)
-	if !errors.Is(err, unix.EADDRINUSE) || len(others) == 0 {
-		return f, err
+	socket, err := listen(sockets, address, false)
+	if errors.Is(err, unix.EADDRINUSE) && len(others) > 0 {
+		// Two sockets can overlap if both have SO_REUSEPORT. They have it only for this moment, so that no third can join them, unless one
+		// is in a group, whose sockets must be able to listen at any time.
+		for _, other := range others {
+			other.setReusePort(1)
+			defer other.setReusePort(0)
+		}
+		if socket, err = listen(sockets, address, true); err == nil && !slices.ContainsFunc(others, (*Front).hasGroup) {
+			_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEPORT, 0)
+		}
 	}
-	// Two sockets can overlap if both have SO_REUSEPORT. They have it only for this moment, so that no third can join them.
-	for _, other := range others {
-		other.setReusePort(1)
-		defer other.setReusePort(0)
+	if err != nil {
+		return nil, err
 	}
-	if f, err = listen(sockets, address, router, true); err == nil {
-		f.setReusePort(0)
+	return Inherit(socket, router), nil
+}
+
+// ListenBeside is ListenOn for an address on which a member of a former front still listens.
+func ListenBeside(sockets SocketMaker, address string, router *Router) (*Front, error) {
+	socket, err := listen(sockets, address, true)
+	if err != nil {
+		return nil, err
 	}
-	return f, err
+	return Inherit(socket, router), nil
+}
+
+// ListenPrivately opens a socket on a port of 127.0.0.1, for a program to inherit.
+func ListenPrivately(sockets SocketMaker, port int) (*os.File, error) {
+	address := fmt.Sprint("127.0.0.1:", port)
+	socket, err := listen(sockets, address, false)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(socket), address), nil
+}
+
+func (f *Front) hasGroup() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.group != nil
 }
 
 func (f *Front) setReusePort(on int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	_ = unix.SetsockoptInt(f.socket, unix.SOL_SOCKET, unix.SO_REUSEPORT, on)
+	if f.group == nil {
+		_ = unix.SetsockoptInt(f.socket, unix.SOL_SOCKET, unix.SO_REUSEPORT, on)
+	}
 }
 
 // Overlaps reports whether some client could reach either of two different fronts.
@@ -93,7 +128,7 @@ func (sockets SocketMaker) replace(fd int) error {
 	return unix.Dup3(socket, fd, unix.O_CLOEXEC)
 }
 
-func listen(sockets SocketMaker, address string, router *Router, reusePort bool) (*Front, error) {
+func listen(sockets SocketMaker, address string, reusePort bool) (socket int, err error) {
 	var config net.ListenConfig
 	config.SetMultipathTCP(false) // a program that inherits the socket expects plain TCP
 	config.Control = func(_, _ string, raw syscall.RawConn) (err error) {
@@ -109,32 +144,39 @@ func listen(sockets SocketMaker, address string, router *Router, reusePort bool)
 	}
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	defer listener.Close()
 	raw, err := listener.(*net.TCPListener).SyscallConn()
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	var socket int
 	closed := raw.Control(func(fd uintptr) { socket, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	if err := errors.Join(closed, err); err != nil {
-		return nil, err
-	}
-	return Inherit(socket, router), nil
+	return socket, errors.Join(closed, err)
 }
 
-// Inherit makes a front of a listening socket, which it then owns.
+// Inherit makes a front of a socket, which it then owns. The socket's former owner may have died while it had it shut down.
 func Inherit(socket int, router *Router) *Front {
-	f := &Front{Addr: new(net.TCPAddr), router: router, socket: socket}
+	f := &Front{Addr: addressOf(socket), router: router, socket: socket}
 	f.name, _ = os.Readlink(fmt.Sprint("/proc/self/fd/", socket))
-	switch address, _ := unix.Getsockname(socket); address := address.(type) {
-	case *unix.SockaddrInet4:
-		f.Addr.IP, f.Addr.Port = address.Addr[:], address.Port
-	case *unix.SockaddrInet6:
-		f.Addr.IP, f.Addr.Port = address.Addr[:], address.Port
+	f.listenAgain()
+	if grouped, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEPORT); grouped != 0 {
+		_ = f.prepareGroup() // The former group may no longer know this socket.
 	}
 	return f
+}
+
+func addressOf(socket int) *net.TCPAddr {
+	switch address, _ := unix.Getsockname(socket); address := address.(type) {
+	case *unix.SockaddrInet4:
+		return &net.TCPAddr{IP: address.Addr[:], Port: address.Port}
+	case *unix.SockaddrInet6:
+		if address.ZoneId != 0 {
+			return &net.TCPAddr{IP: address.Addr[:], Port: address.Port, Zone: fmt.Sprint(address.ZoneId)}
+		}
+		return &net.TCPAddr{IP: address.Addr[:], Port: address.Port}
+	}
+	return new(net.TCPAddr)
 }
 
 // Named reports whether the front was opened for a named port.
@@ -143,15 +185,12 @@ func (f *Front) Named() bool { return f.router.named }
 // SocketName returns what the socket is called in /proc/PID/fd.
 func (f *Front) SocketName() string { return f.name }
 
-// KeepListening makes the socket listen again if a program that has inherited it has shut it down, and reports whether that was so.
-func (f *Front) KeepListening() (wasShut bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if listens, err := unix.GetsockoptInt(f.socket, unix.SOL_SOCKET, unix.SO_ACCEPTCONN); err != nil || listens != 0 {
-		return false
-	}
+// listenAgain follows a shutdown of the socket. The caller holds mu.
+func (f *Front) listenAgain() {
 	_ = unix.Listen(f.socket, math.MaxInt32) // The kernel lowers this to net.core.somaxconn.
-	return true
+	if f.group != nil {
+		_ = f.prepareGroup()
+	}
 }
 
 // File returns a copy of the socket, which the caller closes.
@@ -180,17 +219,11 @@ func (f *Front) SetKind(kind api.Run_Front) {
 	f.updateListener()
 }
 
-// Close gives up the address. Requests that are under way are finished. Programs that have inherited the socket keep it.
-func (f *Front) Close() { f.close(false) }
-
-// Withdraw is Close, and takes the address from those programs too.
-func (f *Front) Withdraw() { f.close(true) }
-
-func (f *Front) close(everywhere bool) {
+// Close gives up the address. Requests that are under way are finished. Its members get no further client.
+func (f *Front) Close() {
+	f.AdmitNobody()
 	f.mu.Lock()
-	if everywhere || f.kind != api.Run_FRONT_INHERIT {
-		_ = unix.Shutdown(f.socket, unix.SHUT_RD) // The agent may have a copy.
-	}
+	_ = unix.Shutdown(f.socket, unix.SHUT_RD) // The agent may have a copy.
 	f.mu.Unlock()
 	f.router.closed.Store(true)
 	f.SetKind(api.Run_FRONT_NONE)
@@ -201,6 +234,10 @@ func (f *Front) close(everywhere bool) {
 	if steering := f.steering.Swap(nil); steering != nil {
 		steering.close()
 	}
+	if f.group != nil {
+		f.group.close()
+		f.group, f.admitted = nil, nil
+	}
 	if f.http != nil {
 		go f.http.server.Shutdown(context.Background())
 	}
@@ -209,19 +246,31 @@ func (f *Front) close(everywhere bool) {
 // updateListener starts or stops accepting from the socket, as the kind requires. The caller holds mu.
 func (f *Front) updateListener() {
 	proxied := f.kind == api.Run_FRONT_TCP || f.kind == api.Run_FRONT_HTTP || f.kind == api.Run_FRONT_KERNEL
-	switch {
-	case !proxied && f.listener != nil:
-		go f.listener.Close() // Close waits for Accept to return, and a switch must not
+	inherited := f.kind == api.Run_FRONT_INHERIT
+	// Closing waits for Accept or Read to return, and a switch must not.
+	if !proxied && f.listener != nil {
+		go f.listener.Close()
 		f.listener = nil
-	case proxied && f.listener == nil:
-		if f.startAccepting() != nil {
-			// The process is out of file descriptors. Clients wait in the socket's backlog meanwhile.
-			time.AfterFunc(retryEvery, func() {
-				f.mu.Lock()
-				defer f.mu.Unlock()
-				f.updateListener()
-			})
+	}
+	if !inherited && f.watched != nil {
+		go f.watched.Close()
+		f.watched = nil
+	}
+	var err error
+	if proxied && f.listener == nil {
+		err = f.startAccepting()
+	} else if inherited && f.watched == nil {
+		if f.watched, err = f.file(); err == nil {
+			go f.watchForLatecomers(f.watched)
 		}
+	}
+	if err != nil {
+		// The process is out of file descriptors. Clients wait in the socket's backlog meanwhile.
+		time.AfterFunc(retryEvery, func() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.updateListener()
+		})
 	}
 }
 

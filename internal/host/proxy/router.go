@@ -2,7 +2,7 @@
 //
 // A Front is an address that clients connect to, a Backend is an address at which one program listens, and the Router
 // says which backend gets new clients. A front can pass whole connections (tcp.go), pass single requests (http.go),
-// have the kernel steer connections past it (steer.go), or leave its socket to a program that has inherited it.
+// have the kernel steer connections past it (steer.go), or let a program inherit a socket on the same address (group.go).
 // Front.SetKind chooses among these, so a new kind begins there.
 package proxy
 

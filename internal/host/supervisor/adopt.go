@@ -57,7 +57,7 @@ func (s *supervisor) dropRecord() {
 
 func (p *program) record() *programRecord {
 	r := &programRecord{
-		Container: contain.Describe(p.process.container), Output: p.process.outputName, NamedPorts: map[string]int{},
+		Container: contain.Describe(p.process.container), Output: p.process.outputName, Socket: p.socketName, NamedPorts: map[string]int{},
 		Template: p.template, FilledIn: p.template.filledIn, StopSignal: p.stopSignal(), DrainMs: p.run.GetDrainMs(),
 	}
 	r.Order, _ = proto.Marshal(p.order)
@@ -83,7 +83,7 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDir string, err error) {
 	survivor := r.survivor(s.dir)
 	s.filtersPorts = r.FiltersPorts
 	for _, front := range r.Fronts {
-		s.adoptFront(front, survivor)
+		s.adoptFront(front, survivor != nil && r.Serving.Socket != "" && r.Serving.Port == 0)
 	}
 	for _, socket := range sockets {
 		socket.Close()
@@ -98,6 +98,7 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDir string, err error) {
 	}
 	p.status.Phase, p.status.AdoptedNs, p.skipped = api.Program_PHASE_SERVING, int64(s.now()), true
 	p.setUnchecked(errors.New("its supervisor has only just been replaced"))
+	s.admit(p)
 	s.programs, s.serving = append(s.programs, p), p
 	s.router.Switch(p.backend, func() bool { return true })
 	p.setFrontKinds()
@@ -110,22 +111,21 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDir string, err error) {
 	return p.template.SecretsDir, nil
 }
 
-// adoptFront takes a front's socket from the agent, or from a program that has inherited it. If neither has it, it opens the address again.
-func (s *supervisor) adoptFront(r frontRecord, survivor *contain.Description) {
+// adoptFront takes a front's socket from the agent, or else opens the address again. The serving program may be listening there too.
+func (s *supervisor) adoptFront(r frontRecord, besideProgram bool) {
 	router := s.router.For(r.Address, r.Named)
-	var holders []int
-	if survivor != nil {
-		holders = survivor.Container().Processes()
-	}
-	held, _ := findHeld(append([]int{os.Getpid()}, holders...), map[string]bool{r.Socket: true})
+	held, _ := findHeld([]int{os.Getpid()}, map[string]bool{r.Socket: true})
 	if socket, found := held[r.Socket]; found {
 		if fd, err := socket.duplicate(); err == nil {
 			s.fronts[r.Address] = proxy.Inherit(fd, router)
-			s.fronts[r.Address].KeepListening() // The predecessor may have been closing it.
 			return
 		}
 	}
-	_, _ = s.openFront(r.Address, nil, r.Named)
+	if _, err := s.openFront(r.Address, nil, r.Named); errors.Is(err, unix.EADDRINUSE) && besideProgram {
+		if front, err := proxy.ListenBeside(s.filteredSockets(r.Address), r.Address, router); err == nil {
+			s.fronts[r.Address] = front
+		}
+	}
 }
 
 func (s *supervisor) adoptProgram(r *programRecord) (_ *program, err error) {
@@ -151,13 +151,12 @@ func (s *supervisor) adoptProgram(r *programRecord) (_ *program, err error) {
 	}
 	p.process.resume(p.template, s.log)
 
-	if r.Port != 0 {
+	if p.socketName = r.Socket; r.Port != 0 {
 		p.port = s.claims.keepPort(r.Port)
-		p.backend = p.backendOn(p.port, p.run)
-		p.backend.Meter = p.meter
 	} else if p.inherits() {
-		p.backend = proxy.NewBackend(p.front.Addr.String(), p.run)
+		s.adoptOwnSocket(p)
 	}
+	p.setBackend()
 	_ = p.setNamedPorts(func(name string) (*port, error) { return s.claims.keepPort(r.NamedPorts[name]), nil })
 	_ = s.claims.claimFixed(p) // The claims of the predecessor still stand.
 	p.template.portFilter, _ = s.claims.filterFor(p)

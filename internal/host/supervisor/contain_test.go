@@ -89,7 +89,7 @@ func TestNothingThatAProgramStartedOutlivesIt(t *testing.T) {
 	})
 }
 
-func TestAWithdrawnProgramsChildStopsAnsweringOnTheSharedSocket(t *testing.T) {
+func TestAWithdrawnProgramsChildStopsAnswering(t *testing.T) {
 	eachRuntime(t, api.Run_FRONT_INHERIT, func(r *rig) {
 		// The drain is so long that only the stop signal can end the child in time.
 		r.run.DrainMs = 10 * supervisortest.Patience.Milliseconds()

@@ -94,15 +94,12 @@ func TestASupervisorThatIsExitingRefusesNewClientsAndFinishesWithTheOthers(t *te
 	})
 }
 
-// savesSlowly never gets ready. When it is signalled it takes longer than unreadyDrain to save its work.
+// savesSlowly never gets ready. When it is signalled it takes a second to save its work.
 var savesSlowly = []string{"sh", "-c", `trap 'sleep 1; echo saved; exit' TERM; echo running; while :; do sleep 0.05; done`}
 
 func TestAProgramThatIsStillStartingGetsItsSignalAndItsDrain(t *testing.T) {
 	eachFront(t, func(r *rig) {
 		r.run.DrainMs = time.Hour.Milliseconds()
-		if r.run.Front == api.Run_FRONT_INHERIT {
-			r.run.Replace = api.Run_REPLACE_STOP_FIRST // One that keeps nothing is killed early, lest it accept.
-		}
 		id := r.start(savesSlowly)
 		supervisortest.Eventually(r, "it runs", func() bool {
 			return strings.Contains(r.log(), "running") && strings.Contains(r.log(), "started as process")
@@ -134,12 +131,6 @@ func TestAProgramThatGetsReadyAfterItWasStoppedTakesNoTraffic(t *testing.T) {
 			return strings.Contains(r.log(), "stubborn") && strings.Count(r.log(), "started as process") == 2
 		})
 		r.stop(id)
-		if r.run.Front == api.Run_FRONT_INHERIT {
-			r.await(id, forgotten) // Nothing else could keep it from accepting.
-			r.touch("go")
-			r.expect("/", "good")
-			return
-		}
 		// The signal may come a while after the order, and would kill a Go program that is only just starting.
 		supervisortest.Eventually(r, "it is signalled", func() bool { return strings.Contains(r.log(), "signalled") })
 		r.touch("go")
@@ -147,16 +138,4 @@ func TestAProgramThatGetsReadyAfterItWasStoppedTakesNoTraffic(t *testing.T) {
 		r.switchBy(longPermit(), id)
 		r.expect("/", "good")
 	})
-}
-
-func TestAStatefulProgramThatInheritsIsKilledIfItGetsReadyAfterItWasStopped(t *testing.T) {
-	r := newRig(t, api.Run_FRONT_INHERIT)
-	r.run.Replace, r.run.DrainMs = api.Run_REPLACE_STOP_FIRST, time.Hour.Milliseconds()
-	id := r.start(append([]string{"sh", "-c", `trap 'exec "$@"' TERM; echo stubborn; while :; do sleep 0.01; done`, "sh"},
-		supervisortest.Command("bad")...))
-	supervisortest.Eventually(t, "it runs", func() bool {
-		return strings.Contains(r.log(), "stubborn") && strings.Contains(r.log(), "started as process")
-	})
-	r.stop(id)
-	r.await(id, forgotten)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/health"
+	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -28,6 +29,8 @@ const (
 // A notMade is the error of a check that could not be made, which is neither a pass nor a failure.
 type notMade struct{ error }
 
+var errDiverted = notMade{proxy.ErrDiverted}
+
 // hostLacks has the errors with which the supervisor is refused what it needs to make a check.
 var hostLacks = []error{unix.EADDRNOTAVAIL, unix.EMFILE, unix.ENFILE, unix.ENOBUFS, unix.ENOMEM}
 
@@ -37,17 +40,18 @@ func (s *supervisor) awaitReady(ctx context.Context, p *program) error {
 	left := limit
 	if p.inherits() {
 		began := time.Now()
-		paused, ready := s.awaitNotice(ctx, p, limit)
-		if !ready {
+		starting, cancel := withRunningTimeout(ctx, limit)
+		defer cancel()
+		if !p.notifier.AwaitReady(starting, p.template.uid()) {
 			return fmt.Errorf("did not say READY=1 within %v", limit)
 		}
-		left = max(limit+paused-time.Since(began), fleet.Millis(p.run.GetHealth().GetTimeoutMs()))
+		left = max(limit-time.Since(began), fleet.Millis(p.run.GetHealth().GetTimeoutMs()))
 	}
 	ctx, cancel := withRunningTimeout(ctx, left)
 	defer cancel()
 	interval := fleet.Millis(p.run.GetHealth().GetIntervalMs())
 
-	if !p.inherits() && len(s.checksFor(p)) == 0 {
+	if len(s.checksFor(p)) == 0 {
 		// The only sign of health is that the program keeps running, so it has to do that for a while.
 		wait.Sleep(ctx, min(interval, limit/2))
 	}
@@ -61,8 +65,8 @@ func (s *supervisor) awaitReady(ctx context.Context, p *program) error {
 		if ctx.Err() != nil {
 			break
 		}
-		// A program that shares its socket can be checked only after the switch, so its own word has to do until then.
-		if err == nil || err == errSharesSocket {
+		// While another front takes the connections to its address, a program can be checked only after the switch. Its own word has to do.
+		if err == nil || err == errDiverted {
 			s.prepareSteering(p)
 			s.update(func() { p.markReady(s.now(), err) })
 			return nil
@@ -119,8 +123,8 @@ func (s *supervisor) recordCheck(p *program, err error) (becameUnhealthy bool) {
 	now := s.now()
 	s.noteAwake(now)
 	if errors.As(err, new(notMade)) {
-		// A program that has passed a check stays healthy while its successor starts beside it, though it proves nothing meanwhile.
-		if err != errSharesSocket && !p.status.Unchecked {
+		// A program that has passed a check stays healthy while its successor has an overlapping address, though it proves nothing meanwhile.
+		if err != errDiverted && !p.status.Unchecked {
 			p.setUnchecked(err)
 			s.notifyAgent()
 		}
@@ -141,7 +145,7 @@ func (s *supervisor) recordCheck(p *program, err error) (becameUnhealthy bool) {
 		return false
 	}
 	p.status.Healthy = false
-	s.recordFailure(p, api.Program_FAULT_UNHEALTHY, fmt.Sprintf("failed %d checks in a row: %v", p.failures, err))
+	s.recordFault(p, api.Program_FAULT_UNHEALTHY, fmt.Sprintf("failed %d checks in a row: %v", p.failures, err))
 	s.notifyAgent()
 	return true
 }
@@ -177,12 +181,14 @@ func (s *supervisor) isPassing(p *program, now time.Duration) bool {
 func (s *supervisor) checksFor(p *program) (checks []health.Check) {
 	settings := p.run.GetHealth()
 	switch path := settings.GetHttpPath(); {
-	case path != "" && p.inherits():
-		checks = append(checks, s.whenAlone(p, health.HTTP(p.backend.Dial, p.backend.Address, path)))
-	case path != "" && p.port != nil:
+	case path != "" && p.backend != nil:
 		checks = append(checks, health.HTTP(p.backend.Dial, p.backend.Address, path))
-	case p.port != nil:
+	case p.backend != nil:
 		checks = append(checks, health.TCP(p.backend.Dial))
+	}
+	if p.member != nil {
+		// Had its socket closed during the check, the kernel would have given the connection to another program.
+		checks = append(checks, func(context.Context) error { return p.member.Listens() })
 	}
 	checks = append(checks, p.namedPortChecks()...)
 	if command := settings.GetCommand(); len(command) > 0 {
@@ -195,20 +201,16 @@ func (s *supervisor) checksFor(p *program) (checks []health.Check) {
 func (s *supervisor) check(ctx context.Context, p *program) (skipped error) {
 	ctx, cancel := withRunningTimeout(ctx, fleet.Millis(p.run.GetHealth().GetTimeoutMs()))
 	defer cancel()
-	checks := s.checksFor(p)
-	if p.inherits() {
-		checks = slices.Insert(checks, 0, s.stillAccepts(p))
-	}
 	began, refusals := s.now(), contain.Refusals(p.process.container)
-	for _, check := range checks {
+	for _, check := range s.checksFor(p) {
 		err := check(ctx)
 		switch {
 		case err == nil:
 			continue
 		case errors.Is(err, errNotItsListener):
 			return err
-		case err == errSharesSocket:
-			skipped = cmp.Or(skipped, err)
+		case errors.Is(err, proxy.ErrDiverted):
+			skipped = cmp.Or[error](skipped, errDiverted)
 			continue
 		}
 		// An error can quote what the program answered.

@@ -1,7 +1,13 @@
 package supervisor
 
 import (
+	"bufio"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -9,128 +15,221 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
-	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
-func TestAProgramProvesNothingWhileItsPredecessorMayAnswerForIt(t *testing.T) {
-	r := newRig(t, api.Run_FRONT_INHERIT)
-	r.run.DrainMs = 3 * supervisortest.Patience.Milliseconds()
-	old := r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
-	id := r.serve(supervisortest.Command("v2")).Id
-	before := r.fresh(id)
-	if !before.Unchecked || before.HealthySinceNs != 0 {
-		t.Fatalf("with no check made the program is {%v}", before)
-	}
-	killedAt := r.state.Load().AtNs
-	_ = syscall.Kill(int(old.Pid), syscall.SIGKILL)
-	supervisortest.Eventually(t, "its healthy time starts with its first check", func() bool {
-		p := r.program(id)
-		return !p.Unchecked && p.HealthySinceNs > killedAt
+// eachKindOfHost runs a test with sockets on the front's address, where this host allows that, and with private ones.
+func eachKindOfHost(t *testing.T, test func(*rig)) {
+	t.Parallel()
+	t.Run("groups", func(t *testing.T) { test(newRig(t, api.Run_FRONT_INHERIT)) })
+	t.Run("no groups", func(t *testing.T) {
+		r := newRig(t, api.Run_FRONT_INHERIT)
+		if err := os.MkdirAll(filepath.Join(r.dir, "no-groups"), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		test(r)
 	})
 }
 
-func TestAProgramIsCheckedOnceItsPredecessorHasClosedTheSocket(t *testing.T) {
-	r := newRig(t, api.Run_FRONT_INHERIT)
-	r.run.DrainMs = 3 * supervisortest.Patience.Milliseconds()
-	old := r.serve(supervisortest.Command("v1"))
-	r.ask(mustDial(r), "/") // The old program lives as long as this client stays.
-	id := r.serve(supervisortest.Command("v2")).Id
-	supervisortest.Eventually(t, "it passes a check", func() bool { return r.program(id).HealthySinceNs != 0 })
-	if !supervisortest.Alive(int(old.Pid)) {
-		t.Error("it was checked only after the old program had gone")
+// needGroups skips the test if the program that has been started is behind the tcp front.
+func (r *rig) needGroups() {
+	if strings.Contains(r.awaitLog("started as process"), "through the tcp front") {
+		r.Skip("this host cannot put programs' sockets on the front's address")
 	}
 }
 
-func TestASecondProgramOfAReleaseThatServesWellIsChecked(t *testing.T) {
+// awaitLog returns the log once it has the text.
+func (r *rig) awaitLog(text string) (log string) {
+	r.Helper()
+	supervisortest.Eventually(r, "the log has "+text, func() bool {
+		log = r.log()
+		return strings.Contains(log, text)
+	})
+	return log
+}
+
+// askWhoItIs sends a request from afar. The result waits for the answer, which must be the named program's and have the client's address.
+func (r *rig) askWhoItIs() (expect func(name string)) {
+	conn := r.dialAsStranger()
+	fmt.Fprint(conn, "GET /client HTTP/1.0\r\n\r\n")
+	return func(name string) {
+		r.Helper()
+		want := name + " " + conn.LocalAddr().String()
+		if strings.Contains(r.log(), "through the tcp front") {
+			want = name + " 127.0.0.1:"
+		}
+		_ = conn.SetDeadline(time.Now().Add(supervisortest.Patience))
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			r.Fatal(err)
+		}
+		if got, _ := io.ReadAll(response.Body); !strings.HasPrefix(string(got), want) {
+			r.Fatalf("the client got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestAProgramThatInheritsGetsNoClientBeforeItsSwitch(t *testing.T) {
+	eachKindOfHost(t, func(r *rig) {
+		r.run.DrainMs = time.Hour.Milliseconds()
+		r.stop(r.startUnswitched(supervisortest.Command("stopped", supervisortest.IgnoresSIGTERM)).Id)
+		r.startUnswitched(supervisortest.Command("ready"))
+		waiting := r.askWhoItIs()
+		r.serve(supervisortest.Command("v1"))
+		waiting("v1")
+		r.startUnswitched(supervisortest.Command("later"))
+		for range 50 {
+			r.askWhoItIs()("v1")
+		}
+	})
+}
+
+func TestAProgramThatInheritsGetsNoClientAfterTheNextSwitch(t *testing.T) {
+	eachKindOfHost(t, func(r *rig) {
+		r.run.DrainMs = time.Hour.Milliseconds()
+		r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
+		r.serve(supervisortest.Command("v2"))
+		for range 50 {
+			r.askWhoItIs()("v2")
+		}
+	})
+}
+
+func TestAProgramThatInheritsGetsNoClientWhileItsSupervisorIsFrozen(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_INHERIT)
 	r.serve(supervisortest.Command("v1"))
-	if spare := r.await(r.start(supervisortest.Command("v1")), api.Program_PHASE_READY); spare.Unchecked {
-		t.Errorf("the second program is {%v}", spare)
-	}
-}
-
-func TestTheSocketOutlivesAProgramThatShutsItDown(t *testing.T) {
-	r := newRig(t, api.Run_FRONT_INHERIT)
-	old := r.serve(supervisortest.Command("v1", supervisortest.ShutsItsSocket))
-	r.stop(old.Id)
-	r.await(old.Id, forgotten)
-	mustDial(r).Close()
-	r.serve(supervisortest.Command("v2"))
-	r.expect("/", "v2")
-}
-
-// The program's accept may or may not fail, since the socket is mended within moments.
-func TestAProgramIsNeitherHealthyNorBlamedIfAnotherHasStoppedItFromAccepting(t *testing.T) {
-	for _, habit := range []string{"exits", supervisortest.OutlivesItsListener} {
-		t.Run(habit, func(t *testing.T) {
-			r := newRig(t, api.Run_FRONT_INHERIT)
-			r.run.Health.HttpPath, r.run.Health.Failures = "", 1
-			old := r.serve(supervisortest.Command("v1", supervisortest.ShutsItsSocket))
-			id := r.startUnswitched(supervisortest.Command("v2", habit)).Id
-			r.switchBy(longPermit(), id)
-			r.await(old.Id, forgotten)
-			answer := make(chan string, 1)
-			go func() { answer <- supervisortest.Get(r.address, "/") }()
-			supervisortest.Eventually(t, "it answers, or the host takes the blame", func() bool {
-				return len(answer) > 0 && <-answer == "v2" || r.program(id).Fault == api.Program_FAULT_HOST
-			})
-		})
-	}
-}
-
-// startUntilPaused starts a program that waits for its file, and returns once its permit has run out.
-func (r *rig) startUntilPaused(command []string) *api.Program {
-	r.renewable = true
-	id := r.startBy(clock.Boot(), command)
-	supervisortest.Eventually(r, "it has started, and needs a further permit", func() bool {
-		p := r.fresh(id)
-		started := strings.Contains(r.log(), "slow is starting")
-		if p.AwaitsPermit && !started {
-			r.renew(id, clock.Boot()+time.Second)
-		}
-		return p.AwaitsPermit && started
-	})
-	return r.program(id)
-}
-
-func (r *rig) renew(id uint64, ends time.Duration) {
-	r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Renew{Renew: &api.RenewPermit{Program: id, ByNs: int64(ends)}}})
-}
-
-func TestAProgramThatInheritsGoesOnStartingOnlyUnderAPermit(t *testing.T) {
-	r := newRig(t, api.Run_FRONT_INHERIT)
-	p := r.startUntilPaused(supervisortest.Command("slow", supervisortest.WaitsForFile))
+	r.needGroups()
+	// Its output is not logged while the supervisor is frozen.
+	r.start(script(`echo slow is starting; exec "$@" >../output`, supervisortest.Command("slow", supervisortest.WaitsForFile)))
+	r.awaitLog("slow is starting")
+	r.disconnect() // The agent would replace a frozen supervisor.
+	pid := r.supervisorPID()
+	_ = syscall.Kill(pid, syscall.SIGSTOP)
+	supervisortest.Eventually(t, "the supervisor is frozen", func() bool { return !running(pid) })
 	r.touch("go")
-	supervisortest.Eventually(t, "it is paused", func() bool { return !running(int(p.Pid)) })
-	supervisortest.Eventually(t, "it is given a permit, and gets ready", func() bool {
-		r.renew(p.Id, longPermit())
-		return r.program(p.Id).Phase == api.Program_PHASE_READY
+	supervisortest.Eventually(t, "the program listens", func() bool {
+		output, _ := os.ReadFile(filepath.Join(r.build, "../output"))
+		return strings.Contains(string(output), "is listening")
 	})
-	r.expect("/", "slow")
-}
-
-func TestAPausedProgramGetsItsStopSignal(t *testing.T) {
-	r := newRig(t, api.Run_FRONT_INHERIT)
-	r.run.Replace = api.Run_REPLACE_STOP_FIRST
-	p := r.startUntilPaused([]string{"sh", "-c", "trap 'echo saved; exit' TERM; echo slow is starting; while :; do sleep 0.05; done"})
-	r.stop(p.Id)
-	r.await(p.Id, forgotten)
-	if !strings.Contains(r.log(), "saved") {
-		t.Errorf("the log has:\n%s", r.log())
+	for range 50 {
+		r.askWhoItIs()("v1")
 	}
 }
 
-func TestAProgramIsNotCheckedWhileItsPredecessorHasAnOverlappingAddress(t *testing.T) {
+func TestClientsThatWaitedForAProgramThatInheritsGoToItsSuccessor(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_INHERIT)
+	old := r.serve(supervisortest.Command("v1"))
+	r.needGroups()
+	_ = syscall.Kill(int(old.Pid), syscall.SIGSTOP)
+	supervisortest.Eventually(t, "it hangs", func() bool { return !running(int(old.Pid)) })
+	before := r.askWhoItIs()
+	_ = syscall.Kill(int(old.Pid), syscall.SIGKILL)
+	r.await(old.Id, api.Program_PHASE_ENDED)
+	after := r.askWhoItIs()
+	r.serve(supervisortest.Command("v2"))
+	before("v2")
+	after("v2")
+}
+
+func TestAProgramThatInheritsIsCheckedBesideItsPredecessor(t *testing.T) {
+	eachKindOfHost(t, func(r *rig) {
+		r.run.DrainMs = time.Hour.Milliseconds()
+		r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
+		if p := r.serve(supervisortest.Command("v2")); p.Unchecked {
+			r.Errorf("the new program is {%v}", p)
+		}
+		r.run.DrainMs, r.run.Health.StartTimeoutMs, r.run.Health.TimeoutMs = 100, 1000, 1000
+		r.awaitFault(r.start(supervisortest.Command("v3", supervisortest.Sick)), api.Program_FAULT_NEVER_READY, "within 1s")
+	})
+}
+
+func TestAProgramThatShutsItsSocketDownHarmsNoOther(t *testing.T) {
+	eachKindOfHost(t, func(r *rig) {
+		r.run.DrainMs = 6000 // Behind the tcp front, kept-alive clients stay until half way through.
+		p := r.serve(supervisortest.Command("v0", supervisortest.ShutsItsSocket))
+		load := supervisortest.StartLoad(r.address, 4)
+		defer load.Stop(r)
+		for _, name := range []string{"v1", "v2"} {
+			old := p
+			p = r.serve(supervisortest.Command(name, supervisortest.ShutsItsSocket))
+			r.await(old.Id, forgotten)
+			load.Await(r, name)
+		}
+	})
+}
+
+func TestAProgramThatInheritsIsAdoptedWithItsSocket(t *testing.T) {
+	eachKindOfHost(t, func(r *rig) {
+		p := r.serve(supervisortest.Command("v1"))
+		for _, agentToo := range []bool{false, true} {
+			r.startUnswitched(supervisortest.Command("ready"))
+			if agentToo {
+				r.disconnect()
+			}
+			r.killSupervisor()
+			if agentToo {
+				if !strings.Contains(r.log(), "through the tcp front") {
+					r.askWhoItIs()("v1")
+				}
+				r.connect()
+			}
+			p = r.awaitAdoption(p)
+			r.askWhoItIs()("v1")
+		}
+		r.serve(supervisortest.Command("v2"))
+		r.askWhoItIs()("v2")
+	})
+}
+
+func TestAProgramThatInheritsCanMoveToAnOverlappingAddress(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	r.run.DrainMs = time.Hour.Milliseconds()
 	reserved, err := new(claims).reservePort(0) // No other test may use this port, on any address.
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer reserved.release()
-	r.address = fmt.Sprint("127.0.0.1:", reserved.number)
-	r.serve(supervisortest.Command("v1"))
+	narrow := fmt.Sprint("127.0.0.1:", reserved.number)
+	r.address = narrow
+	r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
+	r.needGroups()
 	r.address = fmt.Sprint(":", reserved.number)
-	if p := r.startUnswitched(supervisortest.Command("v2")); !p.Unchecked {
+	p := r.startUnswitched(supervisortest.Command("v2"))
+	if !p.Unchecked {
 		t.Errorf("the old program may have answered for {%v}", p)
+	}
+	r.switchBy(longPermit(), p.Id)
+	r.address = narrow
+	r.askWhoItIs()("v2")
+	supervisortest.Eventually(t, "it passes a check", func() bool { return r.program(p.Id).HealthySinceNs != 0 })
+}
+
+func TestAnotherServiceCannotJoinTheSocketsOfOneThatInherits(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	r.serve(supervisortest.Command("v1"))
+	other := newRig(struct{ testing.TB }{t}, api.Run_FRONT_INHERIT) // The test is parallel already.
+	other.serve(supervisortest.Command("other"))
+	other.address = r.address
+	other.awaitFault(other.start(supervisortest.Command("thief")), api.Program_FAULT_HOST, "address already in use")
+	r.expect("/", "v1")
+}
+
+func TestAProgramThatInheritsIsCheckedOverIPv6(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	reserved, err := new(claims).reservePort(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reserved.release()
+	probe, err := net.Listen("tcp", "[::1]:0")
+	if err != nil {
+		t.Skip("this host has no IPv6")
+	}
+	probe.Close()
+	r.address = fmt.Sprint("[::1]:", reserved.number)
+	for _, name := range []string{"v1", "v2"} {
+		if p := r.serve(supervisortest.Command(name)); p.Unchecked {
+			t.Errorf("the program is {%v}", p)
+		}
+		r.expect("/", name)
 	}
 }

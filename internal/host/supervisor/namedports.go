@@ -49,7 +49,7 @@ func (p *program) namedPortChecks() (checks []health.Check) {
 // setFrontKinds has each of the program's fronts treat new clients as its settings say.
 func (p *program) setFrontKinds() {
 	if p.front != nil {
-		p.front.SetKind(p.run.GetFront())
+		p.front.SetKind(p.frontKind())
 	}
 	for name, front := range p.namedFronts {
 		if p.run.Ports[name].GetHttp() {

@@ -46,6 +46,8 @@ type program struct {
 	backend    *proxy.Backend // nil if it serves no clients
 	port       *port          // nil unless the supervisor passes clients to it, or run.port is set
 	namedPorts map[string]*port
+	member     *proxy.Member    // nil unless it has inherited a socket on its front's address
+	socketName string           // what the socket that it has inherited is called in /proc/PID/fd
 	notifier   *health.Notifier // nil unless it inherits the socket, and this supervisor started it
 
 	warnedOfSteering bool // the log says why the kernel cannot steer to it; used only by its own goroutine
@@ -53,21 +55,17 @@ type program struct {
 	// Guarded by supervisor.mu.
 	listener     *openSocket // nil unless the kernel can steer to it
 	status       *api.Program
-	permitEnds   time.Duration // of its latest permit
-	failures     uint32        // how many checks in a row have failed
+	failures     uint32 // how many checks in a row have failed
 	passedAt     time.Duration
 	checkTook    time.Duration // how long the last check that did not fail took
 	healthySince time.Duration
 	skipped      bool // since the last pass a check could not be made
-	// The inherited socket has been shut down since the program last showed that it accepts, and another program may have done that.
-	mayHaveStoppedAccepting, lostSocketToAnother bool
 }
 
 func newProgram(order *api.StartProgram, now time.Duration) *program {
 	p := &program{
 		order:       order,
 		run:         order.GetRelease().GetRun(),
-		permitEnds:  time.Duration(order.GetByNs()),
 		permits:     make(chan time.Duration, 1),
 		resolved:    map[string]string{},
 		namedFronts: map[string]*proxy.Front{},
@@ -114,12 +112,12 @@ func (s *supervisor) follow(p *program, awaitReady func(context.Context) error) 
 
 	switch {
 	case p.wanted.Err() != nil:
-		s.drain(p, notReady == nil)
+		s.drain(p)
 	case p.process.exited.Err() != nil:
 		s.fail(p, api.Program_FAULT_CRASHED, p.exitError())
 	default:
 		s.fail(p, api.Program_FAULT_NEVER_READY, notReady)
-		s.drain(p, false)
+		s.drain(p)
 	}
 }
 
@@ -153,26 +151,23 @@ func (s *supervisor) launch(p *program) (err error) {
 		if p.port, err = s.claims.reservePort(p.run.GetPort()); err != nil {
 			return err
 		}
-		p.backend = p.backendOn(p.port, p.run)
-		p.backend.Meter = p.meter
 		env["PORT"] = strconv.Itoa(p.port.number)
 		if p.wantsSteering() {
 			// Go programs listen with Multipath TCP unless they are told not to, and the kernel cannot steer to that.
 			env["GODEBUG"] = strings.TrimSuffix("multipathtcp=0,"+env["GODEBUG"], ",")
 		}
 	case p.inherits():
-		s.mendSocket(p)
 		if p.notifier, err = health.NewNotifier(); err != nil {
 			return fmt.Errorf("was not started: %w", err)
 		}
-		if socket, err = p.front.File(); err != nil {
+		if socket, err = s.openOwnSocket(p); err != nil {
 			return err
 		}
 		defer socket.Close()
-		p.backend = proxy.NewBackend(p.front.Addr.String(), p.run)
 		env["PORT"] = strconv.Itoa(p.front.Addr.Port)
 		env["NOTIFY_SOCKET"] = p.notifier.Name
 	}
+	p.setBackend()
 	p.template.filledIn = map[string]string{}
 	if port := env["PORT"]; port != "" {
 		p.template.filledIn["PORT"] = port
@@ -221,9 +216,8 @@ func (s *supervisor) fail(p *program, fault api.Program_Fault, cause error) {
 		fault, cause = api.Program_FAULT_HOST, hostCause
 	}
 	s.logf(p, "%v", cause)
-	s.mendSocket(p)
 	s.update(func() {
-		s.recordFailure(p, fault, cause.Error())
+		s.recordFault(p, fault, cause.Error())
 		p.status.Ran = !errors.As(cause, new(hostError))
 		p.status.Healthy = false
 	})
@@ -317,7 +311,6 @@ func outOfThreads(loadavg, pidMax string) bool {
 func (s *supervisor) end(p *program) {
 	if p.process != nil {
 		p.process.kill()
-		s.mendSocket(p)
 		s.logf(p, "stopped")
 	}
 	p.template.removeSecretFiles()

@@ -1,7 +1,9 @@
 package supervisor
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -17,6 +19,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
@@ -40,6 +43,12 @@ func TestMain(m *testing.M) {
 			time.Sleep(time.Hour) // No name server answers.
 			return nil, os.ErrDeadlineExceeded
 		}}
+		newMember = func(front *proxy.Front, sockets proxy.SocketMaker, others ...*proxy.Front) (*proxy.Member, *os.File, error) {
+			if _, err := os.Stat(filepath.Join(os.Args[3], "no-groups")); err == nil {
+				return nil, nil, proxy.ErrNoGroups
+			}
+			return front.NewMember(sockets, others...)
+		}
 		// A test chooses the runtime by exiting its name in the supervisor's folder.
 		openRuntime = func(dir string) contain.Runtime {
 			if os.Remove(filepath.Join(dir, "die-once")) == nil {
@@ -255,6 +264,16 @@ func (r *rig) touch(name string) {
 func (r *rig) awaitDeath(pid int) {
 	r.Helper()
 	supervisortest.Eventually(r, "the process dies", func() bool { return !supervisortest.Alive(pid) })
+}
+
+// running reports whether some thread of a process has yet to stop.
+func running(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	return slices.ContainsFunc(threads, func(path string) bool {
+		stat, _ := os.ReadFile(path)
+		fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+		return len(fields) > 0 && bytes.ContainsAny(fields[0], "RSD")
+	})
 }
 
 func (r *rig) log() string {

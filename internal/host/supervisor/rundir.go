@@ -72,6 +72,7 @@ type programRecord struct {
 	Order, Status []byte // in protobuf's encoding
 	Container     *contain.Description
 	Output        string // the name of its output's pipe in /proc/PID/fd
+	Socket        string // the name of the socket that it has inherited
 	Port          int
 	NamedPorts    map[string]int
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -18,8 +19,9 @@ import (
 const (
 	listening = 1 << unix.BPF_TCP_LISTEN
 	// connected has the states in which a client may still be waiting for an answer.
-	connected = 1<<unix.BPF_TCP_ESTABLISHED | 1<<unix.BPF_TCP_CLOSE_WAIT
-	anyState  = math.MaxUint32
+	connected   = 1<<unix.BPF_TCP_ESTABLISHED | 1<<unix.BPF_TCP_CLOSE_WAIT
+	inHandshake = 1 << unix.BPF_TCP_SYN_RECV
+	anyState    = math.MaxUint32
 )
 
 var loopback = [4]byte{127, 0, 0, 1}
@@ -53,6 +55,16 @@ func socketsOn(port int, states uint32) (map[string]bool, error) {
 	return namesOf(sockets), err
 }
 
+// hasBacklog reports whether connections wait to be accepted from the named socket.
+func hasBacklog(port int, name string) bool {
+	const backlogAt = 56
+	answers, _ := describeSockets(unix.AF_INET, port, listening)
+	ip6, _ := describeSockets(unix.AF_INET6, port, listening)
+	return slices.ContainsFunc(append(answers, ip6...), func(answer []byte) bool {
+		return parseSocket(answer).name() == name && binary.NativeEndian.Uint32(answer[backlogAt:]) > 0
+	})
+}
+
 var kernelListsSockets = sync.OnceValue(func() bool {
 	_, err := socketsOf(unix.AF_INET, firstPort, listening)
 	return err == nil
@@ -66,10 +78,14 @@ func listSockets(port int, states uint32) ([]tcpSocket, error) {
 	return append(ip4, ip6...), err
 }
 
-func socketsOf(family uint8, port int, states uint32) (sockets []tcpSocket, err error) {
+func describeSockets(family uint8, port int, states uint32) ([][]byte, error) {
 	request := nl.NewNetlinkRequest(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP)
 	request.RawData = socketQuery(family, states, port, nowhere)
-	answers, err := request.Execute(unix.NETLINK_SOCK_DIAG, unix.SOCK_DIAG_BY_FAMILY)
+	return request.Execute(unix.NETLINK_SOCK_DIAG, unix.SOCK_DIAG_BY_FAMILY)
+}
+
+func socketsOf(family uint8, port int, states uint32) (sockets []tcpSocket, err error) {
+	answers, err := describeSockets(family, port, states)
 	for _, answer := range answers {
 		// The kernel does not select by port among the sockets that are only bound.
 		if socket := parseSocket(answer); socket.port == port {

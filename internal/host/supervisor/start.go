@@ -39,10 +39,10 @@ func (s *supervisor) awaitPermit(ctx context.Context, p *program) time.Duration 
 	return ends
 }
 
-// renewPermit passes a further permit to a starter or a paused program that waits for one. The caller holds mu.
+// renewPermit passes a further permit to a starter that waits for one. The caller holds mu.
 func (p *program) renewPermit(ends time.Duration) {
 	if p.status.AwaitsPermit {
-		p.status.AwaitsPermit, p.permitEnds = false, ends
+		p.status.AwaitsPermit = false
 		wait.SendLatest(p.permits, ends)
 	}
 }

@@ -92,7 +92,7 @@ func (p *program) awaitSteeredClients(ctx context.Context) {
 	// that appear after the first look cannot be.
 	var unaccepted map[string]bool
 	for first := true; wait.Sleep(ctx, steeredClientsPoll); first = false {
-		clients, err := listSockets(p.front.Addr.Port, connected|1<<unix.BPF_TCP_SYN_RECV)
+		clients, err := listSockets(p.front.Addr.Port, connected|inHandshake)
 		accepted, waiting := map[string]bool{}, map[string]bool{}
 		for _, client := range clients {
 			if client.inode != 0 {

@@ -8,9 +8,11 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -199,16 +201,36 @@ func (s *supervisor) openFront(address string, resolved map[string]string, named
 	if s.fronts[address] != nil {
 		return s.fronts[address], nil
 	}
-	front, err := proxy.ListenOn(s.filteredSockets(address), cmp.Or(resolved[address], address),
-		s.router.For(address, named), slices.Collect(maps.Values(s.fronts))...)
+	front, err := proxy.ListenOn(s.filteredSockets(address), cmp.Or(resolved[address], address), s.router.For(address, named), s.frontsToOverlap(address)...)
 	if err != nil {
 		return nil, err
 	}
-	if old := s.serving; old != nil && old.front != nil && old.front.Overlaps(front) && !old.inherits() {
-		front.SetKind(old.run.GetFront()) // Some of the serving program's clients come this way from now on.
+	if old := s.serving; old != nil && old.front != nil && old.front.Overlaps(front) && old.frontKind() != api.Run_FRONT_INHERIT {
+		front.SetKind(old.frontKind()) // Some of the serving program's clients come this way from now on.
 	}
 	s.fronts[address] = front
 	return front, nil
+}
+
+// frontsToOverlap returns the fronts on an address's port, unless somebody else listens on that too. What lets a new socket overlap
+// those would let it join another service's group.
+func (s *supervisor) frontsToOverlap(address string) (fronts []*proxy.Front) {
+	_, digits, _ := net.SplitHostPort(address)
+	port, _ := strconv.Atoi(digits)
+	strangers, _ := socketsOn(port, listening)
+	for _, front := range s.fronts {
+		if front.Addr.Port == port {
+			fronts = append(fronts, front)
+			delete(strangers, front.SocketName())
+		}
+	}
+	for _, p := range s.programs {
+		delete(strangers, p.socketName)
+	}
+	if len(strangers) > 0 {
+		return nil
+	}
+	return fronts
 }
 
 // closeOverlappingFronts closes the addresses of earlier settings that would get some of the program's clients.
@@ -216,12 +238,22 @@ func (s *supervisor) closeOverlappingFronts(p *program) {
 	for address, front := range s.fronts {
 		for _, own := range s.fronts {
 			if p.uses(own) && !p.uses(front) && own.Overlaps(front) {
-				front.Withdraw()
+				s.withdraw(front)
 				delete(s.fronts, address)
 				break
 			}
 		}
 	}
+}
+
+// withdraw closes a front, and the sockets that programs have inherited on its address.
+func (s *supervisor) withdraw(front *proxy.Front) {
+	for _, p := range s.programs {
+		if p.front == front && p.status.Pid != 0 && p.member != nil {
+			_ = p.withOwnSocket(func(socket int) error { return unix.Shutdown(socket, unix.SHUT_RD) })
+		}
+	}
+	front.Close()
 }
 
 // plainAddress gives the ways of writing "every address of this host" one spelling.
@@ -269,12 +301,13 @@ func (s *supervisor) switchTo(p *program, permitEnds time.Duration) {
 	if !s.router.Switch(p.backend, permitted) {
 		return
 	}
+	s.closeOverlappingFronts(p)
+	s.admit(p)
 	p.setFrontKinds()
 	old := s.serving
 	s.serving = p
 	p.status.Phase = api.Program_PHASE_SERVING
 	p.healthySince = s.now()
-	s.closeOverlappingFronts(p)
 	s.save()
 	if old != nil {
 		s.stop(old)
@@ -307,6 +340,7 @@ func (s *supervisor) makeWay(p *program, order *api.MakeWay) {
 func (s *supervisor) takeOutOfService(p *program, phase api.Program_Phase) {
 	if s.serving == p {
 		s.stopSteering()
+		s.admit(nil)
 		s.serving = nil
 		s.router.Clear()
 		s.save()
@@ -330,15 +364,6 @@ func (s *supervisor) recordFault(p *program, fault api.Program_Fault, why string
 			s.save()
 		}
 	}
-}
-
-// recordFailure is recordFault for a program that has run, and that is excused if another may have taken its socket away.
-func (s *supervisor) recordFailure(p *program, fault api.Program_Fault, why string) {
-	if p.lostSocketToAnother && p.status.Fault == api.Program_FAULT_UNSPECIFIED {
-		fault, why = api.Program_FAULT_HOST, "had its socket shut down while another program shared it, and "+why
-		p.status.Ran = true
-	}
-	s.recordFault(p, fault, why)
 }
 
 // shutDown drains every program, and then the supervisor exits. New clients are refused at once, so that they try another host.

@@ -164,7 +164,8 @@ func TestTheStopSignalIsTheServices(t *testing.T) {
 func TestAProgramWithoutTheTrafficDiesWithItsSupervisor(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_INHERIT)
 	p := r.startUnswitched(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM, supervisortest.HasChild))
-	child := number(t, supervisortest.Get(r.address, "/child"))
+	_, announced, _ := strings.Cut(r.awaitLog("is listening"), "has child ")
+	child := number(t, strings.Fields(announced)[0])
 	_ = syscall.Kill(r.supervisorPID(), syscall.SIGKILL)
 	r.awaitDeath(int(p.Pid))
 	r.awaitDeath(child)
@@ -173,7 +174,7 @@ func TestAProgramWithoutTheTrafficDiesWithItsSupervisor(t *testing.T) {
 	r.expect("/", "v2")
 }
 
-func TestACheckThatASharedSocketPreventsShowsNoCure(t *testing.T) {
+func TestAnotherProgramsHealthShowsNoCure(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_INHERIT)
 	old := r.serve(supervisortest.Command("v1"))
 	supervisortest.Get(r.address, "/sicken")
@@ -181,8 +182,8 @@ func TestACheckThatASharedSocketPreventsShowsNoCure(t *testing.T) {
 	id := r.start(supervisortest.Command("v1"))
 	r.await(id, api.Program_PHASE_READY)
 	time.Sleep(5 * fleet.Millis(r.run.Health.IntervalMs))
-	if r.fresh(old.Id).Healthy || !r.fresh(id).Unchecked {
-		t.Fatalf("with no check the old program is {%v}, and the new one {%v}", r.program(old.Id), r.program(id))
+	if r.fresh(old.Id).Healthy {
+		t.Fatalf("the old program is {%v}, and the new one {%v}", r.program(old.Id), r.program(id))
 	}
 	r.switchBy(longPermit(), id)
 	supervisortest.Eventually(t, "the new program passes a check", func() bool { return !r.program(id).Unchecked })

@@ -21,12 +21,11 @@ import (
 const (
 	Crashes        = "crashes"
 	NeverReady     = "never-ready"
+	Sick           = "sick"
 	IgnoresSIGTERM = "ignores-sigterm"
 	DiesOnSIGTERM  = "dies-on-sigterm"
 	// ShutsItsSocket calls shutdown on its inherited socket when it is signalled.
 	ShutsItsSocket = "shuts-its-socket"
-	// OutlivesItsListener stays alive after accept has failed.
-	OutlivesItsListener = "outlives-its-listener"
 	// HasChild starts a process that outlives it if it can. /child gives its id.
 	HasChild = "has-child"
 	// WaitsForFile does not listen until its folder has a file named "go".
@@ -69,12 +68,13 @@ func serve(name string, has func(string) bool) error {
 	} else if !has(DiesOnSIGTERM) {
 		signal.Notify(stop, syscall.SIGTERM)
 	}
-	mux := routes(name)
+	mux := routes(name, has(Sick))
 	if has(HasChild) {
 		child := exec.Command("sleep", "300")
 		if err := child.Start(); err != nil {
 			return err
 		}
+		fmt.Println(name, "has child", child.Process.Pid)
 		mux.HandleFunc("/child", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, child.Process.Pid) })
 	}
 	listener, err := listen()
@@ -110,9 +110,6 @@ func serve(name string, has func(string) bool) error {
 		listener.Close()
 	}()
 	_ = server.Serve(listener)
-	for has(OutlivesItsListener) && !leaving.Load() {
-		time.Sleep(5 * time.Millisecond)
-	}
 	open.Wait()
 	return nil
 }
@@ -134,8 +131,9 @@ func listen() (net.Listener, error) {
 	return net.FileListener(inherited)
 }
 
-func routes(name string) *http.ServeMux {
+func routes(name string, startsSick bool) *http.ServeMux {
 	var sick atomic.Bool
+	sick.Store(startsSick)
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
@@ -146,6 +144,7 @@ func routes(name string) *http.ServeMux {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	})
+	mux.HandleFunc("/client", func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, name, " ", r.RemoteAddr) })
 	mux.HandleFunc("/sicken", func(http.ResponseWriter, *http.Request) { sick.Store(true) })
 	mux.HandleFunc("/recover", func(http.ResponseWriter, *http.Request) { sick.Store(false) })
 	mux.HandleFunc("/self", func(w http.ResponseWriter, _ *http.Request) {
