@@ -59,10 +59,12 @@ A supervisor of 0.1.0 does not send the field, and is asked as before. The test 
 The case was then run in a PID namespace whose init gives the number of each reaped stray to a new process at once.
 
 That showed a fault in the sweep. It chose its processes before and during its search of `/proc`, and took their numbers on trust afterwards. So it could kill a stranger, or wait for ever
-for one that it may not kill. It now compares start times after the search, which costs one more read for each marked process. No test of the project's own forces this yet.
+for one that it may not kill. It now compares start times after the search, which costs one more read for each marked process.
 
 It also gave the test's failure, although the stray was dead: `expectGone` knew a process only by its number. It now compares a stray's start time too, and quotes the process's status. `supervisortest.Alive`
 no longer takes a zombie that is being reaped (state X) to be alive. With the sweep of marked processes taken out, the test still fails every time.
 
 A test of draining once took a reused process id for a stray, most likely: that could be forced, but not proved for the run in question. The tests now know a stray by its start time too.
-Somebody else read that change, and it is as strict. The same search found that the sweep trusted ids across its scan. That is mended, but has no test of its own.
+Somebody else read that change, and it is as strict. The same search found that the sweep trusted ids across its scan. A fourth person wrote the test,
+`contain.TestAStrangerThatIsGivenTheNumberOfAProcessDuringASearchIsLeftAlone`, and broke the same rule elsewhere: an adopted program without a cgroup took a stranger for its own, and signalled it.
+Every search now takes a process's start time as it finds it. A number is still trusted from the moment that it is read or checked until the next call, or the end of one walk of a program's processes.

@@ -32,7 +32,7 @@ func Describe(c Container) *Description {
 }
 
 // Alive reports whether the container's first process is still running.
-func (d *Description) Alive() bool { return len(stillAlive([]process{{d.PID, d.Started}})) > 0 }
+func (d *Description) Alive() bool { return process{d.PID, d.Started}.isAlive() }
 
 // Container returns the container, for a process that only has to stop it.
 func (d *Description) Container() Container { return d.in(new(subreaper)) }
@@ -81,10 +81,8 @@ func (d *Description) has(cgroup string) bool {
 }
 
 // marked returns the processes of the whole host that bear an adopted container's mark. Its orphans do not come to this process.
-func (t *tree) marked() []int {
-	return slices.DeleteFunc(numbersIn("/proc"), func(pid int) bool {
-		return markOf(pid) != t.mark || !statusOf(pid).alive || inAnothersCgroup(pid, t.mark.owner())
-	})
+func (t *tree) marked() []process {
+	return findAll(func(pid int) bool { return markOf(pid) == t.mark && !inAnothersCgroup(pid, t.mark.owner()) })
 }
 
 // OwnerOf returns the owner of the containers that belong to a folder, or zero if there is no such folder.

@@ -41,18 +41,39 @@ func statusOf(pid int) status {
 }
 
 // withDescendants returns the living processes among the roots and their descendants, parents first.
-func withDescendants(roots []int) (living []process) {
-	seen := map[int]bool{}
+func withDescendants(roots []process) (living []process) {
+	seen := map[process]bool{}
 	for queue := slices.Clone(roots); len(queue) > 0; queue = queue[1:] {
-		if pid := queue[0]; !seen[pid] {
-			seen[pid] = true
-			if s := statusOf(pid); s.alive {
-				living = append(living, s.process)
-				queue = append(queue, children(pid)...)
+		if p := queue[0]; !seen[p] {
+			seen[p] = true
+			if found := identify(children(p.pid)); p.isAlive() {
+				living, queue = append(living, p), append(queue, found...)
 			}
 		}
 	}
 	return living
+}
+
+// identify is for numbers that have only just been read. A search may take seconds on a busy host, and in that time a number can go to a stranger.
+func identify(pids []int) (processes []process) {
+	for _, pid := range pids {
+		if s := statusOf(pid); s.alive {
+			processes = append(processes, s.process)
+		}
+	}
+	return processes
+}
+
+// findAll searches the whole host for living processes.
+func findAll(matches func(pid int) bool) (found []process) {
+	for _, pid := range numbersIn("/proc") {
+		if matches(pid) {
+			if s := statusOf(pid); s.alive && matches(pid) {
+				found = append(found, s.process)
+			}
+		}
+	}
+	return stillAlive(found)
 }
 
 var kernelListsChildren = sync.OnceValue(func() bool {
@@ -92,14 +113,14 @@ func readPIDs(path string) (pids []int) {
 	return pids
 }
 
-// stillAlive returns the numbers of the processes that have not ended.
-func stillAlive(processes []process) (pids []int) {
-	for _, p := range processes {
-		if now := statusOf(p.pid); now.alive && now.process == p {
-			pids = append(pids, p.pid)
-		}
-	}
-	return pids
+func (p process) isAlive() bool {
+	now := statusOf(p.pid)
+	return now.alive && now.process == p
+}
+
+// stillAlive returns the processes that have not ended.
+func stillAlive(processes []process) []process {
+	return slices.DeleteFunc(slices.Clone(processes), func(p process) bool { return !p.isAlive() })
 }
 
 func pidsOf(processes []process) (pids []int) {

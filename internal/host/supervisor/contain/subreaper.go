@@ -143,9 +143,9 @@ func (t *tree) Processes() []int {
 		roots = append(roots, t.orphans()...)
 		hadRoots := len(roots) > 0
 		if t.cgroup != nil {
-			roots = append(roots, t.cgroup.Processes()...)
+			roots = append(roots, identify(t.cgroup.Processes())...)
 		}
-		t.known = withDescendants(append(roots, t.limiter.processes()...))
+		t.known = withDescendants(append(roots, identify(t.limiter.processes())...))
 		// If the roots have all ended meanwhile, their children have become orphans, and the search must begin again.
 		if len(t.known) > 0 || !hadRoots || t.adopted {
 			return pidsOf(t.known)
@@ -154,7 +154,7 @@ func (t *tree) Processes() []int {
 }
 
 // orphans returns the container's processes that have lost their parents, unless its cgroup will find them. It needs runtime.mu.
-func (t *tree) orphans() (pids []int) {
+func (t *tree) orphans() (found []process) {
 	if t.adopted && t.cgroup == nil {
 		return t.marked()
 	} else if t.adopted {
@@ -163,10 +163,10 @@ func (t *tree) orphans() (pids []int) {
 	for _, orphan := range t.runtime.reapOrphans() {
 		// The last container takes the orphans that nothing identifies, so that none outlives the service.
 		if slices.Equal(t.runtime.trees, []*tree{t}) || orphan.group == t.first.pid || markOf(orphan.pid) == t.mark {
-			pids = append(pids, orphan.pid)
+			found = append(found, orphan.process)
 		}
 	}
-	return pids
+	return found
 }
 
 func (t *tree) Stop(ctx context.Context) error {
@@ -183,7 +183,7 @@ func (t *tree) Stop(ctx context.Context) error {
 		return err
 	}
 	if t.adopted {
-		if err := killAll(ctx, t.marked, func() bool { return true }); err != nil {
+		if err := killAll(ctx, func() []int { return pidsOf(t.marked()) }, func() bool { return true }); err != nil {
 			return err
 		}
 	}
@@ -198,13 +198,10 @@ func (t *tree) Stop(ctx context.Context) error {
 func sweepMarked(ctx context.Context, o Owner, spared *Description) error {
 	var known []process
 	list := func() []int {
-		for _, pid := range numbersIn("/proc") {
-			if m := markOf(pid); m != 0 && m.owner() == o && (spared == nil || m != mark(spared.Mark)) && !inAnothersCgroup(pid, o) {
-				known = append(known, statusOf(pid).process)
-			}
-		}
-		// The search may take seconds on a busy host, and a number may have gone to a stranger meanwhile.
-		known = withDescendants(stillAlive(known))
+		known = withDescendants(append(known, findAll(func(pid int) bool {
+			m := markOf(pid)
+			return m != 0 && m.owner() == o && (spared == nil || m != mark(spared.Mark)) && !inAnothersCgroup(pid, o)
+		})...))
 		return pidsOf(known)
 	}
 	return killAll(ctx, list, func() bool { return true })
