@@ -33,5 +33,7 @@ Somebody else saw `no-programs` fail without the rehearsal. A spoilt agent was c
 an upgrade from 0.1.0, rollouts, rollbacks and the return to 0.1.0 lost no request. One thing broke, and is mended: an agent that had just started killed a withdrawn supervisor before it had
 that one's sockets, so clients were refused (`TestASupervisorIsNotReplacedUntilItsSocketIsKept`). A candidate whose supervisor is replaced in its bake is restarted and shows one failure, but it succeeded.
 Another reader broke the sparing: under stop-first nothing serves in a sound rollout, so the supervisor was killed just then, and its successor keeps no program that drains or starts. It is now spared
-meanwhile (`TestASupervisorIsNotReplacedWhileAProgramDrainsOrStarts`), so a long drain delays its replacement. Nobody else has attacked that. The two changed tests were read: the first now demands the sparing too,
+meanwhile (`TestASupervisorIsNotReplacedWhileAProgramDrainsOrStarts`), so a long drain delays its replacement. The two changed tests were read: the first now demands the sparing too,
 and the second reaches the same state without freezing the supervisor. By reading, a withdrawn supervisor whose only fault is in its proxy, so that no program fails, stays until the host is drained or rebooted.
+A further reader broke that sparing: a supervisor whose fault is that a start or a drain never ends was spared for good, with nothing serving. It is now spared only until that is two minutes overdue
+(`TestASupervisorIsNotSparedForAStartOrADrainThatNeverEnds`, which plays such a supervisor's states).

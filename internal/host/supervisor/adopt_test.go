@@ -244,6 +244,21 @@ func TestASupervisorIsNotReplacedWhileAProgramDrainsOrStarts(t *testing.T) {
 	<-replaced
 }
 
+func TestASupervisorIsNotSparedForAStartOrADrainThatNeverEnds(t *testing.T) {
+	t.Parallel()
+	release := &api.Release{Run: &api.Run{DrainMs: time.Hour.Milliseconds(), Health: &api.Health{StartTimeoutMs: time.Hour.Milliseconds()}}}
+	for _, phase := range []api.Program_Phase{api.Program_PHASE_STARTING, api.Program_PHASE_DRAINING} {
+		dir, heard := t.TempDir(), new(answers)
+		answering.Store(dir, heard)
+		for _, after := range []time.Duration{0, time.Hour, 3 * time.Hour} {
+			heard.note(&api.SupervisorState{AtNs: int64(time.Hour + after), Programs: []*api.Program{{Id: 1, Release: release, Phase: phase}}})
+			if got := inTrouble(dir); got != (after > time.Hour) {
+				t.Errorf("after %v in %v, in trouble is %v", after, phase, got)
+			}
+		}
+	}
+}
+
 // An agent that has only just started may come to replace a supervisor before it has been sent that supervisor's sockets.
 func TestASupervisorIsNotReplacedUntilItsSocketIsKept(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)

@@ -192,25 +192,51 @@ var answering sync.Map
 // troubleLasts is how long a program's fault is remembered. The agent takes such a program off the list at once.
 const troubleLasts = 5 * time.Second
 
+// overrunAllowed is how long a start or a drain may outlast its limit, before the supervisor is taken to be stuck in it.
+const overrunAllowed = 2 * time.Minute
+
 // answers is what a supervisor's states have shown.
 type answers struct {
 	sound    atomic.Bool               // a healthy program has the traffic, or one is on its way to it
 	draining atomic.Bool               // a program is draining, which a successor would cut short
 	fault    atomic.Pointer[time.Time] // when a program with a fault was last listed
+	since    map[programPhase]int64    // the time of the first state that showed each; only note uses it
+}
+
+type programPhase struct {
+	program uint64
+	phase   api.Program_Phase
 }
 
 func (a *answers) note(state *api.SupervisorState) {
-	a.draining.Store(slices.ContainsFunc(state.Programs, func(p *api.Program) bool { return p.Phase == api.Program_PHASE_DRAINING }))
-	a.sound.Store(slices.ContainsFunc(state.Programs, func(p *api.Program) bool {
-		return p.Phase == api.Program_PHASE_SERVING && p.Healthy || p.Phase == api.Program_PHASE_STARTING || p.Phase == api.Program_PHASE_READY
-	}))
-	if slices.ContainsFunc(state.Programs, func(p *api.Program) bool { return p.Fault != api.Program_FAULT_UNSPECIFIED && !p.Healthy }) {
-		a.fault.Store(new(time.Now()))
+	var sound, draining bool
+	since := map[programPhase]int64{}
+	for _, p := range state.Programs {
+		key, run := programPhase{p.Id, p.Phase}, p.Release.GetRun()
+		since[key] = cmp.Or(a.since[key], state.AtNs)
+		within := func(limit time.Duration) bool { return time.Duration(state.AtNs-since[key]) < limit+overrunAllowed }
+		switch p.Phase {
+		case api.Program_PHASE_STARTING:
+			// One that runs out of time is drained in this phase.
+			sound = sound || within(fleet.Millis(run.GetHealth().GetStartTimeoutMs()+run.GetDrainMs()))
+		case api.Program_PHASE_READY:
+			sound = true
+		case api.Program_PHASE_SERVING:
+			sound = sound || p.Healthy
+		case api.Program_PHASE_DRAINING:
+			draining = draining || within(fleet.Millis(run.GetDrainMs()))
+		}
+		if p.Fault != api.Program_FAULT_UNSPECIFIED && !p.Healthy {
+			a.fault.Store(new(time.Now()))
+		}
 	}
+	a.since = since
+	a.draining.Store(draining)
+	a.sound.Store(sound)
 }
 
 // inTrouble reports whether a folder's supervisor has said that nothing healthy serves or starts under it, or that a program has just failed.
-// It is false while a program drains.
+// It is false while a program drains, unless that is long overdue.
 func inTrouble(dir string) bool {
 	found, ok := answering.Load(filepath.Clean(dir))
 	if !ok {
