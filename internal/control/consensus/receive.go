@@ -117,6 +117,11 @@ func (r *replica) receiveVote(ctx context.Context, req *raft.RequestVoteRequest)
 	if req.Term <= r.bootTerm || (position{req.LastLogTerm, req.LastLogIndex}).below(r.catchUpTo) {
 		return &raft.RequestVoteResponse{Term: r.raft.CurrentTerm()}, nil
 	}
+	// On a slow disk a vote takes longer than other calls may.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxElectionTimeout)
+	defer cancel()
+	r.voting.Store(true)
+	defer r.voting.Store(true)
 	req.LeadershipTransfer = r.leaderIsSilent() // This only stops Raft from refusing because it still has a leader.
 	return r.deliver(ctx, req, nil)
 }

@@ -25,7 +25,7 @@ const (
 	leaderPatience = time.Second
 
 	// The catch-up point can be an entry that only a dead leader had, and then no candidate can reach it. A node that has been
-	// below its catch-up point for catchUpTimeout with no leader stops Raft, and asks to be vouched for again.
+	// below its catch-up point for catchUpTimeout, with no leader and no candidate to vote for, stops Raft and asks to be vouched for again.
 	catchUpTimeout = 4 * time.Second
 	watchEvery     = 100 * time.Millisecond
 
@@ -45,6 +45,7 @@ type replica struct {
 	bootTerm  uint64
 	catchUpTo position
 	caughtUp  atomic.Bool // the log has reached catchUpTo at some time during this run
+	voting    atomic.Bool // a candidate that has reached catchUpTo has asked for its vote since watch last looked
 
 	abstainsUntil atomic.Pointer[time.Time] // until when it does not stand for election: see MakeWay
 
@@ -99,6 +100,7 @@ func (r *replica) watch() error {
 	defer tick.Stop()
 	var lastLed uint64
 	lastProgress := time.Now()
+	elections := electionBackoff{term: r.bootTerm}
 	for {
 		select {
 		case <-r.raft.LeaderCh():
@@ -126,11 +128,19 @@ func (r *replica) watch() error {
 		if !r.behind() && !r.disk.isWhole() {
 			r.disk.setWhole(true)
 		}
-		if !r.behind() || r.leader() != "" {
+		r.setElectionTimeout(elections.timeout(time.Now(), number, r.leader() != ""))
+		if r.voting.Swap(false) || !r.behind() || r.leader() != "" {
 			lastProgress = time.Now()
 		} else if time.Since(lastProgress) > catchUpTimeout {
 			return fmt.Errorf("no leader has brought this controller up to %v", r.catchUpTo)
 		}
+	}
+}
+
+func (r *replica) setElectionTimeout(timeout time.Duration) {
+	if c := r.raft.ReloadableConfig(); c.ElectionTimeout != timeout {
+		c.ElectionTimeout = timeout
+		_ = r.raft.ReloadConfig(c) // It refuses only a timeout below heartbeatTimeout.
 	}
 }
 

@@ -153,7 +153,7 @@ func (b *box) boot() *life {
 	log := slog.New(slog.NewTextHandler(out, nil)).With("node", b.name)
 	power, cutPower := context.WithCancel(context.Background())
 	running, kill := context.WithCancel(power)
-	disk := &simDisk{image: b.disk.read(), power: running, full: b.disk.full}
+	disk := &simDisk{image: b.disk.read(), power: running, full: b.disk.full, lag: b.disk.lag}
 	b.disk = disk
 	l := &life{power: power, fsm: new(words)}
 	l.end = func(powerCut bool) {
@@ -236,6 +236,8 @@ func (w *world) restartOn(b *box, disk image) {
 
 func (b *box) hang(hung bool) { b.disk.with(func() { b.disk.hung = hung }) }
 func (b *box) fill(full bool) { b.disk.with(func() { b.disk.full = full }) }
+
+func (b *box) slowDown(lag time.Duration) { b.disk.with(func() { b.disk.lag = lag }) }
 
 func (w *world) setRoundTrip(d time.Duration) {
 	w.net.change(func() { w.net.oneWay = func(string, string) time.Duration { return d / 2 } })

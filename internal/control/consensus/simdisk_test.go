@@ -29,12 +29,13 @@ type image struct {
 	testimony *api.Testimony
 }
 
-// simDisk is storage in virtual time. A write takes syncTime, and is dropped if the power fails meanwhile.
+// simDisk is storage in virtual time. A write takes syncTime plus lag, and is dropped if the power fails meanwhile.
 type simDisk struct {
 	mu         sync.Mutex
 	image      image
 	power      context.Context
 	hung, full bool
+	lag        time.Duration
 }
 
 func (d *simDisk) with(do func()) {
@@ -49,8 +50,10 @@ func (d *simDisk) read() (i image) {
 }
 
 func (d *simDisk) write(change func(*image)) (err error) {
+	var lag time.Duration
+	d.with(func() { lag = d.lag })
 	for hung := true; hung; {
-		if !wait.Sleep(d.power, syncTime) {
+		if !wait.Sleep(d.power, syncTime+lag) {
 			return syscall.EIO
 		}
 		d.with(func() {
