@@ -17,7 +17,20 @@ import (
 	"time"
 
 	"gocloud.dev/blob"
+	"golang.org/x/sys/unix"
 )
+
+// reserveAddress returns an address at which another process can listen. The kernel gives its port to nobody else until the test ends.
+func reserveAddress(t *testing.T) string {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	must(t, err)
+	t.Cleanup(func() { unix.Close(socket) })
+	must(t, unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+	must(t, unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	bound, err := unix.Getsockname(socket)
+	must(t, err)
+	return fmt.Sprint("127.0.0.1:", bound.(*unix.SockaddrInet4).Port)
+}
 
 // startS3 runs a real S3 server, and returns the URL of an empty bucket on it.
 func startS3(t *testing.T) string {
@@ -27,10 +40,7 @@ func startS3(t *testing.T) string {
 	}
 	root := t.TempDir()
 	must(t, os.Mkdir(filepath.Join(root, "bucket"), 0o755))
-	probe, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	address := probe.Addr().String()
-	probe.Close()
+	address := reserveAddress(t)
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
