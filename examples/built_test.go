@@ -7,10 +7,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
 )
 
 // The examples that a builder builds from git. Each says "Hello", and a commit changes that word in one file.
@@ -59,7 +61,8 @@ func TestNoRequestFailsThroughACommitAndARollback(t *testing.T) {
 				fleet.Do(t, "thaw", e.name)
 				repository.replace("server.py", "CACHE_MIB = 8", "CACHE_MIB = 400")
 				repository.commit()
-				supervisortest.Eventually(t, "a version is rolled back for lack of memory", func() bool {
+				// Like the commits before, this waits for the builder, which has the other examples to build too.
+				waittest.Poller(100*time.Millisecond, 10*time.Minute)(t, "a version is rolled back for lack of memory", func() bool {
 					return strings.Contains(fleet.Do(t, "history", e.name, "--json"), "ran out of memory")
 				})
 			}

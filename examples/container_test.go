@@ -72,8 +72,7 @@ func applyRun(t *testing.T, fleet devtest.Fleet, name, run string) {
 func startRegistry(t *testing.T) (address, dockerConfig string) {
 	dir := t.TempDir()
 	// Of the loopback addresses, only this one may serve a registry without TLS.
-	_, port, _ := net.SplitHostPort(supervisortest.Address())
-	address = net.JoinHostPort("127.0.0.1", port)
+	address = net.JoinHostPort("127.0.0.1", supervisortest.Port(t))
 	devtest.Run(t, "htpasswd", "-Bbc", dir+"/users", "ann", "secret")
 	config := fmt.Sprintf("{version: '0.1', storage: {filesystem: {rootdirectory: '%s/blobs'}}, http: {addr: '%s'}, "+
 		"auth: {htpasswd: {realm: test, path: '%[1]s/users'}}}", dir, address)
@@ -331,6 +330,8 @@ func testContainerLimits(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 	service.runScript(t, imagetest.Save(t, withScript(t, debian, "root", "")))
 
 	supervisor, runc, init, program := service.processes()
+	var seen supervisortest.Processes
+	first := []int{seen.Note(runc), seen.Note(init), seen.Note(program)}
 	if err := syscall.Kill(supervisor, syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}
@@ -343,7 +344,7 @@ func testContainerLimits(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 		t.Fatal(err)
 	}
 	supervisortest.Eventually(t, "the container dies with runc, and another starts", func() bool {
-		return !slices.ContainsFunc([]int{runc, init, program}, supervisortest.Alive) && strings.Count(service.log(), "has ended") == 2
+		return !slices.ContainsFunc(first, seen.Alive) && strings.Count(service.log(), "has ended") == 2
 	})
 
 	greedy := imagetest.Save(t, withScript(t, debian, "root", "exec tail /dev/zero"))

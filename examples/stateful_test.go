@@ -194,11 +194,13 @@ func testFixedPorts(t *testing.T, fleet devtest.Fleet) {
 			}
 		}
 	}
-	apply(`listen: ":8788", front: kernel, port: 18788, ports: {other: {listen: ":8789", port: 18789}}`)
-	requireAnswers("127.0.0.1:18788", "127.0.0.1:18789", onFirstHost(fleet, "8788"), onFirstHost(fleet, "8789"))
+	// Another run of this test may be using this machine's 127.0.0.1.
+	front, otherFront, own, otherOwn := supervisortest.Port(t), supervisortest.Port(t), supervisortest.Port(t), supervisortest.Port(t)
+	apply(fmt.Sprintf(`listen: ":%s", front: kernel, port: %s, ports: {other: {listen: ":%s", port: %s}}`, front, own, otherFront, otherOwn))
+	requireAnswers("127.0.0.1:"+own, "127.0.0.1:"+otherOwn, onFirstHost(fleet, front), onFirstHost(fleet, otherFront))
 	// The program now takes for itself the addresses that Fleetwave has been holding.
-	apply(`port: 8788, ports: {other: {port: 8789}}`)
-	requireAnswers("127.0.0.1:8788", "127.0.0.1:8789")
+	apply(fmt.Sprintf(`port: %s, ports: {other: {port: %s}}`, front, otherFront))
+	requireAnswers("127.0.0.1:"+front, "127.0.0.1:"+otherFront)
 }
 
 // Each program appends to a private file of the one before, and fails if it cannot.

@@ -2,7 +2,6 @@ package examples
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -17,9 +16,7 @@ import (
 )
 
 func writeScript(t *testing.T, path, script string) string {
-	if err := os.WriteFile(path, []byte("#!/bin/sh\n"+script+"\n"), 0o755); err != nil {
-		t.Fatal(err)
-	}
+	supervisortest.WriteProgram(t, path, []byte("#!/bin/sh\n"+script+"\n"))
 	return path
 }
 

@@ -10,3 +10,10 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 | `consensus.TestOnRealSocketsAndDisks` | A bug: while the machine's disk took over 0.3 s for a write, no election could be won. | X-slowvote. |
 | The script `restore-before-the-stores` | If a store reached the restored controller before that had started Raft, the revocations came back with no line in the audit log. | The stores start once the controller leads. |
 | The tests of `store` that use S3 | The server's port was picked, and let go before the server bound it. This was found by reading. | A bound socket keeps the port. |
+| Tests of `supervisor` that freeze the supervisor | Looking for it among all processes took so long that its agent killed it for its silence. | The rig looks among its own children first. |
+| Tests of `supervisor`, `agent` and `examples` that see a process end | Its number could have gone to another process or thread. | `supervisortest.Processes` knows each by its start time. |
+| `supervisor.TestNoRequestFailsAcrossSwitches` | The service's drain left the old program 0.75 s to answer its kept-alive clients. | It leaves 3 s. |
+| `supervisor.TestAProgramOutlivesThePermitThatStartedIt` | The permit could end before the program had started. | The next permit is then longer. |
+| `examples`, the case `limits` | Its last commit had 30 s to be built and rolled back, but queued for the builder behind the other examples. | It has as long as the commits before it. |
+| `examples`, fixed ports and the registry; one test each of `supervisor` and `breakin` | They used a port of 127.0.0.1 that a second run, or another test, could have too. | `supervisortest.Port`. |
+| `examples`, weak hosts | A script could be executed while a child of another test had it open for writing. | `supervisortest.WriteProgram`. |

@@ -17,6 +17,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/reconcile"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -75,7 +76,7 @@ func TestTheAgentMayDieBeforeAnyStepOnTheDisk(t *testing.T) {
 		check(os.WriteFile(crash, fmt.Append(nil, step, " ", n), 0o600))
 		r.assign(stable, next)
 		supervisortest.Eventually(t, "the agent dies, or switches", func() bool {
-			return !supervisortest.Alive(r.agent.Process.Pid) || r.says(api.Fact_KIND_HEALTHY, next.Id)
+			return wait.Ready(r.exited) || r.says(api.Fact_KIND_HEALTHY, next.Id)
 		})
 		r.stopAgent(syscall.SIGKILL)
 		died = os.Remove(crash) != nil
@@ -333,7 +334,7 @@ func TestAHostWhoseDiskTakesNoWritesRollsBackAndRestartsItsProgram(t *testing.T)
 	r.startAgent()
 	crashed := r.programPID()
 	check(syscall.Kill(crashed, syscall.SIGKILL))
-	supervisortest.Eventually(t, "a new agent restarts the program", func() bool { return !supervisortest.Alive(crashed) && serves() })
+	supervisortest.Eventually(t, "a new agent restarts the program", func() bool { return !r.seen.Alive(crashed) && serves() })
 	r.stopAgent(syscall.SIGKILL)
 	memory := &diskMemory{dir: filepath.Join(data, servicesDir), log: slog.Default()}
 	defer os.Remove(memory.unsavedPath("web"))

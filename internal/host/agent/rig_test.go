@@ -97,6 +97,7 @@ type rig struct {
 
 	agent  *exec.Cmd
 	exited chan struct{}
+	seen   supervisortest.Processes
 }
 
 func newRig(t *testing.T) *rig {
@@ -128,6 +129,9 @@ func newRigOn(t *testing.T, data string) *rig {
 
 	r.startAgent()
 	t.Cleanup(func() {
+		if t.Failed() {
+			r.stopAgent(syscall.SIGQUIT) // It prints what each of its goroutines is doing.
+		}
 		r.stopAgent(syscall.SIGKILL)
 		if err := StopPrograms(r.data); err != nil {
 			t.Error(err)
@@ -161,17 +165,17 @@ func (r *rig) powerCut() {
 	r.stopAgent(syscall.SIGKILL)
 	check(syscall.Kill(supervisor, syscall.SIGKILL))
 	check(syscall.Kill(program, syscall.SIGKILL))
-	supervisortest.Eventually(r, "all is dead", func() bool { return !supervisortest.Alive(program) && !supervisortest.Alive(supervisor) })
+	supervisortest.Eventually(r, "all is dead", func() bool { return !r.seen.Alive(program) && !r.seen.Alive(supervisor) })
 }
 
 func (r *rig) supervisorPID() int {
 	stat := strings.Fields(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", r.programPID())))))
-	return must(strconv.Atoi(stat[3]))
+	return r.seen.Note(must(strconv.Atoi(stat[3])))
 }
 
 func (r *rig) programPID() (pid int) {
 	must(fmt.Sscanf(supervisortest.Get(r.address, "/self"), "pid %d", &pid))
-	return pid
+	return r.seen.Note(pid)
 }
 
 // publish makes a build whose program answers with its name, and puts it in the store.

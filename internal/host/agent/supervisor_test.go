@@ -15,7 +15,7 @@ import (
 func (r *rig) freezeSupervisor() (supervisor, program int) {
 	program, supervisor = r.programPID(), r.supervisorPID()
 	check(syscall.Kill(supervisor, syscall.SIGSTOP))
-	r.Cleanup(func() { _ = syscall.Kill(supervisor, syscall.SIGCONT) })
+	r.Cleanup(func() { r.seen.Signal(supervisor, syscall.SIGCONT) })
 	return supervisor, program
 }
 
@@ -31,9 +31,9 @@ func TestAFrozenSupervisorMakesTheHostUnhealthyAndIsReplaced(t *testing.T) {
 	supervisor, program := r.freezeSupervisor()
 	r.awaitNoSupervisorAnswer(v1)
 	r.await(api.Fact_KIND_HEALTHY, v1.Id)
-	if got := supervisortest.Get(r.address, "/"); got != "v1" || supervisortest.Alive(supervisor) || r.programPID() != program {
+	if got := supervisortest.Get(r.address, "/"); got != "v1" || r.seen.Alive(supervisor) || r.programPID() != program {
 		t.Fatalf("clients get %q; the old supervisor lives: %v; its program lives: %v",
-			got, supervisortest.Alive(supervisor), supervisortest.Alive(program))
+			got, r.seen.Alive(supervisor), r.seen.Alive(program))
 	}
 }
 
@@ -44,8 +44,8 @@ func TestASupervisorThatFrozeBeforeItsAgentStartedIsReplaced(t *testing.T) {
 	supervisor, _ := r.freezeSupervisor()
 	r.startAgent()
 	r.await(api.Fact_KIND_HEALTHY, v1.Id)
-	if got := supervisortest.Get(r.address, "/"); got != "v1" || supervisortest.Alive(supervisor) {
-		t.Fatalf("clients get %q; the old supervisor lives: %v", got, supervisortest.Alive(supervisor))
+	if got := supervisortest.Get(r.address, "/"); got != "v1" || r.seen.Alive(supervisor) {
+		t.Fatalf("clients get %q; the old supervisor lives: %v", got, r.seen.Alive(supervisor))
 	}
 }
 
@@ -63,17 +63,18 @@ func TestASupervisorThatWakesInTimeKeepsItsProgram(t *testing.T) {
 func TestAnAgentWithAnotherDataFolderStopsTheProgramsOfTheFormer(t *testing.T) {
 	for name, leave := range map[string]func(string) error{"kept": func(string) error { return nil }, "removed": os.RemoveAll} {
 		t.Run(name, func(t *testing.T) {
-			next := t.TempDir()
-			r := newRig(t)
-			r.serve("v1")
-			former, program := r.data, r.programPID()
+			t.Parallel()
+			former, next := t.TempDir(), t.TempDir()
 			t.Cleanup(func() { check(StopPrograms(former)) })
+			r := newRigOn(t, former)
+			r.serve("v1")
+			program := r.programPID()
 			r.stopAgent(syscall.SIGTERM)
 			check(leave(former))
 			r.data = next
 			r.startAgent()
 			r.relay.await(t, "a report", func() bool { return r.relay.report != nil })
-			if supervisortest.Alive(program) {
+			if r.seen.Alive(program) {
 				t.Error("the program runs on, out of the agent's reach")
 			}
 		})

@@ -150,8 +150,7 @@ func TestANameThatCannotBeLookedUpDoesNotHoldUpTheSupervisor(t *testing.T) {
 
 func TestAServiceCanListenOnAName(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)
-	_, port, _ := net.SplitHostPort(r.address)
-	r.address = "localhost:" + port
+	r.address = "localhost:" + supervisortest.Port(t)
 	r.serve(supervisortest.Command("v1"))
 	r.serve(supervisortest.Command("v2"))
 	r.expect("/", "v2")

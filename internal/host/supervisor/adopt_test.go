@@ -67,7 +67,7 @@ func TestAnAdoptedProgramIsStillLoggedWatchedAndContained(t *testing.T) {
 		r.connect()
 		r.awaitAdoption(p)
 		supervisortest.Eventually(r, "its words are logged", func() bool { return strings.Contains(r.log(), "said alone") })
-		if !supervisortest.Alive(stray) {
+		if !r.seen.Alive(stray) {
 			r.Fatal("one of its processes was killed")
 		}
 		_ = syscall.Kill(int(p.Pid), syscall.SIGKILL)
@@ -122,7 +122,7 @@ func TestTheNextAgentFindsTheSupervisorAfterTheDataFolderIsEmptied(t *testing.T)
 	r.emptyFolder()
 	r.disconnect()
 	r.connect()
-	if r.program(old.Id) == nil && supervisortest.Alive(int(old.Pid)) {
+	if r.program(old.Id) == nil && r.seen.Alive(int(old.Pid)) {
 		t.Fatalf("supervisor %d runs a program that the agent cannot see", pid)
 	}
 }
@@ -187,7 +187,7 @@ func TestASupervisorRestoresARunFolderThatHasBeenRemoved(t *testing.T) {
 		t.Fatal(err)
 	}
 	supervisortest.Eventually(t, "the record is back", func() bool {
-		return readRecord(runDirOf(r.dir)).Serving != nil || !supervisortest.Alive(int(p.Pid))
+		return readRecord(runDirOf(r.dir)).Serving != nil || !r.seen.Alive(int(p.Pid))
 	})
 	r.expect("/", "v1")
 	r.killSupervisor()
@@ -279,12 +279,7 @@ func TestARehearsalShowsWhetherABinaryCanRunPrograms(t *testing.T) {
 	dir := t.TempDir()
 	r := Rehearsal{Dir: filepath.Join(dir, "rehearsal"), Program: filepath.Join(dir, "program")}
 	script := fmt.Sprintf("#!/bin/sh\nexec /proc/%d/exe \"$@\"\n", os.Getpid())
-	syscall.ForkLock.RLock() // A child that had the file open for writing would keep it from being executed.
-	err := os.WriteFile(r.Program, []byte(script), 0o755)
-	syscall.ForkLock.RUnlock()
-	if err != nil {
-		t.Fatal(err)
-	}
+	supervisortest.WriteProgram(t, r.Program, []byte(script))
 	if err := r.Run(t.Context(), selfPath); err != nil {
 		t.Error(err)
 	}

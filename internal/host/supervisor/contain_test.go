@@ -53,14 +53,8 @@ func (r *rig) stray() int {
 		found = regexp.MustCompile(`stray=(\d+)\n`).FindStringSubmatch(r.log())
 		return found != nil
 	})
-	pid := number(r, found[1])
-	if r.strays == nil {
-		r.strays = map[int]string{}
-	}
-	r.strays[pid] = supervisortest.StartTime(pid)
-	if process, err := os.FindProcess(pid); err == nil {
-		r.Cleanup(func() { _ = process.Kill() })
-	}
+	pid := r.seen.Note(number(r, found[1]))
+	r.Cleanup(func() { r.seen.Signal(pid, syscall.SIGKILL) })
 	return pid
 }
 
@@ -71,8 +65,7 @@ const leavesAStray = `(env -i setsid sh -c 'trap "" TERM; echo stray=$$; exec sl
 func (r *rig) expectGone(pid int) {
 	r.Helper()
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	started, isStray := r.strays[pid]
-	if supervisortest.Alive(pid) && (!isStray || supervisortest.StartTime(pid) == started) {
+	if r.seen.Alive(pid) {
 		r.Fatalf("the program is reported as gone, but its process %d is alive: %s", pid, stat)
 	}
 }
@@ -120,7 +113,7 @@ func TestTheEndOfOneProgramSparesTheProcessesOfAnother(t *testing.T) {
 		r.serve(script(leavesAStray, supervisortest.Command("v1")))
 		stray := r.stray()
 		r.awaitFault(r.start(supervisortest.Command("v2", supervisortest.Crashes)), api.Program_FAULT_CRASHED, "status 3")
-		if !supervisortest.Alive(stray) {
+		if !r.seen.Alive(stray) {
 			r.Fatal("a process of the serving program was killed")
 		}
 	})
@@ -156,10 +149,13 @@ func TestAHealthCommandLeavesNothingBehind(t *testing.T) {
 		notes := filepath.Join(r.TempDir(), "strays")
 		r.run.Health.IntervalMs = 10 * supervisortest.Patience.Milliseconds()
 		r.run.Health.Command = []string{"sh", "-c",
-			`setsid sh -c 'echo $$ >"$0"; exec sleep 60' "$0" & until [ -s "$0" ]; do sleep 0.01; done`, notes}
+			`setsid sh -c 'echo $$ >"$0"; exec sleep 61' "$0" & until [ -s "$0" ]; do sleep 0.01; done`, notes}
 		r.serve(supervisortest.Command("v1"))
 		text, _ := os.ReadFile(notes)
-		r.expectGone(number(r, strings.TrimSpace(string(text))))
+		// By now its number may be another process's.
+		if line, _ := os.ReadFile("/proc/" + strings.TrimSpace(string(text)) + "/cmdline"); strings.Contains(string(line), notes) || string(line) == "sleep\x0061\x00" {
+			r.Fatalf("the health command has left %q", line)
+		}
 	})
 }
 

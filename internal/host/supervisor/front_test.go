@@ -13,6 +13,10 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 )
 
+// drainUnderLoad is short, because kept-alive clients stay until the signal, half way through. But in the other half the program must
+// answer them once more, on however busy a machine.
+const drainUnderLoad = 6 * time.Second
+
 func TestNoRequestFailsAcrossSwitches(t *testing.T) {
 	eachFront(t, func(r *rig) {
 		var habits []string
@@ -20,7 +24,7 @@ func TestNoRequestFailsAcrossSwitches(t *testing.T) {
 		case api.Run_FRONT_HTTP:
 			habits = []string{supervisortest.DiesOnSIGTERM} // this front asks nothing at all of the program
 		case api.Run_FRONT_TCP, api.Run_FRONT_KERNEL:
-			r.run.DrainMs = 1500 // kept-alive clients stay until the signal, half way through
+			r.run.DrainMs = drainUnderLoad.Milliseconds()
 		}
 		r.serve(supervisortest.Command("v0", habits...))
 		load := supervisortest.StartLoad(r.address, 8)
@@ -35,7 +39,7 @@ func TestNoRequestFailsAcrossSwitches(t *testing.T) {
 
 func TestNoRequestFailsWhenTheKindOfFrontChanges(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)
-	r.run.DrainMs = 1500
+	r.run.DrainMs = drainUnderLoad.Milliseconds()
 	r.serve(supervisortest.Command("v0"))
 	load := supervisortest.StartLoad(r.address, 8)
 	defer load.Stop(t)

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -81,7 +83,8 @@ type rig struct {
 	disconnect context.CancelFunc
 	state      *atomic.Pointer[api.SupervisorState]
 	orders     uint64
-	strays     map[int]string // when each started
+	seen       supervisortest.Processes
+	noted      sync.Map // the start and the process id of each program that is in seen
 }
 
 func newRig(t testing.TB, front api.Run_Front) *rig {
@@ -101,7 +104,7 @@ func newRig(t testing.TB, front api.Run_Front) *rig {
 		r.disconnect()
 		if pid := r.supervisorPID(); pid != 0 {
 			_ = syscall.Kill(pid, syscall.SIGKILL)
-			supervisortest.Eventually(t, "the supervisor dies", func() bool { return !supervisortest.Alive(pid) })
+			supervisortest.Eventually(t, "the supervisor dies", func() bool { return !r.seen.Alive(pid) })
 		}
 		left := readRecord(runDirOf(r.dir))
 		left.Serving = nil // so that no program gets its drain
@@ -116,19 +119,38 @@ func newRig(t testing.TB, front api.Run_Front) *rig {
 func (r *rig) connect() {
 	ctx, cancel := context.WithCancel(context.Background())
 	r.state, r.disconnect = new(atomic.Pointer[api.SupervisorState]), cancel
-	r.client = Connect(ctx, r.dir, r.state.Store)
+	latest := r.state
+	r.client = Connect(ctx, r.dir, func(state *api.SupervisorState) {
+		for _, p := range state.Programs {
+			if _, known := r.noted.LoadOrStore([2]int64{p.StartedNs, int64(p.Pid)}, true); !known {
+				r.seen.Note(int(p.Pid))
+			}
+		}
+		latest.Store(state)
+	})
 	supervisortest.Eventually(r, "the first state", func() bool { return r.state.Load() != nil })
 }
 
-// supervisorPID finds the supervisor by the folder on its command line.
+// supervisorPID finds the supervisor by the folder on its command line. It looks at this process's children first, because a search of
+// all processes can take seconds on a busy machine, and the agent kills a supervisor that a test has frozen for too long.
 func (r *rig) supervisorPID() int {
-	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
-	for _, path := range paths {
-		if line, _ := os.ReadFile(path); string(line) == "fleetwave\x00supervisor\x00serve\x00"+r.dir+"\x00" {
-			return number(r, strings.Split(path, "/")[2])
+	find := func(pids []string) int {
+		for _, pid := range pids {
+			if line, _ := os.ReadFile("/proc/" + pid + "/cmdline"); string(line) == "fleetwave\x00supervisor\x00serve\x00"+r.dir+"\x00" {
+				return r.seen.Note(number(r, pid))
+			}
+		}
+		return 0
+	}
+	lists, _ := filepath.Glob("/proc/self/task/*/children")
+	for _, list := range lists {
+		children, _ := os.ReadFile(list)
+		if pid := find(strings.Fields(string(children))); pid != 0 {
+			return pid
 		}
 	}
-	return 0
+	all, _ := fs.Glob(os.DirFS("/proc"), "[0-9]*") // Those lists can leave a child out while another exits.
+	return find(all)
 }
 
 // killSupervisor returns once the supervisor is dead.
@@ -263,7 +285,7 @@ func (r *rig) touch(name string) {
 
 func (r *rig) awaitDeath(pid int) {
 	r.Helper()
-	supervisortest.Eventually(r, "the process dies", func() bool { return !supervisortest.Alive(pid) })
+	supervisortest.Eventually(r, "the process dies", func() bool { return !r.seen.Alive(pid) })
 }
 
 // running reports whether some thread of a process has yet to stop.

@@ -62,13 +62,19 @@ func TestAHostOutOfThreadsIsRecognised(t *testing.T) {
 
 func TestAProgramOutlivesThePermitThatStartedIt(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)
-	ends := clock.Boot() + 3*time.Second
-	id := r.startBy(ends, supervisortest.Command("v1"))
+	var id uint64
+	var ends time.Duration
+	// On a busy machine a short permit can end before the program has started, which is not the case to test.
+	for life := 3 * time.Second; id == 0 || strings.Contains(r.program(id).Why, "permit ran out"); life *= 2 {
+		ends = clock.Boot() + life
+		id = r.startBy(ends, supervisortest.Command("v1"))
+		supervisortest.Eventually(t, "the start is over", func() bool { return r.program(id).Phase != api.Program_PHASE_STARTING })
+	}
 	p := r.await(id, api.Program_PHASE_READY)
 	time.Sleep(ends - clock.Boot() + 100*time.Millisecond)
 
 	r.switchBy(ends, id)
-	if got := r.program(id).Phase; got != api.Program_PHASE_READY || !supervisortest.Alive(int(p.Pid)) {
+	if got := r.program(id).Phase; got != api.Program_PHASE_READY || !r.seen.Alive(int(p.Pid)) {
 		t.Fatalf("after its permit the program is in %v, want it alive and still without the traffic", got)
 	}
 }
@@ -140,7 +146,7 @@ func TestAProgramThatIgnoresSIGTERMIsKilledWithItsChildren(t *testing.T) {
 	eachFront(t, func(r *rig) {
 		r.run.DrainMs = 200
 		old := r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM, supervisortest.HasChild))
-		child := number(r, supervisortest.Get(r.address, "/child"))
+		child := r.seen.Note(number(r, supervisortest.Get(r.address, "/child")))
 		r.serve(supervisortest.Command("v2"))
 		r.await(old.Id, forgotten)
 		r.awaitDeath(int(old.Pid))
@@ -165,7 +171,7 @@ func TestAProgramWithoutTheTrafficDiesWithItsSupervisor(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_INHERIT)
 	p := r.startUnswitched(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM, supervisortest.HasChild))
 	_, announced, _ := strings.Cut(r.awaitLog("is listening"), "has child ")
-	child := number(t, strings.Fields(announced)[0])
+	child := r.seen.Note(number(t, strings.Fields(announced)[0]))
 	_ = syscall.Kill(r.supervisorPID(), syscall.SIGKILL)
 	r.awaitDeath(int(p.Pid))
 	r.awaitDeath(child)
@@ -204,7 +210,7 @@ func TestTheNextAgentAdoptsTheSupervisor(t *testing.T) {
 	load.Stop(t)
 
 	r.disconnect()
-	if err := Stop(t.Context(), r.dir); err != nil || supervisortest.Alive(int(p.Pid)) || r.supervisorPID() != 0 {
+	if err := Stop(t.Context(), r.dir); err != nil || r.seen.Alive(int(p.Pid)) || r.supervisorPID() != 0 {
 		t.Fatalf("after Stop: %v, and supervisor %d", err, r.supervisorPID())
 	}
 }
@@ -245,7 +251,7 @@ func TestADaemonIsNotMistakenForAnImpostor(t *testing.T) {
 		pid = regexp.MustCompile(`daemon=(\d+)\n`).FindStringSubmatch(r.log())
 		return pid != nil && strings.Contains(r.log(), "v1 is listening")
 	})
-	defer syscall.Kill(number(t, pid[1]), syscall.SIGKILL)
+	defer r.seen.Signal(r.seen.Note(number(t, pid[1])), syscall.SIGKILL)
 	r.touch("go")
 	r.awaitFault(id, api.Program_FAULT_CRASHED, "foreground")
 }

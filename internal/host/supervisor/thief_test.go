@@ -122,7 +122,7 @@ func TestNoClientGoesToWhoeverTakesAPortThatAProgramHasClosed(t *testing.T) {
 		id, port := r.startTellingPort("PORT", append([]string{"sh", "-c", `"$@"; exec sleep 600`, "sh"}, supervisortest.Command("v1")...))
 		r.await(id, api.Program_PHASE_READY)
 		r.switchBy(longPermit(), id)
-		server := number(r, strings.Fields(supervisortest.Get(r.address, "/self"))[1])
+		server := r.seen.Note(number(r, strings.Fields(supervisortest.Get(r.address, "/self"))[1]))
 		_ = syscall.Kill(server, syscall.SIGKILL)
 		r.awaitDeath(server)
 		stolen := r.listenAsAnotherUser(1, port)

@@ -228,8 +228,7 @@ held = take("127.0.0.1", os.environ["PORT"])
 tell("ports", os.environ["PORT"] + " " + os.environ["PORT_SPARE"])`)
 	// The socket is made while the service has another front, and is kept. The second address is one of IPv6 too.
 	for name, listensOn := range map[string]string{"thief": "127.0.0.1", "other": "::"} {
-		_, port, _ := net.SplitHostPort(supervisortest.Address())
-		address, ip := net.JoinHostPort(listensOn, port), strings.Replace(listensOn, "::", "::ffff:127.0.0.1", 1)
+		address, ip := net.JoinHostPort(listensOn, supervisortest.Port(t)), strings.Replace(listensOn, "::", "::ffff:127.0.0.1", 1)
 		h.shipPython(name, fmt.Sprintf("listen: %q, front: tcp, drain: 1s", address), `held = take("127.0.0.1", os.environ["PORT"])`)
 		h.shipPython(name, fmt.Sprintf("listen: %q, front: inherit", address), blankSockets+fmt.Sprintf(`
 hear("%[1]s serves")

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -26,24 +25,6 @@ func Address() string {
 
 // Eventually waits until the condition holds.
 var Eventually = waittest.Poller(2*time.Millisecond, Patience)
-
-// Alive reports whether a process exists, and is no zombie.
-func Alive(pid int) bool {
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	// A zombie is shown as X while it is being reaped.
-	return err == nil && !strings.Contains(string(stat), ") Z ") && !strings.Contains(string(stat), ") X ")
-}
-
-// StartTime returns when the process or thread with a number started, or "" if there is none. A busy machine uses each number
-// again within seconds.
-func StartTime(pid int) string {
-	const position = 19 // after the name, which may hold any characters
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	if fields := strings.Fields(string(stat)[strings.LastIndexByte(string(stat), ')')+1:]); len(fields) > position {
-		return fields[position]
-	}
-	return ""
-}
 
 // Get returns the body of a page, or else the error as text.
 func Get(address, path string) string {
