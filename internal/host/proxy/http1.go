@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 // The front sends HTTP/1 requests by itself, because http.Transport does not act like a direct connection. That stops an upload
@@ -70,6 +72,8 @@ func (e *exchange) call(conn *pooledConn, r *http.Request) (_ *http.Response, er
 	}
 	if c.response, err = c.receive(r); err != nil {
 		c.Close()
+		// How far the body gets decides whether the client may be to blame, and the sender may not have begun on it yet.
+		wait.SleepUnless(context.Background(), slowClient, c.sent)
 		return nil, err
 	}
 	c.source, c.response.Body = c.response.Body, c

@@ -182,3 +182,25 @@ func TestFailuresInHTTP2AreCountedOnceTheServiceHasSpokenIt(t *testing.T) {
 		t.Errorf("the status is %d, and the meter has %v", status, f.counts())
 	}
 }
+
+// A lateWriter is a sender that loses the processor just after each write.
+type lateWriter struct{ io.Writer }
+
+func (w lateWriter) Write(p []byte) (int, error) {
+	defer time.Sleep(slowClient / 10)
+	return w.Writer.Write(p)
+}
+
+func TestAnOversizedBodyIsNotCountedIfTheProgramHangsUpBeforeItsFirstByte(t *testing.T) {
+	f := newSternFront(t)
+	conn, err := f.backend.idle.connect(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.out = bufio.NewWriter(lateWriter{conn})
+	f.backend.idle.put(conn)
+	f.send(t, 0, head("POST /", "Content-Length: 67108864"), strings.Repeat("x", 1<<20))
+	if counts := f.counts(); traffic.Requests(counts) > 0 {
+		t.Errorf("the meter has %v", counts)
+	}
+}
