@@ -18,3 +18,4 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 | `examples`, fixed ports and the registry; one test each of `supervisor` and `breakin` | They used a port of 127.0.0.1 that a second run, or another test, could have too. | `supervisortest.Port`. |
 | `examples`, weak hosts | A script could be executed while a child of another test had it open for writing. | `supervisortest.WriteProgram`. |
 | `proxy.TestAClientsMistakeIsNotCountedAgainstTheProgram` | A bug: the verdict depended on whether the front had begun to read the body. | X-oversized. |
+| Tests of the shared dashboard in `web` | Its port was chosen by the kernel and given up, so an outgoing connection could take it. | `supervisortest.Port`. |

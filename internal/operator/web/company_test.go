@@ -3,8 +3,6 @@ package web_test
 import (
 	"crypto/x509"
 	"encoding/pem"
-	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -15,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
 	"github.com/fleetwave/fleetwave/internal/transport/oidc/oidctest"
@@ -33,13 +32,8 @@ type company struct {
 func newCompany(t *testing.T, site string) *company {
 	t.Parallel()
 	c := &company{t: t, Fleet: devtest.Start(t)}
-	// The port is held until the dashboard starts.
-	reserved, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer reserved.Close()
-	c.url = fmt.Sprint(site, ":", reserved.Addr().(*net.TCPAddr).Port)
+	port := supervisortest.Port(t)
+	c.url = site + ":" + port
 	c.provider = oidctest.Start(t, c.url+"/callback")
 	example, err := os.ReadFile("../../../examples/sign-in/access.yaml")
 	if err != nil {
@@ -48,18 +42,17 @@ func newCompany(t *testing.T, site string) *company {
 	c.access = strings.Replace(string(example), "http://127.0.0.1:9400", c.provider.Issuer, 1)
 	address := regexp.MustCompile(`--fleet (\S+)`).FindStringSubmatch(c.Do(t, "access", "apply", c.file(c.access)))[1]
 
-	server := exec.Command(c.Program, "dashboard", "serve", "--fleet", address, "--url", c.url, "--listen", reserved.Addr().String())
+	server := exec.Command(c.Program, "dashboard", "serve", "--fleet", address, "--url", c.url, "--listen", "127.0.0.1:"+port)
 	if strings.HasPrefix(site, "https") {
 		server.Args = append(server.Args, c.certificateFlags()...)
 	}
 	server.Stderr = t.Output()
-	reserved.Close()
 	if err := server.Start(); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { server.Process.Kill(); server.Wait() })
 	waittest.Poller(50*time.Millisecond, patience)(t, "the dashboard to listen", func() bool {
-		response, err := http.Get("http://" + reserved.Addr().String() + "/healthz")
+		response, err := http.Get("http://127.0.0.1:" + port + "/healthz")
 		return err == nil && response.Body.Close() == nil
 	})
 	return c
