@@ -229,6 +229,17 @@ func TestAClientThatHasFinishedSendingGetsItsAnswer(t *testing.T) {
 	}
 }
 
+// A client that would like HTTP/2 offers an upgrade with its first request, which most programs decline.
+func TestAClientThatOffersAnUpgradeAndHasFinishedSendingGetsItsAnswer(t *testing.T) {
+	converse(t, head("GET /", "Connection: Upgrade", "Upgrade: h2c"), func(client, program *wire) {
+		client.CloseWrite()
+		program.request()
+		time.Sleep(100 * time.Millisecond) // This only gives the front time to go wrong.
+		program.say(chunkedAnswer + chunk("ok") + chunk(""))
+		client.expect(client.answer(http.StatusOK).Body, "ok")
+	})
+}
+
 func TestAnUpgradedConnectionPassesBothWaysAndClosesByHalves(t *testing.T) {
 	converse(t, head("GET /", "Connection: Upgrade", "Upgrade: websocket"), func(client, program *wire) {
 		program.request()

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 const (
@@ -195,11 +196,22 @@ func (e *exchange) pass(r *http.Request) error {
 	return e.passThrough(e, r)
 }
 
-// passToTransport passes a request that ends if its client hangs up.
+// passToTransport passes a request that ends if its client hangs up. In HTTP/1 that may be a half-close, which a transport cannot pass
+// on, so the program then has abandonLimit to finish.
 func (e *exchange) passToTransport(transport *http.Transport, r *http.Request) error {
+	ctx := e.hungUp
+	if r.ProtoMajor == 1 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(r.Context())
+		defer cancel()
+		defer context.AfterFunc(e.hungUp, func() {
+			wait.Sleep(ctx, abandonLimit)
+			cancel()
+		})()
+	}
 	var connecting atomic.Bool
 	trace := &httptrace.ClientTrace{GetConn: func(string) { connecting.Store(true) }}
-	err := e.passThrough(transport, r.WithContext(httptrace.WithClientTrace(e.hungUp, trace)))
+	err := e.passThrough(transport, r.WithContext(httptrace.WithClientTrace(ctx, trace)))
 	e.rejected = !connecting.Load() && e.hungUp.Err() == nil
 	return err
 }
