@@ -23,3 +23,6 @@ By reasoning: beyond that number each new connection first tries the addresses t
 ## Attacked
 
 Somebody else read the fix, ran the reproduction, and ran the tests under the race detector. Nothing broke.
+Another reader took the supervisor's file descriptors away, as enough idle clients do, and broke two things. A listening socket that it had not yet seen was taken for a stranger's, so the check failed.
+And a program that was stopped got no stop signal, only the kill. Both are mended (`TestAListenerThatCannotBeInspectedIsNotTakenForAStrangers`, `TestAProgramGetsItsStopSignalFromASupervisorThatLacksFileDescriptors`).
+By reading, in that state only the first process's group is signalled, and the drain ends when that process does.

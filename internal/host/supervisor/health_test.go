@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -44,6 +45,62 @@ func TestACheckThatLacksAFileDescriptorIsNeitherAPassNorAFailure(t *testing.T) {
 	r.expectNoVerdict(p,
 		func() { _ = unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: usual.Max}, nil) },
 		func() { _ = unix.Prlimit(pid, unix.RLIMIT_NOFILE, &usual, nil) })
+}
+
+// takeFileDescriptors leaves the supervisor none to open, as enough idle clients do.
+func (r *rig) takeFileDescriptors() (giveBack func()) {
+	var usual unix.Rlimit
+	pid := r.supervisorPID()
+	_ = unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &usual)
+	_ = unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: usual.Max}, nil)
+	return func() { _ = unix.Prlimit(pid, unix.RLIMIT_NOFILE, &usual, nil) }
+}
+
+func TestAListenerThatCannotBeInspectedIsNotTakenForAStrangers(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_TCP)
+	r.run.Health.HttpPath, r.run.Health.Failures = "", 1
+	// The program opens its socket anew, so the supervisor has to find out whose that is.
+	const reopens = `
+import os, socket, time
+def listen(): return socket.create_server(("127.0.0.1", int(os.environ["PORT"])), reuse_port=True, backlog=4096)
+first = listen()
+while not os.path.exists("go"): time.sleep(0.01)
+second = listen()
+first.close()
+open("../reopened", "w")
+while True: second.accept()[0].close()`
+	python, err := exec.LookPath("/usr/bin/python3")
+	if err != nil {
+		t.Skip("Python is not installed")
+	}
+	p := r.serve([]string{python, "-c", reopens})
+	var giveBack func()
+	r.expectNoVerdict(p, func() {
+		giveBack = r.takeFileDescriptors()
+		supervisortest.Eventually(t, "the checks have stopped", func() bool { return r.program(p.Id).Unchecked })
+		r.touch("go")
+		r.awaitFile("../reopened")
+		time.Sleep(10 * fleet.Millis(r.run.Health.IntervalMs)) // This only gives the supervisor time to go wrong.
+	}, func() { giveBack() })
+}
+
+func TestAProgramGetsItsStopSignalFromASupervisorThatLacksFileDescriptors(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	r.run.DrainMs = time.Hour.Milliseconds()
+	p := r.serve([]string{"sh", "-c", "trap 'touch ../saved; exit' TERM; touch ../trapped; while :; do sleep 0.05; done"})
+	r.awaitFile("../trapped")
+	defer r.takeFileDescriptors()()
+	r.stop(p.Id)
+	r.awaitFile("../saved")
+}
+
+// awaitFile waits for a path from the build's folder.
+func (r *rig) awaitFile(name string) {
+	r.Helper()
+	supervisortest.Eventually(r, "there is "+name, func() bool {
+		_, err := os.Stat(filepath.Join(r.build, name))
+		return err == nil
+	})
 }
 
 func TestAProgramThatCouldNeverBeCheckedIsTheHostsFault(t *testing.T) {

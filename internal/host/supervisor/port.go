@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,8 +146,11 @@ func (p *program) connect(ctx context.Context, port *port, dial func(context.Con
 	if err != nil {
 		return nil, refused(err)
 	}
-	if port.own.Load() != before.cookie && len(p.notItsOwn([]tcpSocket{before})) > 0 {
-		return nil, refused(errNotItsListener)
+	if port.own.Load() != before.cookie {
+		// Without a file descriptor, every process seems to have no sockets.
+		if lack := lacksDescriptors(); len(p.notItsOwn([]tcpSocket{before})) > 0 {
+			return nil, refused(cmp.Or(lack, lacksDescriptors(), errNotItsListener))
+		}
 	}
 	port.own.Store(before.cookie)
 	conn, err := dial(ctx)
@@ -162,6 +166,14 @@ func (p *program) connect(ctx context.Context, port *port, dial func(context.Con
 	}
 	conn.Close()
 	return nil, refused(unix.ECONNREFUSED)
+}
+
+func lacksDescriptors() error {
+	file, err := os.Open("/proc/self")
+	if err == nil {
+		file.Close()
+	}
+	return err
 }
 
 // notItsOwn returns those of the sockets that are open, but not in any of the program's processes or the further ones.

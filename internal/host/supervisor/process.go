@@ -211,7 +211,13 @@ func (p *process) exitError() error {
 	return err
 }
 
-func (p *process) signal(signal syscall.Signal) { contain.Signal(p.container, signal) }
+func (p *process) signal(signal syscall.Signal) {
+	if p.exited.Err() == nil {
+		contain.Signal(p.container, signal, p.pid)
+	} else {
+		contain.Signal(p.container, signal)
+	}
+}
 
 // awaitGone reports whether all the processes in the container ended before the context did.
 func (p *process) awaitGone(ctx context.Context) bool {

@@ -47,10 +47,10 @@ func Open(dir string) Runtime {
 }
 
 // Signal sends a signal to each process of a container, once. It signals whole process groups, so that a child which is
-// forked just then gets the signal too.
-func Signal(c Container, signal syscall.Signal) {
+// forked just then gets the signal too. The caller may name processes that it knows of, since listing them takes file descriptors.
+func Signal(c Container, signal syscall.Signal, known ...int) {
 	signalled := map[int]bool{}
-	for _, pid := range c.Processes() {
+	for _, pid := range append(c.Processes(), known...) {
 		target := pid
 		if group, err := syscall.Getpgid(pid); err == nil && group > 1 && group != syscall.Getpgrp() {
 			target = -group

@@ -139,7 +139,7 @@ func (t *tree) Processes() []int {
 	t.runtime.mu.Lock()
 	defer t.runtime.mu.Unlock()
 	for {
-		roots := stillAlive(t.known)
+		roots := stillAlive(append(t.known, t.first)) // A listing that lacked file descriptors has found nothing.
 		roots = append(roots, t.orphans()...)
 		hadRoots := len(roots) > 0
 		if t.cgroup != nil {
