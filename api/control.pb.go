@@ -6300,6 +6300,10 @@ type RevertJob struct {
 	// The commits that have followed the culprit on the branch, oldest first. Git alone cannot tell which side of a merge was
 	// the branch.
 	Later []string `protobuf:"bytes,5,rep,name=later,proto3" json:"later,omitempty"`
+	// The builder is to look for possible fixes among those commits, up to this one, and to report them instead of reverting unless
+	// they are known already.
+	LastChance    string   `protobuf:"bytes,6,opt,name=last_chance,json=lastChance,proto3" json:"last_chance,omitempty"`
+	PossibleFixes []string `protobuf:"bytes,7,rep,name=possible_fixes,json=possibleFixes,proto3" json:"possible_fixes,omitempty"`
 	// Set if the revert is to be proposed: the branch for it, and what has been pushed there so far.
 	Proposal      *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6371,6 +6375,20 @@ func (x *RevertJob) GetLater() []string {
 	return nil
 }
 
+func (x *RevertJob) GetLastChance() string {
+	if x != nil {
+		return x.LastChance
+	}
+	return ""
+}
+
+func (x *RevertJob) GetPossibleFixes() []string {
+	if x != nil {
+		return x.PossibleFixes
+	}
+	return nil
+}
+
 func (x *RevertJob) GetProposal() *Proposal {
 	if x != nil {
 		return x.Proposal
@@ -6385,6 +6403,8 @@ type FinishRevertRequest struct {
 	// Either the commit on the branch that reverts the culprit, or why this builder cannot push one.
 	Commit  string `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// In place of either: the newest few commits, up to the job's last chance, that touch a file of the culprit or name it.
+	PossibleFixes []string `protobuf:"bytes,5,rep,name=possible_fixes,json=possibleFixes,proto3" json:"possible_fixes,omitempty"`
 	// In place of either: the revert that is on the proposal's branch.
 	Proposal      *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6447,6 +6467,13 @@ func (x *FinishRevertRequest) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *FinishRevertRequest) GetPossibleFixes() []string {
+	if x != nil {
+		return x.PossibleFixes
+	}
+	return nil
 }
 
 func (x *FinishRevertRequest) GetProposal() *Proposal {
@@ -7272,19 +7299,23 @@ const file_control_proto_rawDesc = "" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"R\n" +
 	"\x12ClaimRevertRequest\x12<\n" +
-	"\bbranches\x18\x01 \x01(\v2 .fleetwave.v1.ClaimCommitRequestR\bbranches\"\xee\x01\n" +
+	"\bbranches\x18\x01 \x01(\v2 .fleetwave.v1.ClaimCommitRequestR\bbranches\"\xb6\x02\n" +
 	"\tRevertJob\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12.\n" +
 	"\aculprit\x18\x02 \x01(\v2\x14.fleetwave.v1.ChangeR\aculprit\x12\x18\n" +
 	"\abecause\x18\x03 \x01(\tR\abecause\x12\x1b\n" +
 	"\tproved_by\x18\x04 \x03(\tR\bprovedBy\x12\x14\n" +
-	"\x05later\x18\x05 \x03(\tR\x05later\x123\n" +
-	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\xb0\x01\n" +
+	"\x05later\x18\x05 \x03(\tR\x05later\x12\x1f\n" +
+	"\vlast_chance\x18\x06 \x01(\tR\n" +
+	"lastChance\x12%\n" +
+	"\x0epossible_fixes\x18\a \x03(\tR\rpossibleFixes\x123\n" +
+	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\xd7\x01\n" +
 	"\x13FinishRevertRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\aculprit\x18\x02 \x01(\tR\aculprit\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal\x123\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\x12%\n" +
+	"\x0epossible_fixes\x18\x05 \x03(\tR\rpossibleFixes\x123\n" +
 	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\x98\x01\n" +
 	"\x12ExtendClaimRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +

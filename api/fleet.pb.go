@@ -5167,6 +5167,8 @@ type Commit struct {
 	FirstValidAttempt uint32 `protobuf:"varint,66,opt,name=first_valid_attempt,json=firstValidAttempt,proto3" json:"first_valid_attempt,omitempty"`
 	// The latest attempts to build it, oldest first.
 	Results []*BuildResult `protobuf:"bytes,67,rep,name=results,proto3" json:"results,omitempty"`
+	// For a culprit: the newest few later commits that touch one of its files or name it, oldest first. Its revert waits for them.
+	PossibleFixes []string `protobuf:"bytes,68,rep,name=possible_fixes,json=possibleFixes,proto3" json:"possible_fixes,omitempty"`
 	// The commits that a merge commit brought in.
 	Merged []string `protobuf:"bytes,15,rep,name=merged,proto3" json:"merged,omitempty"`
 	// The id, subject and author of the newest 50 of those.
@@ -5372,6 +5374,13 @@ func (x *Commit) GetFirstValidAttempt() uint32 {
 func (x *Commit) GetResults() []*BuildResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *Commit) GetPossibleFixes() []string {
+	if x != nil {
+		return x.PossibleFixes
 	}
 	return nil
 }
@@ -5953,7 +5962,7 @@ const file_fleet_proto_rawDesc = "" +
 	" \x01(\bR\rcontrolFailed\x12\x12\n" +
 	"\x04pair\x18\v \x01(\bR\x04pair\x12#\n" +
 	"\rcontrol_build\x18\f \x01(\tR\fcontrolBuild\x12#\n" +
-	"\rafter_control\x18\r \x01(\bR\fafterControl\"\x96\t\n" +
+	"\rafter_control\x18\r \x01(\bR\fafterControl\"\xbd\t\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -5979,7 +5988,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06revert\x18@ \x01(\v2\x14.fleetwave.v1.RevertR\x06revert\x12\x18\n" +
 	"\awithout\x18A \x03(\tR\awithout\x12.\n" +
 	"\x13first_valid_attempt\x18B \x01(\rR\x11firstValidAttempt\x123\n" +
-	"\aresults\x18C \x03(\v2\x19.fleetwave.v1.BuildResultR\aresults\x12\x16\n" +
+	"\aresults\x18C \x03(\v2\x19.fleetwave.v1.BuildResultR\aresults\x12%\n" +
+	"\x0epossible_fixes\x18D \x03(\tR\rpossibleFixes\x12\x16\n" +
 	"\x06merged\x18\x0f \x03(\tR\x06merged\x12;\n" +
 	"\x0emerged_commits\x18\x15 \x03(\v2\x14.fleetwave.v1.CommitR\rmergedCommits\x12\x18\n" +
 	"\astoring\x18\x10 \x01(\tR\astoring\x12\x1b\n" +

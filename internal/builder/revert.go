@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -139,6 +140,9 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 	if existing := FindRevert(records(later), job.Culprit.Commit); err != nil || existing != "" {
 		return existing, nil, err
 	}
+	if err := b.reportPossibleFixes(ctx, m, job, later); err != nil {
+		return "", nil, err
+	}
 	tree, undone, err := m.undoCulprit(ctx, job.Culprit, later, tip)
 	if err != nil {
 		return "", nil, err
@@ -169,6 +173,17 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 	}
 	proposal, err := m.describeProposal(ctx, job, tip, revert)
 	return "", proposal, err
+}
+
+// reportPossibleFixes returns errMustWait if it has told the controllers of possible fixes that they did not know.
+func (b *builder) reportPossibleFixes(ctx context.Context, m *mirror, job *api.RevertJob, later []commit) error {
+	fixes, err := m.possibleFixes(ctx, job, later)
+	if err != nil || len(fixes) == 0 || slices.Equal(fixes, job.PossibleFixes) {
+		return err
+	}
+	report := &api.FinishRevertRequest{Service: job.Service.Name, Culprit: job.Culprit.Commit, PossibleFixes: fixes}
+	_, err = call(ctx, b.controllers.FinishRevert, report)
+	return cmp.Or(err, errMustWait)
 }
 
 // commitRevert makes the commit that takes the branch from its tip to a tree without some changes.

@@ -424,3 +424,31 @@ func (w revertWorld) revertOf(id string) string {
 	}
 	return FindRevert(records(later), id)
 }
+
+func TestCommitsThatTouchOrNameACulpritAreReportedBeforeItIsReverted(t *testing.T) {
+	w := newRevertWorld(t)
+	const between = "\n1\n2\n3\n4\n"
+	w.change("code", "sound"+between+"old")
+	culprit := w.change("code", "bad"+between+"old")
+	touches := w.change("code", "bad"+between+"new")
+	w.change("b.txt", "unrelated")
+	w.git("checkout", "-b", "topic")
+	w.write("forgotten", "code")
+	w.commit("Add what " + culprit[:8] + " needs")
+	w.git("checkout", "main")
+	w.git("merge", "--no-ff", "topic")
+	names := w.git("rev-parse", "HEAD")
+	job := w.job(culprit)
+	job.LastChance = w.change("c.txt", "last")
+	w.change("code", "bad"+between+"later")
+
+	for _, reported := range [][]string{{touches, names}, nil} {
+		if err := w.builder(Config{}).runRevert(t.Context(), job); err != nil {
+			t.Fatal(err)
+		}
+		last := w.reverts[len(w.reverts)-1]
+		if job.PossibleFixes = last.PossibleFixes; !slices.Equal(last.PossibleFixes, reported) || (last.Commit == "") != (reported != nil) {
+			t.Fatalf("the builder reported %v, want the possible fixes %v", last, reported)
+		}
+	}
+}

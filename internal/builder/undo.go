@@ -20,6 +20,13 @@ var fleetwaveAsAuthor = []string{
 	"GIT_COMMITTER_NAME=Fleetwave", "GIT_COMMITTER_EMAIL=fleetwave@localhost",
 }
 
+const (
+	// shortestName is the length to which git abbreviates a commit's id in a small repository.
+	shortestName = 7
+	// maxFilesFollowed is how many of a culprit's files are watched for a fix. They must fit into a command's arguments.
+	maxFilesFollowed = 250
+)
+
 var errConflict = errors.New("the changes conflict")
 
 // commitsAfter returns the branch from a job's culprit to the tip, oldest first and described. It follows the commits that
@@ -55,6 +62,35 @@ func (m *mirror) commitsAfter(ctx context.Context, job *api.RevertJob, tip strin
 		before = c.Id
 	}
 	return later, nil
+}
+
+// possibleFixes returns the newest few commits, up to a job's last chance, that touch a file of its culprit or name it. The oldest is first.
+func (m *mirror) possibleFixes(ctx context.Context, job *api.RevertJob, later []commit) (fixes []string, err error) {
+	later = later[:slices.IndexFunc(later, func(c commit) bool { return c.Id == job.LastChance })+1]
+	if len(later) == 0 {
+		return nil, nil
+	}
+	files, err := m.changedFiles(ctx, job.Service.Source.Paths, job.Culprit.Before, job.Culprit.Commit)
+	if err != nil {
+		return nil, err
+	}
+	since := []string{"rev-list", job.LastChance, "^" + job.Culprit.Commit}
+	naming, err := m.git(ctx, append(since, "--fixed-strings", "--grep="+job.Culprit.Commit[:shortestName], "--")...)
+	var touching string
+	if err == nil && len(files) > 0 {
+		args := append(since, "--")
+		for _, file := range files[:min(len(files), maxFilesFollowed)] {
+			args = append(args, ":(literal)"+file)
+		}
+		touching, err = m.git(ctx, args...)
+	}
+	found := setOf(strings.Fields(naming + " " + touching))
+	for _, c := range later {
+		if found[c.Id] || slices.ContainsFunc(c.Merged, func(id string) bool { return found[id] }) {
+			fixes = append(fixes, c.Id)
+		}
+	}
+	return fixes[max(0, len(fixes)-fleet.MaxPossibleFixes):], err
 }
 
 // undoCulprit returns the tree of the tip without a culprit, and the changes that this takes out: the culprit's, and then

@@ -87,3 +87,6 @@ func DecodeHosts(data []byte) (set *roaring.Bitmap, err error) {
 	}
 	return set, nil
 }
+
+// MaxPossibleFixes is how many of the commits that touch or name a culprit are tried before it is reverted.
+const MaxPossibleFixes = 4

@@ -1,7 +1,6 @@
 # T5. A culprit was reverted after its fix had been merged, and then the fix was reverted too
 
-Partly fixed: a fix that does not conflict with the revert is still missed if a second bad commit comes before it, or if one follows it and the fix is not among the four newest
-commits at the conviction. To see the first, the branch would have to be built with the culprit and without the second bad commit, which is not yet known then.
+Partly fixed: on a busy branch, a second bad commit can still hide a fix that neither touches a file of the culprit nor names it. See [what is left](#what-is-left).
 
 ## How it showed
 
@@ -66,3 +65,24 @@ A second attack broke three things, which were mended:
 - The wait allowed one bake for four commits, which one group of canaries tries in turn, the newest last. It now allows four (`TestARevertWaitsLongEnoughForOneGroupOfCanariesToTryEveryChance`).
 
 A force push that drops the first revert did no harm (`TestAForcePushThatDropsTheFirstRevertTakesBackTheSecondConviction`). The changed test was read, and is as strict.
+
+## A second bad commit between the culprit and its fix
+
+The last chance then fails although it has the fix. So some commits are now *possible fixes* (`state/fixes.go`). Before it reverts, a builder asks git which commits up to the last chance touch a file of the culprit
+or name it, and reports the newest four. If at most eight commits have followed the culprit, the last chance is one too, whatever git says.
+
+A possible fix is tried as it is, which also finds one that a later bad commit has hidden. If it fails, the revert waits for the search that goes on without the culprit anyway. If that convicts a commit in between,
+the possible fix is built with the first culprit and without the second. Only a pass of that build changes the outcome: the first counts as fixed, and the second is named and reverted in the usual way.
+We considered simply reverting the second first. It would then have had no last chance of its own, since every commit fails as it is while the first is there.
+
+By reasoning, a revert on a quiet branch comes up to one build and one bake later, which the train would have waited for anyway. With a second culprit it also waits for that one's trial, one build and one run.
+A possible fix that a builder reports costs as much again, and two `git rev-list`. `RevertJob`, `FinishRevertRequest` and `Commit` have new fields, and a builder of version 0.1.0 reports no possible fixes.
+
+The tests are `TestASecondBadCommitDoesNotGetAFixedCulpritReverted` and `TestCommitsThatTouchOrNameACulpritAreReportedBeforeItIsReverted`.
+`TestARevertWaitsUntilTheBranchAsItWasAtTheConvictionHasFailed` and `TestTheRevertOfASecondCulpritWaitsForWhatWasMergedBeforeItWasNamed` expected the revert while the commit before the last chance
+had no result without the culprit, which is this bug. They now give it one first.
+
+## What is left
+
+Every last chance could be treated as a possible fix. But at the lab's pace about a third of all culprits are followed by another before their revert, and each would wait for that one's trial, which takes
+minutes. Too many reverts are late already ([N5](N5-a-round-that-was-not-side-by-side.md)). Also, only one second culprit is looked for, so two of them can hide any fix that does not conflict with the revert.

@@ -35,7 +35,7 @@ func (q *Queue) ClaimRevert(at *api.Stamp, builder string) *api.RevertJob {
 		q.reverting[svc.Name()] = &Claim{Builder: builder, Since: now, expires: now + claimLife}
 		return &api.RevertJob{
 			Service: svc.Spec, Culprit: svc.Change(c), Because: c.CulpritBecause, ProvedBy: slices.Clone(c.Revert.ProvedBy),
-			Proposal: proto.CloneOf(svc.Proposal(c)),
+			Proposal: proto.CloneOf(svc.Proposal(c)), LastChance: svc.LastChance(c), PossibleFixes: slices.Clone(c.PossibleFixes),
 		}
 	}
 	return nil

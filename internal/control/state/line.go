@@ -81,8 +81,14 @@ type Entry struct {
 	// firstChance is the seq of the oldest of the few commits before that one which are tried as they are too. Otherwise another bad
 	// commit among them would hide the fix.
 	firstChance uint64
-	// mayBeTheFix means that it is one of a culprit's chances, or is older than those and conflicts with its revert.
+	// possibleFixes has, for a culprit, the seqs of the commits whose failure is looked into before it is reverted. If one of them has passed
+	// without some later culprits, those are in fixHiddenBy. See fixes.go.
+	possibleFixes []uint64
+	fixHiddenBy   []*api.Commit
+	// mayBeTheFix means that it is one of a culprit's chances or possible fixes, or is older than those and conflicts with its revert.
 	mayBeTheFix bool
+	// probe means that it is a possible fix which is built with the culprit, and without later ones. It counts as Ahead.
+	probe bool
 	// skipped means that it is built ahead without having been tried as it is.
 	skipped  bool
 	without  []string
@@ -161,6 +167,8 @@ type walk struct {
 	leftOutBefore []string
 	// faults are the entries in which a failure began that no later one has fixed.
 	faults []*Entry
+	// culprits are the entries that have been convicted since the first of those, with or without it.
+	culprits []*Entry
 	// recurred means that a later commit has failed on top of them, and conflicting are those that a revert would take with them.
 	recurred    bool
 	conflicting []*api.Commit
@@ -177,7 +185,7 @@ func (svc *Service) deriveLine() {
 	svc.nextDigest = settingsDigest(svc.next)
 	svc.line = (&walk{svc: svc}).along()
 	// A fault that has been fixed will not be reverted, so nothing is to be built without it. Only a later commit shows that.
-	if slices.ContainsFunc(svc.line, func(e *Entry) bool { return e.Ahead && e.Fault.Fixed }) {
+	if slices.ContainsFunc(svc.line, func(e *Entry) bool { return e.Ahead && e.Fault.Fixed || e.fixHiddenBy != nil }) {
 		svc.line = (&walk{svc: svc, earlier: svc.line}).along()
 	}
 	svc.agenda = svc.line.order(svc.ShippedSeq, svc.revertsCulprits())
@@ -202,13 +210,21 @@ func (w *walk) along() (line Line) {
 			w.reverted = append(before, c) // If it is a revert itself, what it took out must not come back by accident.
 		case c.Seq >= first:
 			e := w.next(c)
+			if e.Convicted {
+				w.culprits = append(w.culprits, e)
+			}
 			switch line = append(line, e); {
 			case slices.Contains(w.faults, e) || slices.Contains(w.conflicting, c):
-			case e.Ahead || e.Fault == nil:
+			case e.Ahead && !e.probe || e.Fault == nil:
 				w.aheadParent = e
 			default:
 				w.aheadParent = nil
 			}
+		}
+	}
+	for _, seen := range w.earlier {
+		if e := line.Entry(seen.Commit); e != nil && seen.fixHiddenBy != nil {
+			e.Fixed = true
 		}
 	}
 	return line
@@ -235,20 +251,25 @@ func (w *walk) next(c *api.Commit) *Entry {
 			}
 		}
 	}
+	if seen := w.hidesAFix(c); seen != nil {
+		e = w.examine(c, seen.without) // Its conviction stands, although the commit that it was built without is to stay.
+	}
 	w.buildClearedAt, w.runClearedAt = max(w.buildClearedAt, e.attempts.clearedAt), max(w.runClearedAt, e.Canaries.clearedAt)
 	w.faults = slices.DeleteFunc(w.faults, func(f *Entry) bool {
 		f.Fixed = f.Fixed || e.fixes(f)
 		return e.fixes(f) || f.Fixed && c.Seq > w.svc.ShippedSeq
 	})
 	if len(w.faults) == 0 {
-		w.recurred, w.conflicting = false, nil
+		w.recurred, w.conflicting, w.culprits = false, nil, nil
 	}
 	e.Parent, e.Fault, w.parent = w.parent, at(w.faults, len(w.faults)-1), e
 	if w.svc.BuildsElsewhere() {
 		e.skipUnbuilt()
 	}
 
-	e.mayBeTheFix = slices.ContainsFunc(w.faults, func(f *Entry) bool { return f.firstChance <= c.Seq && c.Seq <= f.lastChance })
+	e.mayBeTheFix = slices.ContainsFunc(w.faults, func(f *Entry) bool {
+		return f.firstChance <= c.Seq && c.Seq <= f.lastChance || slices.Contains(f.possibleFixes, c.Seq)
+	})
 
 	sameTest := func(f *Entry) bool { return (f.Status == BuildFailed) == (e.Status == BuildFailed) }
 	switch {
@@ -271,10 +292,14 @@ func (w *walk) next(c *api.Commit) *Entry {
 			for range chances - 1 {
 				e.firstChance = w.svc.newestWhere(func(c *api.Commit) bool { return c.Seq < e.firstChance })
 			}
+			e.possibleFixes = w.svc.possibleFixesOf(e)
 		}
 		w.faults = append(w.faults, e)
 	default:
 		w.recurred = true
+		if probe := w.withoutLaterCulprits(e); probe != nil {
+			return probe
+		}
 		return w.ahead(e)
 	}
 	return e

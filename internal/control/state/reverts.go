@@ -100,13 +100,15 @@ func (svc *Service) RevertDue(fault *Entry) time.Duration {
 }
 
 // MayBeFixed reports whether a revert must wait for a later commit that could be the fix. That is so until the branch, as it was at the
-// conviction or later, has failed as it is, and so have the few commits before that and those that conflict. Of the commits that have come since,
-// it waits for one which the revert would take out too, or which is the only one that has yet to be tried. A busy branch always has several,
-// and does not wait for those.
+// conviction or later, has failed as it is, and so have the few commits before that, its possible fixes, and those that conflict. Of the commits
+// that have come since, it waits for one which the revert would take out too, or which is the only one that has yet to be tried. A busy
+// branch always has several, and does not wait for those.
 func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicting []string) bool {
 	var lastChance, untried, lastFailed, lastSkipped uint64
 	if e := svc.line.Entry(culprit); e != nil && svc.mayYetBeTried(e, now) {
-		lastChance = e.lastChance
+		if lastChance = e.lastChance; svc.fixMayBeHidden(e) {
+			return true
+		}
 	}
 	for _, e := range svc.line {
 		switch {
@@ -187,12 +189,14 @@ func (svc *Service) notifyOfRevert(culprit *api.Commit, event string) {
 	svc.announce(id, &api.Notice{Type: event, Commit: culprit.Id})
 }
 
-// finishRevert takes a builder's report. That comes after the builder has reported the commits on the branch, so only a refusal
-// or a proposal is news.
+// finishRevert takes a builder's report. That comes after the builder has reported the commits on the branch, so only a refusal,
+// a proposal or a possible fix is news.
 func (s *State) finishRevert(svc *Service, builder string, done *api.FinishRevertRequest) error {
 	c := svc.CommitByID(done.Culprit)
 	if done.Proposal != nil {
 		return svc.takeProposal(c, done.Proposal)
+	} else if len(done.PossibleFixes) > 0 {
+		return svc.notePossibleFixes(c, done.PossibleFixes)
 	}
 	if (done.Commit == "") == (done.Refusal == "") {
 		return reject(Invalid, "give either the revert's commit or the refusal")

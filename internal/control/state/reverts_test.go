@@ -601,7 +601,10 @@ func TestARevertWaitsUntilTheBranchAsItWasAtTheConvictionHasFailed(t *testing.T)
 			l.Built("newest")
 		} else {
 			l.FailedOn("builder-a", "newest")
-			l.FailedOn("builder-a", "fix")
+			if l.FailedOn("builder-a", "fix"); !l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("bad"), nil) {
+				t.Error("the revert does not wait, although a second bad commit may have made the newest fail")
+			}
+			l.BuiltAs("fix", "fix without the culprit")
 		}
 		if reverted := pending(l, "bad") && !l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("bad"), nil); reverted == fixed {
 			t.Errorf("fixed is %v, and reverted is %v", fixed, reverted)
@@ -807,7 +810,8 @@ func TestTheRevertOfASecondCulpritWaitsForWhatWasMergedBeforeItWasNamed(t *testi
 		t.Error("the revert does not wait")
 	}
 	l.FailedOn("builder-a", "fix")
-	if l.FailedOn("builder-a", "revert"); l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("second"), nil) {
+	l.FailedOn("builder-a", "revert")
+	if l.BuiltAs("fix", "fix without the culprits"); l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("second"), nil) {
 		t.Error("the revert still waits when the whole branch has failed")
 	}
 }

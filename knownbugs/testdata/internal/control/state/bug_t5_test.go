@@ -1,19 +1,10 @@
 package state_test
 
-import (
-	"testing"
-	"time"
-)
+import "testing"
 
-// The fix is on the branch before the conviction, but a second bad commit has come before it, so nothing that has the fix can be built.
-func TestBugT5AFixThatFollowsASecondBadCommitIsMissed(t *testing.T) {
-	l := reverting(t, 10)
-	l.Merge("bad", "also-bad", "fix")
-	l.Time += time.Second
-	l.Broke("bad")
-	l.FailedOn("builder-a", "also-bad")
-	l.FailedOn("builder-a", "fix")
-	if pending(l, "bad") && !l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("bad"), nil) {
-		t.Error("the culprit is reverted, and its fix was never tried without the second bad commit")
+// The branch is busy, git knows of nothing that links the fix to the culprit, and a second bad commit lies between the two.
+func TestBugT5AFixInAnotherFileThatFollowsASecondBadCommitIsMissed(t *testing.T) {
+	if reverted := revertsOf(t, "bad next bad2 fix a b c d e f g h i j"); len(reverted) != 1 {
+		t.Errorf("%v were reverted, although only the second bad commit had to be", reverted)
 	}
 }

@@ -1,0 +1,69 @@
+package state_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+)
+
+// revertsOf merges some commits at once, and plays the builders until they have nothing left to do. It returns the commits that they
+// have reverted. A commit whose name begins with "bad" breaks the build, and "fix" mends "bad" and does not build without it.
+func revertsOf(t *testing.T, branch string, possibleFixes ...string) (reverted []string) {
+	l, ids := reverting(t, 10), strings.Fields(branch)
+	l.Merge(ids...)
+	builds := func(e *state.Entry) bool {
+		has := func(id string) bool {
+			c := l.Svc().CommitByID(id)
+			undone := c.GetRevertedBy() != "" && l.Svc().CommitByID(c.RevertedBy).Seq <= e.Seq
+			return c != nil && c.Seq <= e.Seq && !undone && !slices.Contains(e.Without, id)
+		}
+		return has("bad") == has("fix") && !has("bad2")
+	}
+	for range 1000 {
+		l.Time += 10 * time.Millisecond
+		svc := l.Svc()
+		i := slices.IndexFunc(svc.Commits, func(c *api.Commit) bool { return svc.RevertPending(c) && !svc.MayBeFixed(l.Time, c, nil) })
+		next := slices.IndexFunc(svc.Agenda(), func(e *state.Entry) bool { return e.Status == state.Unbuilt || e.Suspect })
+		switch {
+		case i >= 0 && svc.Commits[i].Id == "bad" && !slices.Equal(svc.Commits[i].PossibleFixes, possibleFixes):
+			l.Must(&api.Command{Kind: &api.Command_FinishRevert{FinishRevert: &api.FinishRevertRequest{Culprit: "bad", PossibleFixes: possibleFixes}}})
+		case i >= 0:
+			reverted = append(reverted, svc.Commits[i].Id)
+			observe(l, &api.Commit{Id: "revert-" + svc.Commits[i].Id, Reverts: []string{svc.Commits[i].Id}})
+		case next < 0:
+			if head := svc.Line().Head(); !svc.Shippable(head.Commit) {
+				t.Errorf("after the reverts of %v, the newest commit is %v", reverted, head.Commit)
+			}
+			return reverted
+		case builds(svc.Agenda()[next]):
+			e := svc.Agenda()[next]
+			l.Finish("builder-a", &api.FinishCommitRequest{Commit: e.Id, Build: l.Publish(e.Id + strings.Join(e.Without, "-")), BuiltFrom: "ref"})
+		default:
+			l.FailedOn("builder-a", svc.Agenda()[next].Id)
+		}
+	}
+	t.Fatal("the builders' work does not end")
+	return nil
+}
+
+func TestASecondBadCommitDoesNotGetAFixedCulpritReverted(t *testing.T) {
+	const busy = " a b c d e f g h i j"
+	for _, c := range []struct{ branch, possibleFixes, want string }{
+		{"bad bad2 fix", "", "bad2"},
+		{"bad a bad2 b fix c d", "", "bad2"},
+		{"bad next fix bad2" + busy, "fix", "bad2"},
+		{"bad next bad2 fix" + busy, "fix", "bad2"},
+		{"bad next bad2 fix" + busy, "next fix j", "bad2"},
+		{"bad bad2 a", "", "bad bad2"},
+		{"bad next bad2" + busy, "c", "bad bad2"},
+		{"bad next" + busy, "c", "bad"},
+	} {
+		if got := revertsOf(t, c.branch, strings.Fields(c.possibleFixes)...); strings.Join(got, " ") != c.want {
+			t.Errorf("of %q, with the possible fixes %q, %v were reverted", c.branch, c.possibleFixes, got)
+		}
+	}
+}
