@@ -30,8 +30,9 @@ type override struct {
 	done   chan error
 }
 
-// vouch waits until this controller may start Raft. Meanwhile Status reports why it may not.
-func (n *Node) vouch(ctx context.Context) (bootDecision, error) {
+// vouch waits until this controller may start Raft. Meanwhile Status reports why it may not. If overruled is not nil, it is
+// an operator's decision that has not had its effect yet. It stands while some controller has the log that it named.
+func (n *Node) vouch(ctx context.Context, overruled *bootDecision) (bootDecision, error) {
 	// Fencing forces an election, so first check that this controller will be able to take part.
 	if err := n.disk.tryWriting(ctx); err != nil {
 		return bootDecision{}, err
@@ -49,6 +50,9 @@ func (n *Node) vouch(ctx context.Context) (bootDecision, error) {
 				return v, nil
 			}
 			pause = fenceGrace
+		}
+		if newest, _ := e.newest(); overruled != nil && !v.inGrace && !lastOf(newest).below(overruled.catchUpTo) {
+			return *overruled, nil
 		}
 		if !v.inGrace {
 			graceBegan = time.Time{}

@@ -419,6 +419,27 @@ func TestOverrule(t *testing.T) {
 	})
 }
 
+func TestAnOverruleStandsUntilTheControllerHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, standard, func(t *testing.T, w *world) {
+		a, b, c, _, _ := w.cast()
+		w.powerCut(c)
+		w.mustMakeDurable("W")
+		w.powerCut(a, b, w.stores[0])
+		w.start(b, c)
+		time.Sleep(5 * time.Second)
+		must(0, c.node.Overrule())
+		w.kill(b)
+		if time.Sleep(ample); c.node.Status().Waiting == "" {
+			t.Error("it does not wait, although the log that it was to go on with is gone")
+		}
+		w.start(b)
+		time.Sleep(ample)
+		must(0, b.node.Overrule())
+		w.mustHave("W", kept)
+	})
+}
+
 func TestAWipedStoreVouchesAgainOnceItIsMarked(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 1, standard, func(t *testing.T, w *world) {

@@ -149,8 +149,9 @@ func newNode(cfg Config, d *disk, dial guardcall.Dialer, tune tuning) (*Node, er
 // run waits to be vouched for, runs Raft, and starts again whenever Raft cannot continue.
 func (n *Node) run() {
 	defer close(n.terms)
+	var overruled *bootDecision
 	for n.ctx.Err() == nil {
-		v, err := n.vouch(n.ctx)
+		v, err := n.vouch(n.ctx, overruled)
 		if err != nil {
 			continue
 		}
@@ -167,6 +168,9 @@ func (n *Node) run() {
 				}
 				n.configuration.Store(n.disk.configuration())
 			}
+		}
+		if overruled = nil; v.by == byOperator && errors.Is(err, errNoCatchUp) {
+			overruled = &v
 		}
 		if n.ctx.Err() == nil {
 			n.setWaiting(err.Error())

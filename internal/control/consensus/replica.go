@@ -32,6 +32,8 @@ const (
 	maxBatchEntries = 256
 )
 
+var errNoCatchUp = errors.New("no leader has brought this controller")
+
 // A replica is one run of Raft, from being vouched for until it stops. It also implements that Raft's raft.Transport.
 type replica struct {
 	*resources
@@ -132,7 +134,7 @@ func (r *replica) watch() error {
 		if r.voting.Swap(false) || !r.behind() || r.leader() != "" {
 			lastProgress = time.Now()
 		} else if time.Since(lastProgress) > catchUpTimeout {
-			return fmt.Errorf("no leader has brought this controller up to %v", r.catchUpTo)
+			return fmt.Errorf("%w up to %v", errNoCatchUp, r.catchUpTo)
 		}
 	}
 }
