@@ -1183,7 +1183,9 @@ type Program struct {
 	Unchecked    bool   `protobuf:"varint,22,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	WhyUnchecked string `protobuf:"bytes,23,opt,name=why_unchecked,json=whyUnchecked,proto3" json:"why_unchecked,omitempty"`
 	// When a new supervisor last took it over from one that had been killed. Zero if that has not happened.
-	AdoptedNs     int64 `protobuf:"varint,24,opt,name=adopted_ns,json=adoptedNs,proto3" json:"adopted_ns,omitempty"`
+	AdoptedNs int64 `protobuf:"varint,24,opt,name=adopted_ns,json=adoptedNs,proto3" json:"adopted_ns,omitempty"`
+	// What it was seen to keep from other programs, such as a lock, when one last failed to start beside it.
+	Hoards        string `protobuf:"bytes,25,opt,name=hoards,proto3" json:"hoards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1328,6 +1330,13 @@ func (x *Program) GetAdoptedNs() int64 {
 		return x.AdoptedNs
 	}
 	return 0
+}
+
+func (x *Program) GetHoards() string {
+	if x != nil {
+		return x.Hoards
+	}
+	return ""
 }
 
 // What an agent keeps on disk about one service.
@@ -1694,7 +1703,7 @@ const file_host_proto_rawDesc = "" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xf2\x05\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\x8a\x06\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -1714,7 +1723,8 @@ const file_host_proto_rawDesc = "" +
 	"\tunchecked\x18\x16 \x01(\bR\tunchecked\x12#\n" +
 	"\rwhy_unchecked\x18\x17 \x01(\tR\fwhyUnchecked\x12\x1d\n" +
 	"\n" +
-	"adopted_ns\x18\x18 \x01(\x03R\tadoptedNs\"{\n" +
+	"adopted_ns\x18\x18 \x01(\x03R\tadoptedNs\x12\x16\n" +
+	"\x06hoards\x18\x19 \x01(\tR\x06hoards\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +

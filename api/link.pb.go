@@ -754,7 +754,9 @@ type Grant struct {
 	// The services for which an activation is held back only because the goal is about to change.
 	Changing []string `protobuf:"bytes,3,rep,name=changing,proto3" json:"changing,omitempty"`
 	// The activations that are held back because a change that is not yet committed takes their release away.
-	Revoking      []*Activation `protobuf:"bytes,4,rep,name=revoking,proto3" json:"revoking,omitempty"`
+	Revoking []*Activation `protobuf:"bytes,4,rep,name=revoking,proto3" json:"revoking,omitempty"`
+	// The services that are healthy on at most one host.
+	LastHealthy   []string `protobuf:"bytes,5,rep,name=last_healthy,json=lastHealthy,proto3" json:"last_healthy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +815,13 @@ func (x *Grant) GetChanging() []string {
 func (x *Grant) GetRevoking() []*Activation {
 	if x != nil {
 		return x.Revoking
+	}
+	return nil
+}
+
+func (x *Grant) GetLastHealthy() []string {
+	if x != nil {
+		return x.LastHealthy
 	}
 	return nil
 }
@@ -2127,12 +2136,13 @@ const file_link_proto_rawDesc = "" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\tR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bextended\x18\x04 \x01(\bR\bextended\"\xa1\x01\n" +
+	"\bextended\x18\x04 \x01(\bR\bextended\"\xc4\x01\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x122\n" +
 	"\aallowed\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\aallowed\x12\x1a\n" +
 	"\bchanging\x18\x03 \x03(\tR\bchanging\x124\n" +
-	"\brevoking\x18\x04 \x03(\v2\x18.fleetwave.v1.ActivationR\brevoking\"^\n" +
+	"\brevoking\x18\x04 \x03(\v2\x18.fleetwave.v1.ActivationR\brevoking\x12!\n" +
+	"\flast_healthy\x18\x05 \x03(\tR\vlastHealthy\"^\n" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +

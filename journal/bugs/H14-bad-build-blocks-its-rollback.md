@@ -1,6 +1,6 @@
 # H14. A bad build that used up its host blocked its own rollback
 
-Partly fixed: the fix costs a service of one host its healthy program, if that is rolled back to a build that no longer starts. Version 0.1.0 kept it. That is X3: see "What is left".
+Partly fixed: the last healthy program of a service is stopped only if its host can see that it holds something. See [X3](X3-the-only-host-went-down.md), which this fix caused.
 
 ## How it showed
 
@@ -33,8 +33,7 @@ host saw it taken away or the goal lists it as withdrawn, since it may have succ
 
 A healthy program has been rolled back, and the stable build exits beside it. In one history the program holds a lock, and P5 requires that it be stopped. In the other it has
 migrated the database, and P3 requires that it be kept. The host sees the same in both until it has stopped the program, and then P4 and P5 forbid starting that again. So some host
-must try, and a service of one host has no other. The fix stays, because the old bug left a bad build serving on every host for good. The same happens to a few hosts
-whose turns come less than one failed start apart.
+must try, and so do those whose turns come less than one failed start after it. A service of one host has no other, which is X3.
 
 A host that missed a rollback and the two successes after it keeps a healthy program, even if that is what keeps the stable build from starting.
 

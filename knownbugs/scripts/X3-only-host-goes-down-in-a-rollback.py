@@ -1,9 +1,10 @@
 #!/usr/bin/python3
-"""A service of one host loses its healthy program in a rollback, if the build that it returns to no longer starts.
+"""A service of one host loses its healthy program in a rollback, if that holds a lock and the build that it returns to no longer starts.
 
-Two histories are the same up to the moment at which the host must decide: v2 is healthy and rolled back, and v1 exits beside it.
-In one, v2 holds a lock, and P5 needs v2 stopped. In the other (this one), v2 has migrated the database, and P3 needs v2 kept.
-Once v2 has been stopped, P4 and P5 forbid starting it again. HOSTS=2 plays it with two hosts, and LOCK=1 plays the first history.
+Two histories are the same up to the moment at which the host must decide: v2 is healthy, rolled back and holds a lock, and v1 exits beside it.
+In one, v1 needs the lock, and P5 needs v2 stopped. In the other (this one), v2 has migrated the database, and P3 needs v2 kept.
+Once v2 has been stopped, P4 and P5 forbid starting it again. LOCK=1 plays the first history, CONTROL=1 the second without a lock,
+and HOSTS=2 plays any of them with two hosts.
 
 Usage: SCRIPT PATH-OF-FLEETWAVE, as root. Exit code 1: the bug showed. 0: it did not. 2: the script itself failed.
 """
@@ -227,7 +228,7 @@ if %r:
 
 def test():
     hosts, lock = start_fleet(int(os.environ.get("HOSTS", 1))), bool(os.environ.get("LOCK"))
-    program = PROGRAM % (T, lock, T) + SERVER
+    program = PROGRAM % (T, not CONTROL, T) + SERVER
     apply('name: web\nrun: {command: ./server, listen: ":8080", health: {http: /}}\nrollout: {bake: 1s, rollback_deadline: 60s}\n')
     for version in "v1", "v2":
         fw("ship", build(version, program), "-s", "web")

@@ -360,6 +360,20 @@ func TestHostsThatStoppedAHealthyProgramInVainShowAnIncident(t *testing.T) {
 	}
 }
 
+func TestPermitsSayWhenOnlyOneHostIsHealthy(t *testing.T) {
+	r := newRig(t, 2, &api.Policy{})
+	v1 := r.ship("v1")
+	wantSuccess(t, r.ending(v1))
+	if last := r.ask(v1.Release, false).LastHealthy; last != nil {
+		t.Errorf("both hosts are healthy, but the grant names %v", last)
+	}
+	r.hosts[0].dead = true
+	r.runFor(time.Minute)
+	if r.ask(v1.Release, false).LastHealthy == nil {
+		t.Error("one of two hosts is dead, and the grant does not say so")
+	}
+}
+
 func TestOneHostThatStoppedInVainSavesTheLastHealthyProgram(t *testing.T) {
 	for _, onStable := range []bool{false, true} {
 		r := newRig(t, 2, &api.Policy{})

@@ -3,6 +3,7 @@ package rollout
 import (
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -164,6 +165,9 @@ func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 	for _, want := range asks.GetWanted() {
 		if svc, err := l.state.Service(want.Service); err == nil {
 			l.service(want.Service).permits.answer(grant, svc.Goal, want)
+			if !slices.Contains(grant.LastHealthy, want.Service) && !l.reports.holdsOfSeveral(want.Service, api.Fact_KIND_HEALTHY) {
+				grant.LastHealthy = append(grant.LastHealthy, want.Service)
+			}
 		}
 	}
 	return grant

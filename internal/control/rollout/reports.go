@@ -234,6 +234,22 @@ func (r *reports) hostsWithAny(service string, kind api.Fact_Kind) *roaring.Bitm
 	return hosts
 }
 
+// holdsOfSeveral reports whether hostsWithAny has more than one host. It is quick even in a large service.
+func (r *reports) holdsOfSeveral(service string, kind api.Fact_Kind) bool {
+	hosts := roaring.New()
+	for _, report := range r.relays {
+		for f := range cmp.Or(report.aggregates[service], &aggregate{}).facts {
+			if f.kind != kind {
+				continue
+			}
+			if hosts.Or(report.hostsWith(service, f)); count(hosts) > 1 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // CountHosts counts the present hosts by what they report about themselves, such as how many have each version of the
 // agent.
 func (r *reports) CountHosts(kind api.Fact_Kind) map[string]uint32 {

@@ -34,6 +34,8 @@ type crowding struct {
 	// stoppedHealthy says that the program was healthy when it was stopped, and inVain is the rollout whose release then failed alone.
 	stoppedHealthy bool
 	inVain         string
+	// isLast says that, by the latest permit, no other host of the service is healthy.
+	isLast bool
 }
 
 func sick(p *api.Program) bool { return faulty(p) && !p.Healthy }
@@ -46,6 +48,9 @@ func (m *Machine) reviewCrowding() {
 	}
 	if m.crowding.program != old.Id {
 		m.crowding = crowding{program: old.Id}
+	}
+	if grant := m.permits.grant; grant != nil {
+		m.crowding.isLast = slices.Contains(grant.LastHealthy, m.goal.Service)
 	}
 	if m.goal.Incident && !sick(old) {
 		m.crowding.successor = api.Program_FAULT_UNSPECIFIED // The incident explains it.
@@ -91,13 +96,19 @@ func (m *Machine) isInTheWay(old *api.Program) bool {
 		return false
 	case !sick(old):
 		patience := m.rollbackDeadline()/2 + m.rollbackDeadline()/3*time.Duration(m.Host.GetNumber()*slotStride%stopSlots)/stopSlots
-		return c.rolledBackAt != 0 && !m.goal.Incident && includes(m.good(), m.want) && m.reached(c.rolledBackAt+patience)
+		return c.rolledBackAt != 0 && !m.goal.Incident && !m.keepsLast(old) && includes(m.good(), m.want) && m.reached(c.rolledBackAt+patience)
 	case !includes(m.good(), old.Release):
 		return true
 	case c.successor == api.Program_FAULT_NEVER_READY:
 		return m.reached(max(m.startedAt, m.servedUntil) + outagePatience)
 	}
 	return m.reached(max(m.startedAt, m.servedUntil) + sickPatience)
+}
+
+// keepsLast reports whether a healthy program stays although its successor fails beside it. A stop cannot be undone, so the last
+// healthy program of a service is not stopped on a guess, but only if it has been seen to hold something that the other may need.
+func (m *Machine) keepsLast(old *api.Program) bool {
+	return m.crowding.isLast && m.crowding.rolledBackAt != 0 && m.wasInTheWay(old) && old.Healthy && old.Hoards == ""
 }
 
 func (m *Machine) rollbackDeadline() time.Duration {

@@ -97,6 +97,8 @@ func (m *Machine) trouble() string {
 		return m.fetchTrouble()
 	case m.withoutPermit:
 		return "no permit can be had; starting the last good build"
+	case serving != nil && m.keepsLast(serving) && m.record(release).GetStrikes() > 0:
+		return fmt.Sprintf("keeps %s, the service's last healthy program, since %s %s", name(serving.Release), name(release), m.record(release).LastFailure)
 	case m.want != nil && m.hostError.release == m.want.Id:
 		return m.hostError.why
 	case m.onTemporaryFallback():

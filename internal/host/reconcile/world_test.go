@@ -134,6 +134,10 @@ func (w *world) do(words []string) {
 		w.set[verb] = args[0]
 	case "withdrawing": // RELEASE, which controllers that are revoking name too
 		w.set[verb] = args[0]
+	case "others": // down | healthy: the service's other hosts
+		w.set[verb] = args[0]
+	case "hoard":
+		w.program(args[0]).Hoards = "a lock"
 	case "drains": // slowly | quickly. A program that drains slowly is listed until it exits.
 		w.set[verb] = args[0]
 	case "exit":
@@ -375,6 +379,9 @@ func (w *world) grant(ask *api.Ask, how string) {
 	}
 	if how == "revoking" && w.set["withdrawing"] != "" {
 		grant.Revoking = append(grant.Revoking, &api.Activation{Service: ask.Activation.Service, Release: w.set["withdrawing"]})
+	}
+	if w.set["others"] == "down" {
+		grant.LastHealthy = []string{ask.Activation.Service}
 	}
 	if how == "holding" || how == "revoking" {
 		grant.Changing = []string{ask.Activation.Service}

@@ -1,0 +1,41 @@
+# X3. A service's only host went down in a rollback
+
+Partly fixed: the host now goes by what it can see, and there are two cases in which that misleads it. See "What is left".
+
+## How it showed
+
+A build migrated its database and was rolled back. The earlier build no longer started. After half of `rollback_deadline` the only host stopped the healthy program, and then
+served nothing. Version 0.1.0 had kept it.
+
+## Cause
+
+The fix of [H14](H14-bad-build-blocks-its-rollback.md) has some host find out whether a program is in the way by stopping it. That cannot be undone, and here there was no other host.
+
+## Fix
+
+The last healthy program of a service is not stopped on a guess. Each grant says whether the service is healthy on at most one host, so this also covers a service whose other hosts are dead.
+When a start fails beside the serving program, the supervisor looks at what that holds (`supervisor/hoarding.go`): an exclusive lock on a file, the name of an abstract Unix socket, or
+the host's threads. If it finds one of them the program is stopped as before. If not it stays, and `status` says why. An unhealthy program is stopped as before.
+
+On real processes, the first case now goes on serving, and one whose program holds a lock that the earlier build needs is back on that build in time.
+
+## What is left
+
+No rule can be right in every case. Take two histories in which v2 is healthy and rolled back, and v1 exits beside it.
+
+1. v1 needs a lock that v2 holds. P5 requires that v2 be stopped.
+2. v2 has migrated the database. P3 requires that v2 be kept, and P4 and P5 forbid starting it again once it has been stopped.
+
+If v2 holds a lock on the host in both, the host sees the same, stops v2, and is wrong in the second. If the lock is in the database, it sees the same again, keeps v2, and is wrong in the first,
+as version 0.1.0 was. Where nothing is seen, keeping is the smaller mistake: the rollback is reported as overdue, and killing the program mends it.
+
+Pausing v2 for a try of v1 does not tell the two apart, since a paused program keeps its locks.
+
+## Cost
+
+Grants have a new field, `last_healthy`, and so has a supervisor's program, `hoards`. Under a leader of version 0.1.0 the host stops the program, and under a supervisor of that version it keeps it.
+Each failed start reads the serving program's descriptors in `/proc`.
+
+## Tests
+
+`reconcile/testdata/last-healthy.txt`, `rollout.TestPermitsSayWhenOnlyOneHostIsHealthy`, and those in `supervisor/hoarding_test.go`.
