@@ -3597,7 +3597,9 @@ type Goal struct {
 	// The service's rollback deadline. Zero stands for the default.
 	RollbackDeadlineMs int64 `protobuf:"varint,12,opt,name=rollback_deadline_ms,json=rollbackDeadlineMs,proto3" json:"rollback_deadline_ms,omitempty"`
 	// The service has an incident, in which sound programs fail too.
-	Incident      bool `protobuf:"varint,13,opt,name=incident,proto3" json:"incident,omitempty"`
+	Incident bool `protobuf:"varint,13,opt,name=incident,proto3" json:"incident,omitempty"`
+	// The default assignment's older_good.
+	OlderGood     []string `protobuf:"bytes,14,rep,name=older_good,json=olderGood,proto3" json:"older_good,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3737,6 +3739,13 @@ func (x *Goal) GetIncident() bool {
 	return false
 }
 
+func (x *Goal) GetOlderGood() []string {
+	if x != nil {
+		return x.OlderGood
+	}
+	return nil
+}
+
 // Tells a set of hosts which release to run. Policies such as waves produce assignments; hosts and relays only follow them.
 type Assignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3760,7 +3769,9 @@ type Assignment struct {
 	Leaving       []string `protobuf:"bytes,160,rep,name=leaving,proto3" json:"leaving,omitempty"`
 	LeaveWithinMs int64    `protobuf:"varint,161,opt,name=leave_within_ms,json=leaveWithinMs,proto3" json:"leave_within_ms,omitempty"`
 	// If set, this replaces the goal's stable and fallback for these hosts, because their stage is ahead of the last one.
-	Good          *GoodReleases `protobuf:"bytes,170,opt,name=good,proto3" json:"good,omitempty"`
+	Good *GoodReleases `protobuf:"bytes,170,opt,name=good,proto3" json:"good,omitempty"`
+	// The ids of the good releases before the fallback, for a host that has nothing healthy and cannot fetch a newer one.
+	OlderGood     []string `protobuf:"bytes,7,rep,name=older_good,json=olderGood,proto3" json:"older_good,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3865,6 +3876,13 @@ func (x *Assignment) GetGood() *GoodReleases {
 	return nil
 }
 
+func (x *Assignment) GetOlderGood() []string {
+	if x != nil {
+		return x.OlderGood
+	}
+	return nil
+}
+
 // The newest release that has succeeded in one stage and was not withdrawn, and the one before it.
 type GoodReleases struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3918,7 +3936,7 @@ func (x *GoodReleases) GetFallback() *Release {
 	return nil
 }
 
-// What a permit covers: one release, on the hosts of one group that have it as their release or their fallback.
+// What a permit covers: one release, on the hosts of one group that have it as their release, their fallback or an older good one.
 type PermitScope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -5794,7 +5812,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\tfor_group\x18d \x01(\bR\bforGroup\x12\x16\n" +
-	"\x06stored\x18e \x01(\bR\x06stored\"\xd8\x05\n" +
+	"\x06stored\x18e \x01(\bR\x06stored\"\xf7\x05\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -5811,10 +5829,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\atraffic\x18F \x01(\v2\x1b.fleetwave.v1.TrafficPolicyR\atraffic\x12\x1a\n" +
 	"\breissued\x18d \x01(\x04R\breissued\x120\n" +
 	"\x14rollback_deadline_ms\x18\f \x01(\x03R\x12rollbackDeadlineMs\x12\x1a\n" +
-	"\bincident\x18\r \x01(\bR\bincident\x1aA\n" +
+	"\bincident\x18\r \x01(\bR\bincident\x12\x1d\n" +
+	"\n" +
+	"older_good\x18\x0e \x03(\tR\tolderGood\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf3\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x92\x03\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x1b\n" +
@@ -5826,7 +5846,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\afollows\x18d \x01(\tR\afollows\x12\x19\n" +
 	"\aleaving\x18\xa0\x01 \x03(\tR\aleaving\x12'\n" +
 	"\x0fleave_within_ms\x18\xa1\x01 \x01(\x03R\rleaveWithinMs\x12/\n" +
-	"\x04good\x18\xaa\x01 \x01(\v2\x1a.fleetwave.v1.GoodReleasesR\x04good\"p\n" +
+	"\x04good\x18\xaa\x01 \x01(\v2\x1a.fleetwave.v1.GoodReleasesR\x04good\x12\x1d\n" +
+	"\n" +
+	"older_good\x18\a \x03(\tR\tolderGood\"p\n" +
 	"\fGoodReleases\x12-\n" +
 	"\x06stable\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\x06stable\x121\n" +
 	"\bfallback\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\"=\n" +

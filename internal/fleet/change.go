@@ -11,20 +11,23 @@ import (
 
 // This file compares one goal with the next, to find out which permits and which hosts a change affects.
 
-// A Scope is what a permit covers: one release, on those hosts of one group that have it as their release or fallback.
+// A Scope is what a permit covers: one release, on those hosts of one group whose assignment names it.
 type Scope struct{ Group, Release string }
 
 // ScopeOf returns the scope of a permit that is asked for or granted.
 func ScopeOf(a *api.Activation) Scope { return Scope{Group: a.GetGroup(), Release: a.GetRelease()} }
 
-// rank says how firmly a share holds a scope: 2 if that is its release, 1 if it is its fallback, and otherwise 0.
+// rank says how firmly a share holds a scope: 3 if that is its release, 2 if it is its fallback, 1 if it is an older good
+// release, and otherwise 0.
 func (share Share) rank(scope Scope) int {
 	switch {
 	case share.Group != scope.Group:
 		return 0
 	case share.Release.GetId() == scope.Release:
-		return 2
+		return 3
 	case share.Fallback.GetId() == scope.Release:
+		return 2
+	case slices.Contains(share.OlderGood, scope.Release):
 		return 1
 	}
 	return 0
@@ -51,6 +54,9 @@ func (share Share) scopes() (scopes []Scope) {
 			scopes = append(scopes, Scope{Group: share.Group, Release: r.Id})
 		}
 	}
+	for _, id := range share.OlderGood {
+		scopes = append(scopes, Scope{Group: share.Group, Release: id})
+	}
 	return scopes
 }
 
@@ -74,6 +80,10 @@ func MayExtend(g *api.Goal, scope Scope) bool {
 	var ofGroup *api.Assignment
 	if i := slices.IndexFunc(g.GetAssignments(), func(a *api.Assignment) bool { return a.Group == scope.Group }); i >= 0 {
 		ofGroup = g.Assignments[i]
+	}
+	if slices.Contains(ofGroup.GetOlderGood(), scope.Release) &&
+		!slices.ContainsFunc(Partition(g), func(share Share) bool { return share.rank(scope) > 1 }) {
+		return false // In a last wave the old fallback is only an older good release, and the success must not wait for its permits.
 	}
 	stable, fallback := Good(g, ofGroup)
 	for _, good := range []*api.Release{stable, fallback} {
@@ -163,5 +173,5 @@ func SameOrders(a, b *api.Assignment) bool {
 	sameStage := func(a, b *api.Stage) bool { return proto.Equal(a, b) }
 	return a == b || a.GetGroup() == b.GetGroup() && proto.Equal(a.GetRelease(), b.GetRelease()) &&
 		proto.Equal(a.GetFallback(), b.GetFallback()) && slices.EqualFunc(a.GetStage(), b.GetStage(), sameStage) &&
-		slices.Equal(a.GetLeaving(), b.GetLeaving()) && proto.Equal(a.GetGood(), b.GetGood())
+		slices.Equal(a.GetLeaving(), b.GetLeaving()) && proto.Equal(a.GetGood(), b.GetGood()) && slices.Equal(a.GetOlderGood(), b.GetOlderGood())
 }

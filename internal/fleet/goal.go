@@ -33,7 +33,7 @@ func Assign(g *api.Goal, host *api.Node) *api.Assignment {
 }
 
 func defaultAssignment(g *api.Goal) *api.Assignment {
-	return &api.Assignment{AllHosts: true, Release: g.Stable, Fallback: g.Fallback}
+	return &api.Assignment{AllHosts: true, Release: g.Stable, Fallback: g.Fallback, OlderGood: g.OlderGood}
 }
 
 // listedHosts decodes an assignment's hosts. A malformed set includes no host.

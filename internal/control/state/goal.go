@@ -48,6 +48,7 @@ func (svc *Service) deriveGoal() *api.Goal {
 		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
 		Assignments: svc.assignments(), Stable: svc.StableIn(svc.lastStage()), Fallback: svc.safeFallbackIn(svc.lastStage()),
 		Stage: svc.prefetches(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
+		OlderGood:          svc.olderGoodIn(svc.lastStage(), svc.StableIn(svc.lastStage())),
 		RollbackDeadlineMs: svc.shortenedRollbackDeadline(), Incident: svc.Incident(api.Incident_KIND_PROGRAMS) != nil,
 	}
 }

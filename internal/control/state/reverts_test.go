@@ -646,6 +646,9 @@ func TestAReleaseWithARevertedCommitIsNoFallback(t *testing.T) {
 	if ship("next"); l.Svc().Goal.Fallback.GetCommit() != "revert" {
 		t.Errorf("after the next commit, the fallback is %v", l.Svc().Goal.Fallback)
 	}
+	if reverted := l.Svc().Good()[2]; slices.Contains(l.Svc().Goal.OlderGood, reverted.Id) {
+		t.Errorf("the goal names %v as an older good release", reverted)
+	}
 
 	for i := range 2100 {
 		l.Merge(fmt.Sprint("later-", i))

@@ -43,6 +43,21 @@ func (svc *Service) safeFallbackIn(stage int) *api.Release {
 	return nil
 }
 
+// olderGoodIn returns the ids of the good releases that come after the fallback of hosts which are to run the given release. It names those
+// that the stage would keep if that release succeeded, so that a success takes none away. Like a fallback, none has a reverted commit.
+func (svc *Service) olderGoodIn(stage int, assigned *api.Release) (ids []string) {
+	seen := []string{assigned.GetId()}
+	for _, r := range svc.goodIn(stage) {
+		if slices.Contains(seen, r.Id) || len(seen) == keptGoodReleases {
+			continue
+		}
+		if seen = append(seen, r.Id); len(seen) > 2 && !slices.Contains(svc.Stages[stage].Reverted, r.Sequence) {
+			ids = append(ids, r.Id)
+		}
+	}
+	return ids
+}
+
 // withRevertedCommits returns the sequences of those releases that have a commit, and lack the later one that reverts it.
 func (svc *Service) withRevertedCommits(releases []*api.Release) (sequences []uint64) {
 	// Once old commits have been forgotten, one that is not known is taken to be among them, and so in every release.
@@ -216,7 +231,7 @@ func (svc *Service) setStages(next []*api.RolloutStage) {
 func (svc *Service) stageAssignment(stage int, hosts []byte) *api.Assignment {
 	return &api.Assignment{
 		Hosts: hosts, Group: svc.StageGroup(stage), Good: svc.goodIfAhead(stage),
-		Release: svc.StableIn(stage), Fallback: svc.safeFallbackIn(stage),
+		Release: svc.StableIn(stage), Fallback: svc.safeFallbackIn(stage), OlderGood: svc.olderGoodIn(stage, svc.StableIn(stage)),
 	}
 }
 
@@ -232,7 +247,7 @@ func (svc *Service) goodIfAhead(stage int) *api.GoodReleases {
 func (svc *Service) waveAssignment(r *api.Rollout) *api.Assignment {
 	stage := int(r.StageIndex)
 	a := svc.stageAssignment(stage, svc.WaveHosts)
-	a.Release, a.Fallback = r.Release, svc.StableIn(stage)
+	a.Release, a.Fallback, a.OlderGood = r.Release, svc.StableIn(stage), svc.olderGoodIn(stage, r.Release)
 	if InLastWave(r) && stage < svc.lastStage() {
 		a.Hosts = svc.Stages[stage].Hosts
 	} else {

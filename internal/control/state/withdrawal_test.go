@@ -12,6 +12,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // inStages makes stages called s0, s1 and so on. Each has one of the hosts, and the last has the rest.
@@ -85,6 +86,28 @@ func TestAWithdrawalLeavesEachStageOnItsNewestReleaseWithoutTheFault(t *testing.
 				}
 			}
 		})
+	}
+}
+
+func TestAGoalNamesTheOlderGoodReleases(t *testing.T) {
+	l := New(t, 3, nil)
+	var ids []string
+	for _, build := range []string{"v1", "v2", "v3", "v4", "v5"} {
+		shipped(l, build)
+		ids = slices.Insert(ids, 0, l.Svc().Stable().Id)
+	}
+	if older := l.Svc().Goal.OlderGood; !slices.Equal(older, ids[2:]) {
+		t.Errorf("the good releases are %v, and the goal names %v", ids, older)
+	}
+	between := l.Svc().Goal
+	v6 := opened(l, "v6")
+	during := l.Svc().Goal
+	if !slices.Contains(fleet.Revoked(between, during), fleet.Scope{Release: ids[4]}) {
+		t.Error("the oldest release leaves the goal with its permits alive")
+	}
+	l.Must(succeed(v6, 3))
+	if revoked := fleet.Revoked(during, l.Svc().Goal); revoked != nil || !slices.Equal(l.Svc().Goal.OlderGood, ids[1:4]) {
+		t.Errorf("a success revokes %v, and leaves %v", revoked, l.Svc().Goal.OlderGood)
 	}
 }
 

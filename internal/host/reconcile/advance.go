@@ -164,6 +164,8 @@ func (m *Machine) reason() string {
 	switch {
 	case m.withoutPermit:
 		return "no permit can be had, nothing healthy is running, and it is the last good build"
+	case m.standingIn && m.isOlderGood(m.want):
+		return "nothing healthy is running, and only an older good build is on disk"
 	case m.standingIn && m.lacks(m.target()):
 		return "nothing healthy is running, and only the goal's fallback is on disk"
 	case m.standingIn:

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -29,7 +30,8 @@ func (m *Machine) choose() {
 	if m.standIn(target) == nil {
 		return
 	}
-	begin := m.standInPermitted() && (m.waitedTooLong() || m.liveProgram(good) != nil) || m.fetchedTooLong(target)
+	begin := m.standInPermitted() && (m.waitedTooLong() || m.liveProgram(good) != nil) ||
+		m.fetchedTooLong(target) && (m.standInPermitted() || !m.isOlderGood(good)) // A relay of version 0.1.0 brings no permit for an older one.
 	// The host stays with a stand-in until it serves. Otherwise permits that come and go could keep it down for good.
 	persist := wasStandingIn && !m.gaveUp(good)
 	if begin || persist {
@@ -44,12 +46,19 @@ func (m *Machine) fetchedTooLong(r *api.Release) bool {
 
 // standIn returns the release to ask a permit for as well as r, when nothing healthy is serving. It is the last good
 // build, provided that the goal names that as the fallback. This helps on a link that is too slow for ordinary permits:
-// a fallback can get an extended permit, and a candidate cannot.
+// a fallback can get an extended permit, and a candidate cannot. If r's build is missing, an older one that the goal names will do.
 func (m *Machine) standIn(r *api.Release) *api.Release {
 	if fallback := m.assigned.Fallback; !m.served() && fallback != nil && fallback.Id != r.Id && fallback.Id == m.lastGood().GetId() {
 		return fallback
 	}
+	if good := m.lastGood(); !m.served() && m.isOlderGood(good) && m.lacks(r) {
+		return good
+	}
 	return nil
+}
+
+func (m *Machine) isOlderGood(r *api.Release) bool {
+	return r != nil && slices.Contains(m.assigned.OlderGood, r.Id)
 }
 
 // target returns the release that the goal assigns, or the fallback if the host has given up on that release, cannot

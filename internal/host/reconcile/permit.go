@@ -122,7 +122,7 @@ func (m *Machine) ask(r *api.Release) {
 		}
 	}
 	message := &api.Ask{Nonce: m.Nonce(), Activation: activation(r)}
-	if standIn := m.standIn(r); standIn != nil && (extended || len(p.revoked) > 0) {
+	if standIn := m.standIn(r); standIn != nil && (extended || len(p.revoked) > 0 || m.isOlderGood(standIn)) {
 		message.StandIn = activation(standIn)
 	}
 

@@ -111,7 +111,7 @@ func (w *world) do(words []string) {
 	verb, args := words[0], append(words[1:], "", "")
 	switch verb {
 	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [stage-large=A]
-		// [withdrawn=A] [leaving=A] [follows=A] [canary] [incident] [deleted]
+		// [older=A,B] [withdrawn=A] [leaving=A] [follows=A] [canary] [incident] [deleted]
 		goal := parseGoal(words[1:])
 		if body, _ := proto.Marshal(goal); !w.m.Goal(&api.Signed{Body: body}, goal) {
 			w.say("(ignored)")
@@ -130,7 +130,7 @@ func (w *world) do(words []string) {
 		w.readTakes = w.duration(args[0])
 	case "habit": // BUILD is slow | needs-room | crashes | never-ready | port-in-use | loses-port | fine, when it is started
 		w.habits[args[0]] = args[1]
-	case "disk", "controllers", "supervisor": // disk slow | full | fine; controllers down | holding | revoking | empty | up; supervisor frozen | unresponsive | fine
+	case "disk", "controllers", "supervisor": // disk slow | full | fine; controllers down | holding | revoking | empty | old | up; supervisor frozen | unresponsive | fine
 		w.set[verb] = args[0]
 	case "withdrawing": // RELEASE, which controllers that are revoking name too
 		w.set[verb] = args[0]
@@ -274,6 +274,8 @@ func parseGoal(words []string) *api.Goal {
 			goal.Assignments = []*api.Assignment{{Release: release, Fallback: goal.Stable}}
 		case "leaving":
 			goal.Assignments = []*api.Assignment{{AllHosts: true, Release: goal.Stable, Leaving: []string{release.Id}, LeaveWithinMs: 60_000}}
+		case "older":
+			goal.OlderGood = strings.Split(value, ",")
 		case "wave":
 			goal.Assignments[0].AllHosts = true
 		case "follows":
@@ -362,7 +364,7 @@ func (w *world) grant(ask *api.Ask, how string) {
 	tree := fleet.NewNonceTree([][]byte{[]byte("another host"), nonce})
 	grant := &api.Grant{Root: tree.Root()}
 	for _, wanted := range []*api.Activation{ask.Activation, ask.StandIn} {
-		if wanted == nil || how == "holding" || how == "revoking" || how == "empty" {
+		if wanted == nil || how == "holding" || how == "revoking" || how == "empty" || how == "old" && w.m.isOlderGood(&api.Release{Id: wanted.Release}) {
 			continue
 		}
 		allowed := proto.CloneOf(wanted)

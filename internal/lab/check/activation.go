@@ -122,7 +122,9 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 			newer = append(newer, n)
 		}
 	}
-	if len(newer) > 1 || len(newer) == 1 && !r.mayHaveFailed(h, newer[0], a.until) && !r.mayStillFetch(h, newer[0], a) {
+	// A host goes back further than the fallback only if its goal does not arrive, and never past a build that it could run.
+	couldRun := func(n *rollout) bool { return !r.mayHaveFailed(h, n, a.until) && !r.mayStillFetch(h, n, a) }
+	if slices.ContainsFunc(newer, couldRun) || len(newer) > 1 && !slices.ContainsFunc(newer, func(n *rollout) bool { return r.mayStillFetch(h, n, a) }) {
 		return "P4", "although its goal was rollout " + newer[len(newer)-1].Id
 	}
 	return "", ""

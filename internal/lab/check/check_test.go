@@ -145,6 +145,7 @@ func TestStories(t *testing.T) {
 		"a start outside its wave":  {wave(2), "P4.*started.*no open wave.*\nP4.*switched"},
 		"a return to an old build":  {shipped().logs(20, history.Started, "old", h1), "P4.*its goal was rollout new"},
 		"a fallback":                {s().ship(10, "bad").runs(11, "bad", h1, h2).succeeds(15, "bad").runs(20, "old", h1), ""},
+		"two back, from a failure":  {shipped().ship(20, "bad").runs(21, "bad", h1, h2).succeeds(25, "bad").runs(30, "old", h1), "P4.*its goal was rollout bad\nP4.*switched"},
 		"a reboot, cut off":         {shipped().fault(18, 30, isolate, host, h1).fault(18, 19, kill, host, h1).runs(25, "old", h1), ""},
 		"cut off, but healthy":      {shipped().fault(18, 30, isolate, host, h1).logs(25, history.Started, "old", h1), "P4"},
 		"leaving a sound candidate": {trying("new").runs(13, "old", h1).goal(15, "new", nil).timesOut(20, "new"), "P4.*left the sound"},

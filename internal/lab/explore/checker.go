@@ -342,6 +342,12 @@ func (c *checker) assigns(h *host, release *api.Release) bool {
 	return slices.ContainsFunc(allowed(c.w.service().Goal, h), func(r *api.Release) bool { return r.GetId() == release.Id })
 }
 
+// hasOnlyOlder reports whether the goal names the release as an older good one, and the host has nothing healthy.
+func (c *checker) hasOnlyOlder(h *host, release *api.Release) bool {
+	return slices.Contains(fleet.Assign(c.w.service().Goal, h.Node).OlderGood, release.Id) && c.w.service().Barred(release.Build) == nil &&
+		!h.serving().GetHealthy()
+}
+
 // checkActivation looks at a start or a switch, as it happens.
 func (c *checker) checkActivation(h *host, release *api.Release, known *api.Goal, cutOff bool) {
 	c.w.counts[Activations]++
@@ -351,6 +357,8 @@ func (c *checker) checkActivation(h *host, release *api.Release, known *api.Goal
 	case cutOff && lastGood && release.Build != c.knownToAll:
 		c.w.counts[CutOffStarts]++
 	case c.assigns(h, release):
+	case lastGood && c.hasOnlyOlder(h, release):
+		c.w.counts[OlderStarts]++
 	case c.w.service().Barred(release.Build) != nil:
 		c.w.violate("P5", "%s activated build %s after its rollback", h.Name, fleet.Short(release.Build))
 	default:

@@ -17,6 +17,7 @@ const (
 	Rollbacks         = "rollbacks"
 	Withdrawals       = "withdrawals"
 	Activations       = "activations"
+	OlderStarts       = "activations of an older good build"
 	CutOffStarts      = "activations while cut off"
 	StopsFirst        = "stops that made way"
 	TurnsGiven        = "turns"
