@@ -40,3 +40,4 @@ A goal that came while a save hung was not left for the next agent. That is mend
 The copy in `/run` had also blinded `agent.TestMemorySurvivesPowerCuts`, whose cuts now remove it. The change of `blocked.txt` was read.
 On a frozen ext4, a real agent obeyed a rollback and restarted a killed program. But failures that came while a save hung were not left for the next agent, which went back
 to a candidate that the host had given up on. That is mended (`reconcile/testdata/hung-disk.txt`). The change to the test of power cuts was read, and makes it stricter.
+Another reader saw `hung-disk.txt` fail without its mend, and reran the reproduction.

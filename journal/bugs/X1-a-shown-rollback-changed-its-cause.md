@@ -42,3 +42,4 @@ and the bar is not. `TestALeaderThatWasFrozenShowsNothingNotDurableUntilAMajorit
 An ending that gave way showed a later withdrawal and its bar, which were not durable. One that two newer rollouts had overtaken was hidden again two seconds after its deadline.
 Both are mended (`provisional_test.go`). A new leader, a deletion, and the train after a verdict that gave way held. The changes to the two tests and to `explore`'s checker were read.
 The checker is stricter. The test of a frozen leader had lost its case of a verdict, which `TestALeaderThatWasFrozenShowsNoProvisionalEndingAndSendsNoGoal` brings back.
+Somebody else took those two mends out, and found that no test needed the part for a rollback at the deadline that a withdrawal follows. The code was right, and the case now has a test.

@@ -139,6 +139,21 @@ func TestAnEndingThatGivesWayShowsNoLaterWithdrawalThatCouldBeLost(t *testing.T)
 	}
 }
 
+func TestAnEndingAtTheDeadlineThatGivesWayShowsNoLaterWithdrawalThatCouldBeLost(t *testing.T) {
+	r, v2 := inLastBake(t)
+	wantSuccess(t, r.ending(v2))
+	r.hosts[2].slow = true
+	v3 := r.ship("v3")
+	r.runUntil("the deadline", func() bool { return v3.Ending != nil })
+	wantCause(t, v3.Ending, api.Cause_CAUSE_DEADLINE)
+	r.cannotMakeDurable = true
+	r.order(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: v2.Id}}})
+	r.runUntil("the ending shown", func() bool { return r.leader.Inevitable(v3) })
+	if r.Svc().Barred(v2.Release.Build) == nil || r.leader.MayShow(r.Svc()) {
+		t.Errorf("the bar is %v; it is shown: %v", r.Svc().Barred(v2.Release.Build), r.leader.MayShow(r.Svc()))
+	}
+}
+
 func TestAnEndingThatGaveWayStaysShownBehindTwoNewerRollouts(t *testing.T) {
 	r := newRig(t, 3, &api.Policy{BakeMs: 300_000, DeadlineMs: 600_000, WavesPercent: []float64{100}})
 	v2 := r.ship("v2")
