@@ -283,6 +283,25 @@ def new_version_leads_early(f):
     change_version(f, new_one_leads)
 
 
+@scenario(30, hosts=4)
+def first_upgrade_twice(f):
+    """A script that is run several times at once gives a fleet's first `upgrade`, each time with the same key."""
+    f.apply()
+    f.settle("first")
+    path, key, answers = f.agent("agent"), f.key(), []
+
+    def upgrade(delay):
+        time.sleep(delay)
+        answers.append(f.cli("upgrade", path, "--waves", "25,100", "--bake", "3s", key=key, version="agent"))
+    for thread in [background(upgrade, delay) for delay in [0, 0, 0.05, 0.2, 0.5]]:
+        thread.join()
+    f.fact("D31", all(code == 0 for code, _ in answers), "five runs of one sound upgrade exit with " + ", ".join(
+        f"{code} {answer.get('error') or answer.get('ending', {}).get('reason')!r:.90}" for code, answer in answers))
+    waves = {str(answer["policy"]["wavesPercent"]) for _, answer in answers if "release" in answer}
+    f.fact("D66", waves <= {"[25, 100]"}, f"the upgrade was ordered with the waves 25 and 100, and had {waves}")
+    agents_become(f, "agent", "after the upgrade")
+
+
 # Snapshots
 
 @scenario(120, disks="c")
