@@ -47,7 +47,7 @@ type Config struct {
 	Version string
 	// Env is added to the environment of each agent.
 	Env []string
-	// Progress returns the function to call whenever the agent has made progress.
+	// Progress returns the function that feeds the watchdog of whatever started this process. Its first call says that an agent is ready.
 	Progress func() func()
 	// Withdrawn, if set, returns the SHA-256 of each of these agents that the fleet has withdrawn. It may block for some seconds.
 	Withdrawn func([]Agent) []string
@@ -65,7 +65,7 @@ func Enter(ctx context.Context, c Config) (*Client, error) {
 	}
 	l := &launcher{Config: c}
 	var first Handover
-	if !takeEnv(handoverEnv, &first) {
+	if l.ready = takeEnv(handoverEnv, &first); !l.ready {
 		if c.Withdrawn != nil && l.fallback().SHA256 != "" {
 			l.avoid = c.Withdrawn(c.Folder.Read().Confirmed)
 		}
@@ -91,6 +91,9 @@ type launcher struct {
 	Config
 	signals  chan os.Signal
 	progress func()
+	// ready says that an agent has made progress in this process. From then on the launcher feeds the watchdog at every tick, since it
+	// watches the agent itself, and gives a new one longer to start than that would.
+	ready bool
 	// failures are those since an agent last ran well, and avoid has the binaries that failed soon after their start.
 	failures []Failure
 	avoid    []string
@@ -222,6 +225,7 @@ func (l *launcher) watch(c *child) {
 				c.failure.Why = cmp.Or(c.failure.Why, status)
 				return
 			}
+			l.ready = true
 			l.progress()
 			silentAt, c.next = c.ticks+silentTicks, cmp.Or(c.next, m.Handover)
 			if m.Proved {
@@ -232,6 +236,9 @@ func (l *launcher) watch(c *child) {
 			_ = syscall.Kill(c.pid, s.(syscall.Signal))
 		case <-ticker.C:
 			reapSupervisors(c.pid)
+			if l.ready {
+				l.progress()
+			}
 			switch c.ticks++; {
 			case abortedAt != 0 && c.ticks >= abortedAt+abortTicks:
 				_ = syscall.Kill(c.pid, syscall.SIGKILL)

@@ -84,6 +84,25 @@ func TestTheWayBackFromATrial(t *testing.T) {
 	}
 }
 
+func TestTheWatchdogIsFedWhileTheNextAgentStarts(t *testing.T) {
+	r := newRig(t)
+	// The first agent makes progress and fails. The next says nothing until the watchdog has been fed since it began.
+	began, fed := r.log+".began", r.log+".fed"
+	first := r.agent("3.0.0", "echo {} >&3; exit 1")
+	next := r.agent("2.0.0", "touch "+began+"; until [ -e "+fed+" ]; do sleep 0.1 3>&-; done; "+stops)
+	r.must(r.folder.Write(Record{Confirmed: []Agent{first, next}}))
+	feed := func() {
+		if _, err := os.Stat(began); err == nil {
+			r.must(os.WriteFile(fed, nil, 0o644))
+		}
+	}
+	l := &launcher{Config: Config{Folder: r.folder, Version: "1.0.0", Log: slog.New(slog.DiscardHandler), Progress: func() func() { return feed }}}
+	r.must(l.run(t.Context(), Handover{To: first}))
+	if _, err := os.Stat(fed); err != nil {
+		t.Error("the watchdog was not fed")
+	}
+}
+
 func TestNoAgentStartsAfterItsPermit(t *testing.T) {
 	r := newRig(t)
 	r.must(r.folder.Write(Record{Confirmed: []Agent{r.agent("2.0.0", stops)}}))
