@@ -15,6 +15,16 @@ The wait for the answer to a connection's first report was always 3 s.
 Each connection that is given up before its first answer doubles that wait, to 12 s at most. A first answer that comes within 3 s resets it.
 Beyond a round trip of 5 s the host hears of a rollback and reports, but no permit lasts long enough for it to switch.
 
+## What is left
+
+Take a host with a round trip of r that is about to go back from B to A, and two histories. In one nothing more happens. In the other A is withdrawn too, just after the leader has sent its last
+message. The host has received the same in both, and P5 requires the start in the first and forbids it in the second. The only way out is for the leader to put off the second withdrawal until a
+permit that lasts longer than r has run out. So every bound on that wait is a bound on r.
+
+The wait cannot be much longer than it is. Meanwhile no host gets a permit for A, so one with nothing healthy stays down. P8 makes it start its last good build after 18 s, and P4 forbids
+that a rollback's wait should set this off. `fleet/timing.go` asserts the relation, which leaves room for under 12 s. A third length of permit would move the limit that far and no further,
+and would let one slow or stolen host delay every withdrawal by as much. It has not been built.
+
 ## Cost
 
 By reasoning: after two relays in a row have completed a handshake and then said nothing, a host waits 12 s for the third, and not 3 s.

@@ -17,6 +17,11 @@ The host asks, and searches for relays, while it scans its builds. A chain is ke
 In the first case the start is now ordered 2 s after the scan. But on a busy machine the decoding alone took 31 s, and the host served after 44 to 52 s in three runs, against 48 s in one without the change.
 In the run whose log was read, the first start was lost, which cost 12 s. The likely cause is that a host whose steps are over 2 s apart forgets that it is cut off.
 
+## What is left
+
+The case was run again, and the host served after 43 s. It is throttled only at the reboot. Until then its history is the same as that of a host which stays fast, so no measurement could have told it to keep a
+shorter chain. And P2 requires every byte to be decoded and hashed before the start. So for any build there is a speed at which 30 s are not enough, with the flag or without.
+
 ## Cost
 
 By reasoning, a large build on a host with few cores is written to the disk more often, or always.

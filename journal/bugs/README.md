@@ -27,7 +27,9 @@ These came from reading the code of version 0.1.0.
 | A silent name server gets the supervisor killed | True, and fixed: X-lookup |
 | A service that is deleted while its host is off keeps its ports there | True, and fixed: X-claim |
 | The next supervisor erases the panic of the last | Not tried. Since H3 the file is kept as `supervisor.log.1`. |
-| A truncated `roster.pem` keeps the agent from starting | Not tried again, and unchanged. As for any damaged file of the credentials, the error names it. |
+| A truncated `roster.pem` keeps the agent from starting | True, and kept. The file is replaced atomically, so only damage to the disk does this. Without it a host knows neither the relays nor the revoked keys. The error names the file, and any other node's copy mends it. |
+| A shortage of the host's memory counts against the build | Tried on two hosts, with room for one program and for none. Each kill counts as a failure, but no build was barred. Where the kernel killed the new program, it killed the stable one's fresh start too, which is an incident. A build that needs more than the stable one, and more than there is, should still be barred. |
+| So does `ulimit -u` | Tried on two hosts, and no build was barred. A program that cannot be executed is the host's fault. Where it ran and got too few threads, so did the stable one, which is an incident. |
 
 ## Suspicions about stores
 

@@ -173,6 +173,16 @@ func TestDamagedFolderNamesTheFile(t *testing.T) {
 	}
 }
 
+func TestAnotherNodesMemberListMendsAFolder(t *testing.T) {
+	dir := createFleet(t)
+	list := check(os.ReadFile(filepath.Join(dir, "c1", "roster.pem")))(t)
+	admin := filepath.Join(dir, identity.FirstAdmin)
+	if err := os.WriteFile(filepath.Join(admin, "roster.pem"), list, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	check(identity.Load(admin))(t)
+}
+
 func TestCertificateForAnotherKeyIsNotAdopted(t *testing.T) {
 	f := identitytest.NewFleet(t)
 	theirs := check(f.Credentials(f.Identity(host()).Node(), nil))(t)
