@@ -1354,6 +1354,8 @@ type Token struct {
 	MayLeave bool      `protobuf:"varint,160,opt,name=may_leave,json=mayLeave,proto3" json:"may_leave,omitempty"`
 	// The most hosts that it may have in the fleet at a time. Version 0.1.0 set none, and its tokens keep that version's rules.
 	MaxHosts uint32 `protobuf:"varint,8,opt,name=max_hosts,json=maxHosts,proto3" json:"max_hosts,omitempty"`
+	// Hosts that enrol before any service has a stable release do not count towards max_hosts.
+	FoundingIsFree bool `protobuf:"varint,9,opt,name=founding_is_free,json=foundingIsFree,proto3" json:"founding_is_free,omitempty"`
 	// The set of hosts that count towards max_hosts unless they have been retired.
 	Hosts         []byte `protobuf:"bytes,10,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1458,6 +1460,13 @@ func (x *Token) GetMaxHosts() uint32 {
 		return x.MaxHosts
 	}
 	return 0
+}
+
+func (x *Token) GetFoundingIsFree() bool {
+	if x != nil {
+		return x.FoundingIsFree
+	}
+	return false
 }
 
 func (x *Token) GetHosts() []byte {
@@ -4273,7 +4282,7 @@ const file_log_proto_rawDesc = "" +
 	"\tEnrolment\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12&\n" +
-	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"\xd3\x02\n" +
+	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"\xfd\x02\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x12\n" +
@@ -4284,7 +4293,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\x12\x1a\n" +
 	"\bservices\x18\a \x03(\tR\bservices\x12\x1c\n" +
 	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\x12\x1b\n" +
-	"\tmax_hosts\x18\b \x01(\rR\bmaxHosts\x12\x14\n" +
+	"\tmax_hosts\x18\b \x01(\rR\bmaxHosts\x12(\n" +
+	"\x10founding_is_free\x18\t \x01(\bR\x0efoundingIsFree\x12\x14\n" +
 	"\x05hosts\x18\n" +
 	" \x01(\fR\x05hosts\"`\n" +
 	"\vBuildStored\x12\x14\n" +

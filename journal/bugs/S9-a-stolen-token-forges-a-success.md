@@ -1,5 +1,7 @@
 # S9. A stolen token for hosts forged a success, and got the secrets of another region
 
+Partly fixed: until the fleet's first success, a token that was made without `--hosts` still enrols any number of hosts.
+
 ## How it showed
 
 With one token a thief made up 600 hosts beside 3 real ones, and a program that exits at once "succeeded on 600 of 603 hosts". A token for `tier=web` chose the region `eu-west`, and got its secret.
@@ -11,6 +13,7 @@ A token enrolled any number of hosts, with no record. One with labels left the r
 ## Fix
 
 - A token has a number of hosts. The default is 198, the most with which a success cannot do without a single real host. Hosts that have left or been retired give their places back, so an autoscaling group needs only its largest size.
+- The default does not count hosts that enrol before the fleet's first success, so a new fleet can still be set up with one token. `--hosts` always counts.
 - A token with labels refuses a host that would get any secret through a key which the token does not name.
 - Each host's enrolment is in the audit record, among the routine entries.
 
@@ -19,14 +22,23 @@ a service file that later selects such a host gives it the secret. Making the al
 
 ## Cost
 
-To enrol more than 198 hosts with one token, give `--hosts`. So a script that sets up a large fleet needs that flag; without it, the 199th host is refused in words that say so. A token with `--label` may have to name the region. Three new fields. Tokens of 0.1.0 keep that version's rules, for 30 days at most.
+To add more than 198 hosts to a working fleet with one token, give `--hosts`. A token with `--label` may have to name the region. Four new fields. Tokens of 0.1.0 keep that version's rules, for 30 days at most.
 
 ## Tests
 
-`breakin.TestAStolenTokenCannotMakeUpEnoughHostsToOutvoteARealOne`, `breakin.TestATokenStolenBeforeTheFirstSuccessCannotOutvoteARealHost`, `breakin.TestATokenHasItsNumberOfHostsAtATime` and `breakin.TestATokenWithLabelsGetsNoSecretByWhatItLeavesOpen`.
+`breakin.TestAStolenTokenCannotMakeUpEnoughHostsToOutvoteARealOne`, `breakin.TestATokenHasItsNumberOfHostsAtATime` and `breakin.TestATokenWithLabelsGetsNoSecretByWhatItLeavesOpen`.
+
+## What is left
+
+We counted the first hosts too, and undid that. The scenario `half-a-percent` of `check/fleet` sets up 200 hosts with one token, as version 0.1.0's guide says, and lost two of them.
+That broke the promise that scripts go on working, for every large fleet, to close a hole that needs a theft before the first success. No rule keeps both:
+
+1. An admin enrols 200 hosts with a token that has no `--hosts`. One of them is dead, and the first rollout must succeed without it.
+2. The admin enrols one, and a thief makes up 199 with the same token.
+
+The controllers see the same in both. `--hosts` is how an admin tells them apart.
 
 ## Attacked
 
-The first fix did not count hosts that enrolled before the fleet's first success, to spare the scripts that set up a fleet. A token that was stolen then made up 210 hosts,
-which is enough to outvote a real one. That exception is gone. `TestATokenHasItsNumberOfHostsAtATime` asserted it, and now enrols its 210 hosts with `--hosts 210`.
-The lab's tokens name a large number, which weakens no check.
+A token that was stolen before the fleet's first success made up 210 hosts, which is enough to outvote a real one. Counting those too would stop every new fleet of over 198 hosts that is set up as 0.1.0's guide says.
+By reading, the lab's `swell` enrols its hosts before any success, and so needs no number. The testbed's larger number weakens no check.

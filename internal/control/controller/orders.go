@@ -208,7 +208,7 @@ func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (
 		TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
 	}
 	if req.Role == api.Role_ROLE_HOST && req.MaxHosts == 0 {
-		record.MaxHosts = state.DefaultMaxHosts
+		record.MaxHosts, record.FoundingIsFree = state.DefaultMaxHosts, true
 	}
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_CreateToken{CreateToken: record}}
 	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.CreateTokenResponse, uint64, error) {

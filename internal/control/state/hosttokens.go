@@ -15,7 +15,8 @@ const DefaultMaxHosts = 198
 
 // countAgainst uses up one of a token's places for a new host.
 func (s *State) countAgainst(token *api.Token, host *api.Node) {
-	if token.MaxHosts == 0 {
+	hasSucceeded := func(svc *Service) bool { return svc.Stable() != nil }
+	if token.MaxHosts == 0 || token.FoundingIsFree && !slices.ContainsFunc(s.Services(), hasSucceeded) {
 		return
 	}
 	hosts := Hosts(token.Hosts)

@@ -71,7 +71,7 @@ func (s *State) createToken(by string, t *api.Token) error {
 	s.record(by, "created a %s token good for %v%s%s%s", fleet.RoleName(t.Role), fleet.Millis(t.TtlMs),
 		suffix(", for ", t.Name), suffix(", limited to ", fleet.DescribeSelector(t.Labels)),
 		suffix(", limited to the services ", strings.Join(t.Services, ", ")))
-	if t.MaxHosts > 0 && t.MaxHosts != DefaultMaxHosts {
+	if t.MaxHosts > 0 && !t.FoundingIsFree {
 		s.record(by, "allowed that token %d hosts", t.MaxHosts)
 	}
 	if t.MayLeave {

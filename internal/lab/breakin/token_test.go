@@ -149,17 +149,10 @@ func TestAStolenTokenCannotMakeUpEnoughHostsToOutvoteARealOne(t *testing.T) {
 	}
 }
 
-func TestATokenStolenBeforeTheFirstSuccessCannotOutvoteARealHost(t *testing.T) {
-	f := newTarget(t)
-	if made := len(f.makeUp(f.token(host, ""), "ghost", 210)); made == 0 || fleet.MayBeMissing(made+1) > 0 {
-		t.Errorf("one token has made up %d hosts", made)
-	}
-}
-
 func TestATokenHasItsNumberOfHostsAtATime(t *testing.T) {
 	f := newTarget(t)
-	if made := len(f.makeUp(strings.TrimSpace(f.Do(t, "token", "create", "--role", "host", "--hosts", "210")), "founder", 210)); made != 210 {
-		t.Errorf("a token for 210 hosts has enrolled only %d", made)
+	if made := len(f.makeUp(f.token(host, ""), "founder", 210)); made != 210 {
+		t.Errorf("a new fleet got only %d hosts from one token", made)
 	}
 	token := strings.TrimSpace(f.Do(t, "token", "create", "--role", "host", "--hosts", "2", "--may-leave"))
 	first := f.makeUp(token, "first", 5)

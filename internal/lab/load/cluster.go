@@ -176,11 +176,7 @@ func (w *cluster) startControllers() (err error) {
 }
 
 func (w *cluster) token(ctx context.Context, role api.Role) (string, error) {
-	request := &api.CreateTokenRequest{Role: role, TtlMs: time.Hour.Milliseconds()}
-	if role == api.Role_ROLE_HOST {
-		request.MaxHosts = 1 << 20
-	}
-	made, err := w.CreateToken(ctx, request)
+	made, err := w.CreateToken(ctx, &api.CreateTokenRequest{Role: role, TtlMs: time.Hour.Milliseconds()})
 	return made.GetToken(), err
 }
 

@@ -88,7 +88,7 @@ func (a *app) tokenCommand() *cobra.Command {
 	create.Flags().StringArrayVar(&labels, "label", nil,
 		"enrol only nodes with this label, as `KEY=VALUE[,VALUE]`, and with no labels but those given; may be repeated")
 	create.Flags().Uint32Var(&maxHosts, "hosts", 0,
-		"let it have this `number` of hosts in the fleet at a time (default 198)")
+		"let it have this `number` of hosts in the fleet at a time (default 198, besides those that enrol before the fleet's first success)")
 	create.Flags().BoolVar(&mayLeave, "may-leave", false, "let the hosts that it enrols retire themselves, with fleetwave leave")
 	create.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(
 		[]string{"host", "relay", "store", "builder", "view", "deploy", "admin"}, cobra.ShellCompDirectiveNoFileComp))

@@ -257,11 +257,7 @@ func (f *Fleet) start(ctx context.Context) error {
 	tokens := map[api.Role]string{api.Role_ROLE_CONTROLLER: ""}
 	for _, n := range f.Nodes {
 		if _, ok := tokens[n.Role]; !ok {
-			request := &api.CreateTokenRequest{Role: n.Role, TtlMs: startTimeout.Milliseconds()}
-			if n.Role == api.Role_ROLE_HOST {
-				request.MaxHosts = uint32(len(f.Nodes))
-			}
-			created, err := c.CreateToken(ctx, request)
+			created, err := c.CreateToken(ctx, &api.CreateTokenRequest{Role: n.Role, TtlMs: startTimeout.Milliseconds()})
 			if err != nil {
 				return fmt.Errorf("the controllers did not come up: %w", err)
 			}
