@@ -51,3 +51,5 @@ A longer mistaken log still fences the stores, which costs the real log one elec
 The tests are `founded-by-mistake-and-rebooted.txtar` and `state.TestOnlyAnOperatorLetsALogTakeInAStoreThatItNeverKnew`.
 Somebody else read this mend for a sound fleet that would wait for good, found none, and ran nothing. A restored log has an operator's term, a mark is of a committed entry, and a retired store stays known.
 If the stores vouch for an overruled log before it has committed a command, the operator's word is lost, and may have to be given again.
+A third attack broke it on real processes. Once the mistaken fleet had enrolled stores of the old names, an old store passed for its own, and lost its mark and its member list. A server is now known by its key, present or revoked.
+The tests are `founded-by-mistake-with-the-same-names.txtar` and `state.TestAStoreIsKnownByItsKeyAndNotByItsName`.

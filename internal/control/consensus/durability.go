@@ -181,8 +181,10 @@ func (t *Term) keepWitnesses() {
 		ctx, cancel := context.WithCancel(t.ctx)
 		var markers sync.WaitGroup
 		stores := names(memberList, api.Role_ROLE_STORE)
-		for _, store := range stores {
-			markers.Go(func() { t.keepMarked(ctx, store, stores) })
+		for _, server := range memberList.GetServers() {
+			if server.Role == api.Role_ROLE_STORE {
+				markers.Go(func() { t.keepMarked(ctx, server, stores) })
+			}
 		}
 		wait.For(ctx, changed)
 		cancel()
@@ -190,7 +192,8 @@ func (t *Term) keepWitnesses() {
 	}
 }
 
-func (t *Term) keepMarked(ctx context.Context, store string, witnesses []string) {
+func (t *Term) keepMarked(ctx context.Context, node *api.Node, witnesses []string) {
+	store := node.Name
 	defer t.noteRefusal(store, nil)
 	var nonce []byte
 	ours := t.r.foreign == nil
@@ -200,7 +203,7 @@ func (t *Term) keepMarked(ctx context.Context, store string, witnesses []string)
 		excused, unmarked := t.excused, slices.Contains(t.unmarked, store)
 		t.mu.Unlock()
 		if committed > 0 && !ours { // Only now has the FSM applied the entries of earlier terms.
-			ours = !t.r.foreign(store)
+			ours = !t.r.foreign(node)
 		}
 		if !ours {
 			t.noteHeard(store) // It must not be excused either.

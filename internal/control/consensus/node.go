@@ -39,7 +39,7 @@ type Config struct {
 	Links func() []string
 	// Foreign, if set, reports whether a store of the member list belongs to another log, as when this one was founded by mistake.
 	// A leader leaves such a store's mark alone, since that is what tells the controllers to wait for the other log.
-	Foreign func(store string) bool
+	Foreign func(store *api.Node) bool
 	// ToBackup, if set, changes a snapshot of the FSM as it goes into a backup. FromBackup undoes that.
 	ToBackup, FromBackup func(state []byte) ([]byte, error)
 }
@@ -74,7 +74,7 @@ type resources struct {
 	tuning
 	terms chan *Term
 	// foreign is Config.Foreign.
-	foreign func(store string) bool
+	foreign func(store *api.Node) bool
 	// These are Config.ToBackup and Config.FromBackup.
 	toBackup, fromBackup rewrite
 

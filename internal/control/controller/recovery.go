@@ -40,7 +40,7 @@ func (c *controller) readOffer(from *api.Node, signed *api.Signed) *offer {
 func (o *offer) predates(s *state.State) bool { return o != nil && s.BeganAfter(o.from, o.list) }
 
 // foreign is consensus.Config.Foreign.
-func (m *machine) foreign(store string) bool {
+func (m *machine) foreign(store *api.Node) bool {
 	m.Lock()
 	defer m.Unlock()
 	return m.current().Foreign(store)

@@ -91,16 +91,14 @@ func (s *State) Lacks(other *api.MemberList) bool {
 }
 
 // Foreign reports whether a server, if the fleet has listed it, must belong to a log that ran before this one. That is so if this
-// log has never lost a durable entry, and yet has no record of it.
-func (s *State) Foreign(server string) bool {
-	return s.hasEveryDurableEntry() && s.byName[server] == nil
+// log has never lost a durable entry, and yet has no record of its key. A name tells nothing, since both logs may have given it out.
+func (s *State) Foreign(server *api.Node) bool {
+	return s.hasEveryDurableEntry() && !bytes.Equal(s.byName[server.Name].GetPublicKey(), server.PublicKey) && !s.Revoked(server.PublicKey)
 }
 
 // ForeignList reports whether a member list has a store that is Foreign.
 func (s *State) ForeignList(list *api.MemberList) bool {
-	return slices.ContainsFunc(list.GetServers(), func(n *api.Node) bool {
-		return n.Role == api.Role_ROLE_STORE && s.Foreign(n.Name) && !s.Revoked(n.PublicKey)
-	})
+	return slices.ContainsFunc(list.GetServers(), func(n *api.Node) bool { return n.Role == api.Role_ROLE_STORE && s.Foreign(n) })
 }
 
 // hasEveryDurableEntry is true until an operator restores the log or overrules a wait. Only durable member lists are handed out,
@@ -111,5 +109,5 @@ func (s *State) hasEveryDurableEntry() bool { return s.data.JumpedTo == 0 || s.d
 // tell, since the two logs have counted theirs apart.
 func (s *State) BeganAfter(server *api.Node, list *api.MemberList) bool {
 	isIt := func(n *api.Node) bool { return bytes.Equal(n.PublicKey, server.PublicKey) }
-	return s.ForeignList(list) || s.Foreign(server.Name) && slices.ContainsFunc(list.GetServers(), isIt)
+	return s.ForeignList(list) || s.Foreign(server) && slices.ContainsFunc(list.GetServers(), isIt)
 }

@@ -105,20 +105,38 @@ func TestATermCanBeginWithTheLongestListOfKeys(t *testing.T) {
 func TestOnlyAnOperatorLetsALogTakeInAStoreThatItNeverKnew(t *testing.T) {
 	l := New(t, 1, nil)
 	other := proto.CloneOf(l.MemberList())
-	other.Servers = append(other.Servers, &api.Node{Name: "stranger", Role: api.Role_ROLE_STORE, PublicKey: Hash("stranger")})
+	stranger := &api.Node{Name: "stranger", Role: api.Role_ROLE_STORE, PublicKey: Hash("stranger")}
+	other.Servers = append(other.Servers, stranger)
 	jump := func(byStores bool) {
 		other.Version = l.MemberList().Version + 1
 		l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true, ByStores: byStores, MemberList: other}}})
 	}
 	for range 2 {
-		if jump(true); !l.Foreign("stranger") || !l.BeganAfter(l.Node("h1"), other) {
+		if jump(true); !l.Foreign(stranger) || !l.BeganAfter(l.Node("h1"), other) {
 			t.Fatal("the stores' word made the log take another's store for its own")
 		}
 	}
 	if jump(false); l.Node("stranger") == nil {
 		t.Error("an operator's word did not bring the store back")
 	}
-	if jump(true); l.Foreign("late") {
+	if jump(true); l.Foreign(&api.Node{Name: "late", PublicKey: Hash("late")}) {
 		t.Error("the stores' word undid the operator's")
+	}
+}
+
+func TestAStoreIsKnownByItsKeyAndNotByItsName(t *testing.T) {
+	l := New(t, 1, nil)
+	store := &api.Node{Name: "north", Region: "north"}
+	l.Enrol(api.Role_ROLE_STORE, store)
+	before, namesake := proto.CloneOf(l.MemberList()), proto.CloneOf(l.Node("north"))
+	if namesake.PublicKey = Hash("another"); !l.Foreign(namesake) {
+		t.Error("another log's store passed for the one that has its name")
+	}
+
+	token := &api.Token{Hash: Hash("again"), Role: api.Role_ROLE_STORE, Name: "north", TtlMs: 60_000}
+	l.Must(&api.Command{Kind: &api.Command_CreateToken{CreateToken: token}})
+	l.Must(&api.Command{Kind: &api.Command_Enrol{Enrol: &api.Enrolments{Enrolments: []*api.Enrolment{{TokenHash: token.Hash, Node: namesake}}}}})
+	if l.Foreign(namesake) || l.BeganAfter(store, before) {
+		t.Error("a store that enrolled again made the log's own past look like another's")
 	}
 }
