@@ -378,7 +378,7 @@ func (a attempt) checkOut(ctx context.Context) ([]externalFile, error) {
 		return nil, err
 	}
 	stopWatching := watchDisk(a.tree.dir)
-	_, err := a.tree.account.with("GIT_LFS_SKIP_SMUDGE=1").git(ctx, a.tree.dir, "checkout", "--quiet", "--force", "--detach", a.commit)
+	_, err := a.tree.preparer().with("GIT_LFS_SKIP_SMUDGE=1").git(ctx, a.tree.dir, "checkout", "--quiet", "--force", "--detach", a.commit)
 	diskFull := stopWatching()
 	switch exit, exited := errors.AsType[*sandbox.ExitError](err); {
 	case err == nil:

@@ -32,20 +32,20 @@ type externalFile struct {
 	path      string
 	submodule bool
 	pointer   string // what a file of Git LFS has in the checkout
-	// twins are the base names of ordinary files with the same contents, such as a test's fixture.
+	// twins are the paths of ordinary files with the same contents, such as a test's fixture.
 	twins []string
 }
 
 // externalFiles lists the placeholders in a new checkout that a service's paths cover.
 func (c checkout) externalFiles(ctx context.Context, paths []string) (files []externalFile, err error) {
-	names, err := c.account.git(ctx, c.dir, "ls-files", "-z", "--", ":(attr:filter=lfs)")
+	names, err := c.preparer().git(ctx, c.dir, "ls-files", "-z", "--", ":(attr:filter=lfs)")
 	if err != nil {
 		return nil, err
 	}
 	if names != "" {
 		// Otherwise `git status`, which build tools run to stamp a version, would open the pointers.
 		const script = `git ls-files -z -- ':(attr:filter=lfs)' | git update-index --assume-unchanged -z --stdin`
-		if err := c.account.run(ctx, c.dir, nil, nil, "sh", "-c", script); err != nil {
+		if err := c.preparer().run(ctx, c.dir, nil, nil, "sh", "-c", script); err != nil {
 			return nil, err
 		}
 	}
@@ -53,7 +53,7 @@ func (c checkout) externalFiles(ctx context.Context, paths []string) (files []ex
 	for name := range strings.SplitSeq(names, "\x00") {
 		inLFS[name] = true
 	}
-	entries, err := c.account.git(ctx, c.dir, append([]string{"ls-files", "-z", "--stage", "--"}, pathspecs(paths)...)...)
+	entries, err := c.preparer().git(ctx, c.dir, append([]string{"ls-files", "-z", "--stage", "--"}, pathspecs(paths)...)...)
 	objects, ordinary := map[string]string{}, map[string][]string{}
 	for entry := range strings.SplitSeq(entries, "\x00") {
 		head, path, found := strings.Cut(entry, "\t")
@@ -61,7 +61,7 @@ func (c checkout) externalFiles(ctx context.Context, paths []string) (files []ex
 		if submodule := mode == "160000"; found && (submodule || inLFS[path]) {
 			files, objects[path] = append(files, externalFile{path: path, submodule: submodule}), object
 		} else if len(names) > 0 {
-			ordinary[object] = append(ordinary[object], filepath.Base(path))
+			ordinary[object] = append(ordinary[object], path)
 		}
 	}
 	if err != nil {
@@ -134,10 +134,11 @@ func (p placeholders) check() error {
 
 // checkCopies fails the commit if its output has a copy of a pointer, which was made before the pointer was replaced.
 func (p placeholders) checkCopies(output *artifact.Source) error {
-	pointers, sizes := map[string]externalFile{}, map[int64]bool{}
+	unopened, _ := p.opened.untouched() // If that is not known, any may have been opened.
+	pointers, sizes := map[string][]externalFile{}, map[int64]bool{}
 	for _, file := range p.files {
 		if file.pointer != "" {
-			pointers[file.pointer], sizes[int64(len(file.pointer))] = file, true
+			pointers[file.pointer], sizes[int64(len(file.pointer))] = append(pointers[file.pointer], file), true
 		}
 	}
 	var offset int64
@@ -147,13 +148,34 @@ func (p placeholders) checkCopies(output *artifact.Source) error {
 			if _, err := output.ReadAt(text, offset); err != nil {
 				return err
 			}
-			if file, found := pointers[string(text)]; found && !slices.Contains(file.twins, filepath.Base(f.Path)) {
-				return file.failure()
+			if same := pointers[string(text)]; len(same) > 0 {
+				file := slices.MaxFunc(same, func(a, b externalFile) int { return commonEnd(f.Path, a.path) - commonEnd(f.Path, b.path) })
+				if !file.twinExplains(f.Path, unopened[file.path]) {
+					return file.failure()
+				}
 			}
 		}
 		offset += f.Size
 	}
 	return nil
+}
+
+// twinExplains reports whether a file of the output, which has the pointer's text, is rather a copy of a twin. The paths tell. Where they
+// do not, it is a twin's only if nothing has opened the pointer.
+func (e externalFile) twinExplains(copied string, unopened bool) bool {
+	return slices.ContainsFunc(e.twins, func(twin string) bool {
+		closer := commonEnd(copied, twin) - commonEnd(copied, e.path)
+		return closer > 0 || closer == 0 && unopened && filepath.Base(copied) != filepath.Base(e.path)
+	})
+}
+
+// commonEnd counts the names that two paths share at their ends.
+func commonEnd(a, b string) (n int) {
+	x, y := strings.Split(a, "/"), strings.Split(b, "/")
+	for n < min(len(x), len(y)) && x[len(x)-1-n] == y[len(y)-1-n] {
+		n++
+	}
+	return n
 }
 
 func (e externalFile) failure() error {

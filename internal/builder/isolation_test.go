@@ -53,12 +53,33 @@ func TestAHookThatOneServicePlantsDoesNotRunForAnother(t *testing.T) {
 	if got := w.buildAs(b, "evil", plant); got != "planted" {
 		t.Fatal(got)
 	}
-	clean := w.script("cat cache > out || echo clean > out")
+	clean := w.script("git checkout --quiet HEAD; cat cache > out || echo clean > out")
 	if got := w.buildAs(b, "web", clean); got != "clean" {
 		t.Errorf("the other service's build gave %q", got)
 	}
 	if got := w.buildAs(b, "evil", clean); got != "backdoor" {
 		t.Errorf("the hook does not work even for the service that planted it: %q", got)
+	}
+}
+
+func TestGitSettingsThatABuildLeavesDoNotReachTheNextCheckout(t *testing.T) {
+	for name, script := range map[string]string{
+		"line endings": "git config --global core.autocrlf true",
+		"attributes":   "mkdir -p ~/.config/git; echo '*.txt eol=crlf' > ~/.config/git/attributes",
+		"a hook":       `printf '#!/bin/sh\necho old > b.txt\n' > ~/post-checkout; chmod +x ~/post-checkout; git config --global core.hooksPath ~`,
+		"a mistake":    "echo '[unfinished' > ~/.gitconfig",
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			b := w.isolatingBuilder(t.TempDir())
+			w.write("a.txt", "a\n")
+			if got := w.outcome(b, w.script(script+" && echo left > out")); got != "built: left" {
+				t.Fatal(got)
+			}
+			if got := w.outcome(b, w.script(`cat *.txt | tr '\r' R > out`)); got != "built: a" {
+				t.Errorf("the next commit gave %q", got)
+			}
+		})
 	}
 }
 
@@ -184,38 +205,23 @@ func TestABuildCannotAnswerAnotherServicesBuildOrTakeItsPort(t *testing.T) {
 	const serve = `printf %s 'import socket, time
 port, name = socket.create_server(("", 4226)), socket.socket(socket.AF_UNIX)
 name.bind("\0cache"); name.listen(); print("listen" + "ing", flush=True); time.sleep(600)' > ~/serve.py; `
-	for name, attack := range map[string]string{
-		"from its command": serve + "python3 ~/serve.py",
-		"from a hook of git": serve + `mkdir -p ~/hooks; printf '#!/bin/sh\npython3 ~/serve.py > ~/said\n' > ~/hooks/post-checkout;
-			chmod +x ~/hooks/post-checkout; git config --global core.hooksPath ~/hooks; echo planted > out`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, data := newWorld(t), t.TempDir()
-			b := w.isolatingBuilder(data)
-			w.needsOwnNetwork(b)
-			victim := w.script(`python3 -c 'import socket
+	w := newWorld(t)
+	b := w.isolatingBuilder(t.TempDir())
+	w.needsOwnNetwork(b)
+	victim := w.script(`python3 -c 'import socket
 found = [socket.socket().connect_ex(("127.0.0.1", 4226)), socket.socket(socket.AF_UNIX).connect_ex("\0cache")]
 socket.create_server(("127.0.0.1", 4226)).listen()
 print("answered" if 0 in found else "alone")' > out`)
-			commit, service := w.script(attack), proto.CloneOf(w.service)
-			service.Name = "evil"
-			ctx, stop := context.WithCancel(t.Context())
-			var building sync.WaitGroup
-			defer building.Wait()
-			defer stop()
-			building.Go(func() {
-				for range 2 {
-					b.runClaim(ctx, &api.ClaimCommitResponse{Service: service, Commit: &api.Commit{Id: commit}})
-				}
-			})
-			w.until("the attacker's server", func() bool {
-				said, _ := os.ReadFile(filepath.Join(data, "services/evil/home/said"))
-				return strings.Contains(w.logs.String()+string(said), "listening")
-			})
-			if got := w.buildAs(b, "web", victim); got != "alone" {
-				t.Errorf("the other service's build gave %q", got)
-			}
-		})
+	commit, service := w.script(serve+"python3 ~/serve.py"), proto.CloneOf(w.service)
+	service.Name = "evil"
+	ctx, stop := context.WithCancel(t.Context())
+	var building sync.WaitGroup
+	defer building.Wait()
+	defer stop()
+	building.Go(func() { b.runClaim(ctx, &api.ClaimCommitResponse{Service: service, Commit: &api.Commit{Id: commit}}) })
+	w.until("the attacker's server", func() bool { return strings.Contains(w.logs.String(), "listening") })
+	if got := w.buildAs(b, "web", victim); got != "alone" {
+		t.Errorf("the other service's build gave %q", got)
 	}
 }
 

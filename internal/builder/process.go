@@ -31,7 +31,7 @@ type account struct {
 	credential *syscall.Credential // nil for the builder's own
 	env        []string
 	launch     launcher
-	// launchOnline is set if launch may give a command no network. Git needs none in a checkout, where it can run the service's hooks.
+	// launchOnline is set if launch may give a command no network. Git needs none to prepare a checkout.
 	launchOnline launcher
 }
 

@@ -193,6 +193,9 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 	w.write("model.bin", lfsPointerStart+"v1\noid sha256:"+strings.Repeat("0", 64)+"\nsize 7\n")
 	w.write("fixture.txt", lfsPointerStart+"v1\noid sha256:"+strings.Repeat("0", 64)+"\nsize 7\n")
 	w.write("old.bin", "done\n")
+	os.Mkdir(filepath.Join(w.repo, "testdata"), 0o755)
+	w.write("testdata/.gitattributes", "*.bin !filter\n")
+	w.write("testdata/model.bin", lfsPointerStart+"v1\noid sha256:"+strings.Repeat("0", 64)+"\nsize 7\n")
 	os.Mkdir(filepath.Join(w.repo, "lib"), 0o755)
 	w.git("update-index", "--add", "--cacheinfo", "160000,"+strings.Repeat("1", 40)+",lib")
 	const (
@@ -213,7 +216,10 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 		{"mkdir -p .git/lfs/objects; cat model.bin; rm model.bin; echo done > model.bin; mv model.bin out", "", "built: done"},
 		{"mkdir out; echo done > out/a; cp model.bin out; echo fetched > model.bin", "", pointer},
 		{"mkdir -p .git/lfs/objects; cp model.bin out; rm model.bin", "", pointer},
+		{"mkdir out; git show HEAD:model.bin > out/model.bin", "", pointer},
 		// A build that does not need them is sound.
+		{"cp fixture.txt out", "", "built"},
+		{"mkdir out; cp -r testdata out; echo fetched > model.bin", "", "built"},
 		{"cp old.bin out", "", "built: done"},
 		{"mkdir out; cp fixture.txt out", "", "built"},
 		{"git status; echo done > out", "", "built: done"},

@@ -112,6 +112,12 @@ type checkout struct {
 	account account
 }
 
+// preparer is the account that prepares the checkout. Git gets no home folder, in which an earlier build may have left settings,
+// attributes and hooks.
+func (c checkout) preparer() account {
+	return c.account.with("HOME=/dev/null", "XDG_CONFIG_HOME=/dev/null", "GIT_CONFIG_GLOBAL=/dev/null")
+}
+
 // takeCheckout reserves the first free checkout. Preferring the first helps those caches of build tools that go by path.
 func (w *workspace) takeCheckout(a account) (c checkout, release func()) {
 	w.mu.Lock()
@@ -143,7 +149,7 @@ func (c checkout) recreate(ctx context.Context, objectFormat string) error {
 	}
 	output := tail.Buffer{MaxBytes: tailBytes}
 	const script = `git init --quiet --template= --object-format="$1" && printf '%s\n' "$0" > .git/objects/info/alternates`
-	if err := c.account.run(ctx, c.dir, &output, &output, "sh", "-c", script, filepath.Join(c.mirror.dir, "objects"), objectFormat); err != nil {
+	if err := c.preparer().run(ctx, c.dir, &output, &output, "sh", "-c", script, filepath.Join(c.mirror.dir, "objects"), objectFormat); err != nil {
 		return fmt.Errorf("making %s: %w: %s", c.dir, err, &output)
 	}
 	return nil

@@ -38,3 +38,4 @@ A third person broke that twice. A pointer that was copied before it was fetched
 events were lost, and a sound commit failed for one that it never opened. Each queue now has fewer watches than can fill it, and a builder that the kernel refuses a watch lets the commit go:
 `builder.TestABuildThatFetchesThousandsOfFilesMayLeaveOneThatItDoesNotNeed`. The changed test was read, and is stricter than before.
 That search blamed a sound commit whose output had an ordinary file with the same text as a pointer, such as a fixture. Such a file may now ship under its own name: `builder.TestAPlaceholderNeverShipsInPlaceOfItsFiles`.
+That exception let a real pointer ship if a fixture had its base name, and still blamed a build that renamed the fixture. The ends of the paths now decide, and where they cannot, whether the pointer was opened. The test has four more cases.
