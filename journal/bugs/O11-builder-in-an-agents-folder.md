@@ -25,3 +25,5 @@ The script `shared-data-folder`, and `builder.TestTwoBuildersDoNotShareAFolder`.
 ## Attacked
 
 The reproduction was run again, and it held. `drain` with a wrong folder left an agent's lock file there, which would keep a builder out: see X-drain.
+A store and an agent could still share a folder. Both keep `builds` there, and the agent deleted three of the store's seven, a stable one among them, while `doctor` found nothing wrong. Each now refuses the other's folder,
+so such a store needs a new one, and fetches its builds again (`store.TestAStoreKeepsNoBuildsInAnAgentsFolder`, and the script). A link to an agent's folder did not get a builder in.

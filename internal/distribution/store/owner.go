@@ -56,8 +56,22 @@ func checkSigner(id *identity.Identity, signatures []*api.Signed) error {
 	return nil
 }
 
+// An agent keeps its builds under the same name as a store, and deletes those that it does not need. Its lock file tells its folder.
+const agentLockName = "agent.lock"
+
+// UsesFolder reports whether a folder is a store's, and not an agent's.
+func UsesFolder(folder string) bool { return has(folder, ownerName) && !has(folder, agentLockName) }
+
+func has(folder, name string) bool {
+	_, err := os.Lstat(filepath.Join(folder, name))
+	return err == nil
+}
+
 // openFolder makes a folder this store's, and opens the cache in it.
 func openFolder(id *identity.Identity, folder string, options cache.Options) (*cache.Cache, error) {
+	if has(folder, agentLockName) {
+		return nil, fmt.Errorf("it is an agent's data folder, since it has %s: %w", agentLockName, errNotOurs)
+	}
 	if err := atomicfile.MkdirAll(folder, 0o755); err != nil {
 		return nil, err
 	}

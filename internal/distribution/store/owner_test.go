@@ -29,6 +29,12 @@ func wantRefused(t *testing.T, id *identity.Identity, bucket string) {
 	}
 }
 
+func TestAStoreKeepsNoBuildsInAnAgentsFolder(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "agent.lock"), nil, 0o600))
+	wantRefused(t, newRig(t).member("east", api.Role_ROLE_STORE, "east"), dir)
+}
+
 func TestABucketBelongsToOneStore(t *testing.T) {
 	for kind, create := range map[string]func(*testing.T) (name string, disown func() error){
 		"a folder": func(t *testing.T) (string, func() error) {

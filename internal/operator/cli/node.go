@@ -15,6 +15,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/builder"
+	"github.com/fleetwave/fleetwave/internal/distribution/store"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/agent"
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
@@ -51,6 +52,8 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		if role == api.Role_ROLE_HOST && !enrolOnly {
 			if builder.UsesFolder(n.dataDir) {
 				return fmt.Errorf("%s is a builder's data folder: give the agent a --data of its own", n.dataDir)
+			} else if store.UsesFolder(n.dataDir) {
+				return fmt.Errorf("%s is a store's folder: give the agent a --data of its own", n.dataDir)
 			}
 			n.launcher, err = launcher.Enter(ctx, launcher.Config{
 				Folder: launcher.FolderIn(n.dataDir), Version: version(), Env: []string{tokenEnv + "=" + token}, Log: slog.Default(),
