@@ -236,3 +236,19 @@ func TestATabInAValueIsKeptOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueOverSeveralLinesIsReadAsWrittenOrRefused(t *testing.T) {
+	for written, want := range map[string]string{
+		"./server\n      --port 1\n      --require-login":              "./server --port 1 --require-login",
+		"./server\n      --colour=#fff":                                "./server --colour=#fff",
+		"|-\n      ./server # a comment of the shell's":                "./server # a comment of the shell's",
+		"./server\n      --port 1 # why\n      --require-login":        "",
+		"./server\n      --port 1\n      # why\n      --require-login": "",
+		"'./server ''a\n      '' --require-login'":                     "",
+	} {
+		s, err := Parse("web.yaml", []byte("name: web\nrun:\n  command: sleep 1\n  env:\n    V: "+written+"\n"))
+		if got := s.GetRun().GetEnv()["V"]; got != want {
+			t.Errorf("%q was read as %q, with the error %v", written, got, err)
+		}
+	}
+}

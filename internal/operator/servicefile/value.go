@@ -200,10 +200,22 @@ func (v value) items() []value {
 	return items
 }
 
+// The library misreads two things in a value of several lines. It takes a comment after a line that begins with a dash for a part of the
+// value, and a shell would then skip the lines after it. And it drops the space after a quotation mark that begins a line.
+var (
+	comment        = regexp.MustCompile(`\s#`)
+	quoteOpensLine = regexp.MustCompile(`\S\s*\n\s*('')+[ \t]`)
+)
+
 // text returns a scalar exactly as it was written, so that 1.10 and 007 do not become numbers on the way.
 func (v value) text() string {
 	switch node := v.node.(type) {
 	case *ast.StringNode:
+		if t := node.GetToken(); t.Type == token.StringType && comment.MatchString(node.Value) {
+			v.complain("has a comment inside it: move the comment above the key, or quote the value")
+		} else if t.Type == token.SingleQuoteType && quoteOpensLine.MatchString(t.Origin) {
+			v.complain("has a line that begins with a quotation mark and a space: join it to the line before")
+		}
 		return node.Value
 	case *ast.LiteralNode:
 		return node.Value.Value
