@@ -24,6 +24,9 @@ type backupHeader struct {
 	Term, Index uint64
 }
 
+// ErrUnfinished means that a restore has failed after it may have changed the log. Any other failure has left the log as it was.
+var ErrUnfinished = errors.New("the restore was cut short, and may take effect all the same")
+
 var backupMagic = [16]byte([]byte("fleetwave backup"))
 
 // A rewrite changes the FSM's own part of a snapshot.
@@ -157,8 +160,8 @@ func (n *Node) writeNewCluster(at position, c raft.Configuration, state []byte) 
 	}
 	defer func() { n.configuration.Store(n.disk.configuration()) }()
 	if state == nil {
-		return n.disk.append(n.ctx, &raft.Log{Index: at.index, Term: at.term, Type: raft.LogConfiguration,
-			Data: raft.EncodeConfiguration(c)})
+		return unfinished(n.disk.append(n.ctx, &raft.Log{Index: at.index, Term: at.term, Type: raft.LogConfiguration,
+			Data: raft.EncodeConfiguration(c)}))
 	}
 	sink, err := n.disk.Create(raft.SnapshotVersionMax, at.index, at.term, c, at.index, (*replica)(nil))
 	if err != nil {
@@ -168,7 +171,14 @@ func (n *Node) writeNewCluster(at position, c raft.Configuration, state []byte) 
 		return errors.Join(err, sink.Cancel())
 	}
 	if err := sink.Close(); err != nil {
-		return err
+		return unfinished(err)
 	}
-	return n.disk.write(n.ctx, func() error { return n.disk.storage.DeleteRange(n.disk.span()) })
+	return unfinished(n.disk.write(n.ctx, func() error { return n.disk.storage.DeleteRange(n.disk.span()) }))
+}
+
+func unfinished(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrUnfinished, err)
 }

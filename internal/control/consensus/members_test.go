@@ -181,3 +181,32 @@ func TestRestore(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreThatIsCutShortSaysThatItMayTakeEffect(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, standard, func(t *testing.T, w *world) {
+		a, b, c, _, _ := w.cast()
+		backup := must(w.mustTerm().Backup(w.within(ample)))
+		w.mustMakeDurable("later")
+		w.powerCut(b, c)
+		time.Sleep(ample)
+		node, before, result := a.node, a.disk.read().meta, make(chan error, 1)
+		go func() { _, err := node.Restore(backup, 0); result <- err }()
+		for a.disk.read().meta == before {
+			time.Sleep(syncTime / 4)
+		}
+		a.fill(true)
+		w.stop(false, []*box{a})
+		if err := <-result; !errors.Is(err, ErrUnfinished) {
+			t.Errorf("the backup is on the disk, and the restore said: %v", err)
+		}
+
+		a.fill(false)
+		w.start(a)
+		time.Sleep(ample)
+		_ = a.node.Overrule() // It may have to be told again that the others are gone.
+		if all := w.mustAgree(); !slices.Equal(all, []string{"first", "last"}) {
+			t.Errorf("the state is %v", all)
+		}
+	})
+}

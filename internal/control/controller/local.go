@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/consensus"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
@@ -88,7 +89,9 @@ func (c *controller) onRecord(ctx context.Context, what, reason string, act func
 	if err == nil {
 		err = act()
 	}
-	if err != nil {
+	if errors.Is(err, consensus.ErrUnfinished) {
+		return connect.NewError(connect.CodeInternal, err)
+	} else if err != nil {
 		os.Remove(path)
 		return wire.Refusal(connect.CodeFailedPrecondition, err)
 	}

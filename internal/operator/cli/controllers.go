@@ -170,7 +170,11 @@ func (a *app) listControllers(ctx context.Context, _ []string) error {
 		case d.Leader == "":
 			state = "hears no leader"
 		}
-		t.add(n.Name, n.Region, n.Address, map[bool]string{true: "yes", false: "no"}[votes], state)
+		vote := map[bool]string{true: "yes", false: "no"}[votes]
+		if newest == nil {
+			vote = "unknown"
+		}
+		t.add(n.Name, n.Region, n.Address, vote, state)
 		rows = append(rows, map[string]any{
 			"name": n.Name, "region": n.Region, "address": n.Address, "votes": votes, "state": state,
 		})
