@@ -30,3 +30,4 @@ By reasoning: after such an accident, a sound release waits at its gate until it
 Somebody else read the checker's change, and narrowed it: it also excused a build that failed under bad settings and then under sound ones in the same run. The gate let a build through that had failed in
 a tried and an untried region at once, which is mended. Both tests have those cases now. By reading, a canary that is itself broken holds a sound release as under Cost.
 A third person read the narrowing and both tests. They only add cases, and excuse less.
+An approval hid a later failure in another untried region: see T7.

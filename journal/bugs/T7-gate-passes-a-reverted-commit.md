@@ -33,3 +33,4 @@ Three things let a reverted commit through, and are mended: the history's budget
 shipped by its id was never obsolete (`state.TestTheBudgetTakesNoCommitThatAGateMustKnow`, `rollout.TestAGateKnowsOfARevertInABuildThatWasShippedByItsID`). The change to the operator of `chaos`
 was read, and is as strict, but that run could then wait in vain for an obsolete release: see N2. Settings that a later file has replaced still pass their gate, where the waves judge them.
 An approval that overruled one reason also hid any that arose later, such as the revert of an older commit. It now records all that it overrules (`rollout.TestAnApprovalOverrulesOnlyWhatWasKnownWhenItWasGiven`).
+An approval despite a failure on the canaries of one region still hid a later failure in another. Each region is now a reason of its own (`rollout.TestAnApprovalDespiteAFailureInOneRegionSaysNothingOfAnother`). A force push after an approval held the release, as it should.

@@ -502,3 +502,19 @@ func TestAFaultInTwoRegionsIsNoIncident(t *testing.T) {
 		t.Errorf("the incidents are %v", r.Svc().Incidents)
 	}
 }
+
+func TestStatusAndWhereSayWhyCanariesCannotStartABuild(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.hosts[0].slow, r.hosts[1].slow = true, true
+	r.lie = func(a *api.Aggregate) {
+		a.Facts = append(a.Facts, &api.FactSet{Fact: &api.Fact{Kind: api.Fact_KIND_BLOCKED}, Hosts: fleet.EncodeHosts(roaring.BitmapOf(1, 2))})
+		a.Troubles = map[uint32]string{1: "address already in use"}
+	}
+	r.land("next")
+	r.runFor(20 * time.Second)
+	for _, said := range []string{r.waitingFor(), r.whereIs("next").Explanation} {
+		if !strings.Contains(said, "h1, h2") || !strings.Contains(said, "address already in use") {
+			t.Errorf("it says only: %s", said)
+		}
+	}
+}

@@ -266,19 +266,35 @@ func TestAGateKnowsOfARevertInABuildThatWasShippedByItsID(t *testing.T) {
 	}
 }
 
+// endRunOfStable records a run on canaries in which the first stage's release was the control of a trial.
+func (r *rig) endRunOfStable(result api.CanaryRun_Result, regions ...string) {
+	release := r.Svc().Stable()
+	r.Svc().CanaryRuns = append(r.Svc().CanaryRuns, &api.CanaryRun{
+		Commit: release.Commit, Build: release.Build, Settings: fleet.ReleaseID("", release.Run), Control: true, Round: 1,
+		Result: result, Regions: regions, Started: r.Stamp(), Opened: r.Stamp(), Ended: r.Stamp(),
+	})
+	snapshot, _ := r.Snapshot()
+	r.State, _ = state.Restore(snapshot)
+	r.elect()
+}
+
+func TestAnApprovalDespiteAFailureInOneRegionSaysNothingOfAnother(t *testing.T) {
+	r := newGateRig(t, &api.RolloutStage{SoakMs: 60_000})
+	r.bringToLastGate("doubtful")
+	r.endRunOfStable(api.CanaryRun_RESULT_FAILED, "b")
+	r.Must(approve("doubtful"))
+	r.endRunOfStable(api.CanaryRun_RESULT_FAILED, "c")
+	if r.runFor(90 * time.Second); !r.stagesRun("doubtful", "doubtful", "base") {
+		t.Fatal("it went on, though it had failed in another region after the approval")
+	}
+	r.Must(approve("doubtful"))
+	r.awaitStages("doubtful", "doubtful", "doubtful")
+}
+
 func TestAGateHoldsABuildThatHasSinceFailedOnCanaries(t *testing.T) {
 	r := newGateRig(t, &api.RolloutStage{SoakMs: 30_000})
 	r.bringToLastGate("doubtful")
-	ended := func(result api.CanaryRun_Result, regions ...string) {
-		release := r.Svc().Stable()
-		r.Svc().CanaryRuns = append(r.Svc().CanaryRuns, &api.CanaryRun{
-			Commit: release.Commit, Build: release.Build, Settings: fleet.ReleaseID("", release.Run), Control: true, Round: 1,
-			Result: result, Regions: regions, Started: r.Stamp(), Opened: r.Stamp(), Ended: r.Stamp(),
-		})
-		snapshot, _ := r.Snapshot()
-		r.State, _ = state.Restore(snapshot)
-		r.elect()
-	}
+	ended := r.endRunOfStable
 	ended(api.CanaryRun_RESULT_PASSED, "a")
 	ended(api.CanaryRun_RESULT_FAILED, "c")
 	if r.runFor(90 * time.Second); !r.stagesRun("doubtful", "doubtful", "base") {

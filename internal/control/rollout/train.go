@@ -179,7 +179,7 @@ func pauseBeforeSettingsRetry(svc *state.Service, change *api.SettingsChange) wa
 func (t *train) departWithCommit(svc *state.Service, waiting []*state.Entry) decision {
 	gated := t.canaries.gateTrain(svc)
 	if planned, ok := t.plan(svc, 0, t.now()); gated && ok && planned.at > t.now() {
-		return decision{command: t.prefetchPlanned(svc, planned, t.now()), wait: whyNotReady(svc, svc.Line().Entry(planned.commit), gated)}
+		return decision{command: t.prefetchPlanned(svc, planned, t.now()), wait: t.whyNotReady(svc, svc.Line().Entry(planned.commit), gated)}
 	}
 	mayTake := t.canaries.cleared
 	pick := chooseAmong(svc, waiting, mayTake)
@@ -189,7 +189,7 @@ func (t *train) departWithCommit(svc *state.Service, waiting []*state.Entry) dec
 		pick = chooseAmong(svc, waiting, mayTake)
 	}
 	if pick == nil {
-		return decision{wait: whyNotReady(svc, waiting[len(waiting)-1], gated)}
+		return decision{wait: t.whyNotReady(svc, waiting[len(waiting)-1], gated)}
 	}
 	// Prefer the prefetched build, even to a newer one: it can start at once, and a newer one would have to be fetched first.
 	if next := svc.Commit(svc.Next.GetSeq()); next != nil && mayTake(svc.Line().Entry(next)) {
@@ -282,9 +282,22 @@ func (t *train) hostShortageIn(svc *state.Service, stage int, orBlocked bool) st
 	state := "are reporting"
 	if !blocked.IsEmpty() {
 		state = "can run a program"
-		missing = append(missing, fmt.Sprintf("blocked: %s; %s", t.listHosts(blocked), t.reports.hostError(svc.Name(), blocked.Minimum())))
+		missing = append(missing, t.describeBlocked(svc, blocked))
 	}
 	return fmt.Sprintf("a success needs %d of the %d hosts, and only %d %s (%s)", needed, count(counted), able, state, strings.Join(missing, "; "))
+}
+
+// blockedCanaries ends a sentence with the canaries that can start no program, or is empty if there are none.
+func (t *train) blockedCanaries(svc *state.Service) string {
+	blocked := roaring.And(t.state.Canaries(svc), t.reports.hosts(svc.Name(), api.Fact_KIND_BLOCKED, ""))
+	if blocked.IsEmpty() {
+		return ""
+	}
+	return " (" + t.describeBlocked(svc, blocked) + ")"
+}
+
+func (t *train) describeBlocked(svc *state.Service, blocked *roaring.Bitmap) string {
+	return fmt.Sprintf("blocked: %s; %s", t.listHosts(blocked), t.reports.hostError(svc.Name(), blocked.Minimum()))
 }
 
 func (t *term) listHosts(hosts *roaring.Bitmap) string {
@@ -296,7 +309,7 @@ func (t *term) listHosts(hosts *roaring.Bitmap) string {
 }
 
 // whyNotReady says what must happen before the train can take a commit.
-func whyNotReady(svc *state.Service, e *state.Entry, gated bool) wait {
+func (t *train) whyNotReady(svc *state.Service, e *state.Entry, gated bool) wait {
 	fault := e.Fault
 	if e.Failing() && !e.Ahead && (fault == nil || e.Suspect || e.Convicted) {
 		fault = e
@@ -320,7 +333,7 @@ func whyNotReady(svc *state.Service, e *state.Entry, gated bool) wait {
 	case e.Status == state.Unbuilt || e.Status == state.Conflicting || len(e.Without) > 0 && !e.Ahead && !svc.MayPrefetch(e.Commit):
 		return waitf("commit %s to be built", fleet.Short(e.Id))
 	case gated && svc.Shippable(e.Commit):
-		return waitf("commit %s to pass the canaries", fleet.Short(e.Id))
+		return waitf("commit %s to pass the canaries%s", fleet.Short(e.Id), t.blockedCanaries(svc))
 	case fault == nil || !e.Failing() && !e.Ahead:
 		return waitf("the build of commit %s to be in stores of %d regions", fleet.Short(e.Id), state.ReadyRegions)
 	}

@@ -187,7 +187,7 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 	case c.Seq < svc.Floor() && svc.Next == nil && svc.FrozenBecause == "":
 		return "held", "a build was rolled back, so it ships only with the commit that was newest at the thaw, or with a later one"
 	case c.Canary != nil && c.Canary.Ended == nil && (svc.Next.GetSeq() <= c.Seq || s.nextIsUntried(svc)):
-		return "canary", fmt.Sprintf("group %d of the canaries is trying its build", c.Canary.Group)
+		return "canary", fmt.Sprintf("group %d of the canaries is trying its build%s", c.Canary.Group, s.service(svc.Name()).train.blockedCanaries(svc))
 	case svc.Next.GetSeq() >= c.Seq && s.nextIsUntried(svc) && (e == nil || e.Status != state.Passed):
 		return "canary", fmt.Sprintf("the build that is to carry it, of commit %s, has yet to pass the canaries", fleet.Short(svc.Commit(svc.Next.Seq).Id))
 	case svc.Next.GetSeq() >= c.Seq && s.service(svc.Name()).train.hostShortage(svc) == "":

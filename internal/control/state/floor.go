@@ -131,8 +131,8 @@ func (svc *Service) obsoleteBecause(stage int, release *api.Release) (reasons []
 	if release.Build == stable.GetBuild() || len(svc.Commits) == 0 {
 		return nil
 	}
-	if svc.failsInUntriedRegion(release) {
-		reasons = append(reasons, "its build has since failed on canaries, in a region where it has never passed")
+	for _, region := range svc.untriedRegionsOfFailures(release) {
+		reasons = append(reasons, fmt.Sprintf("its build has since failed on canaries in %s, where it has never passed", region))
 	}
 	offered, running := svc.ContentsOf(release), svc.ContentsOf(stable)
 	if release.Commit == "" && offered.tip == nil {
@@ -153,25 +153,30 @@ func (svc *Service) obsoleteBecause(stage int, release *api.Release) (reasons []
 	return reasons
 }
 
-// failsInUntriedRegion reports whether a release, since it set out, has failed on canaries in a region where it has never passed, and has
-// not passed again. That happens to the control of a trial. Its success in an earlier stage says nothing about that region.
-func (svc *Service) failsInUntriedRegion(release *api.Release) bool {
+// untriedRegionsOfFailures returns the regions where a release has never passed on canaries, and has failed since it set out and since it
+// last passed. That happens to the control of a trial. Its success in an earlier stage says nothing about those regions.
+func (svc *Service) untriedRegionsOfFailures(release *api.Release) (regions []string) {
 	var passedIn []string
-	var failed *api.CanaryRun
+	var failed []*api.CanaryRun
 	settings := settingsDigest(release.Run)
 	for _, run := range svc.runsOf[release.Build] {
-		untried := slices.ContainsFunc(run.Regions, func(region string) bool { return !slices.Contains(passedIn, region) })
 		switch {
 		case run.Settings != settings:
 		case run.Result == api.CanaryRun_RESULT_PASSED:
 			passedIn, failed = append(passedIn, run.Regions...), nil
-		case run.Result == api.CanaryRun_RESULT_FAILED && run.Commit != "" && untried: // A run with no commit tests the hosts.
-			failed = run
+		case run.Result == api.CanaryRun_RESULT_FAILED && run.Commit != "": // A run with no commit tests the hosts.
+			failed = append(failed, run)
 		}
 	}
-	at := failed.GetEnded().GetFleetMs()
-	return failed != nil && !svc.pastIncidentExplains(api.Incident_KIND_PROGRAMS, at, at) &&
-		slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
+	for _, run := range failed {
+		at := run.Ended.GetFleetMs()
+		hadSetOut := slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
 			return r.Release.Sequence == release.Sequence && r.StageIndex == 0 && r.Accepted.FleetMs <= at
 		})
+		if hadSetOut && !svc.pastIncidentExplains(api.Incident_KIND_PROGRAMS, at, at) {
+			regions = append(regions, run.Regions...)
+		}
+	}
+	slices.Sort(regions)
+	return slices.DeleteFunc(slices.Compact(regions), func(region string) bool { return slices.Contains(passedIn, region) })
 }
