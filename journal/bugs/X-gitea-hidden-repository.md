@@ -11,7 +11,7 @@ Every 404 was taken to mean that there is no such pull request.
 
 ## Fix
 
-After a 404 the leader asks for the repository. If that fails too, it is trouble with the forge, and is tried again.
+After a 404 the leader asks for the repository's pull requests. If that fails too, it is trouble with the forge, and is tried again.
 
 ## Cost
 
@@ -24,3 +24,4 @@ One more call before a pull request is opened.
 ## Attacked
 
 Somebody else read the fix and ran its test, and found no fault. No real forge was tried.
+Gitea also answers 404 if only the pull requests are hidden or turned off, and that still closed the proposal. The leader now asks for the list of pull requests, and the test has that case.

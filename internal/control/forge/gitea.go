@@ -42,8 +42,8 @@ func (g gitea) setStatus(ctx context.Context, commit string, s status) error {
 func (g gitea) findPullRequest(ctx context.Context, branch string) (*pullRequest, error) {
 	pr, _, err := g.with(ctx).GetPullRequestByBaseHead(g.owner, g.repo, g.src.Branch, branch)
 	if answered(err, http.StatusNotFound) {
-		// That is also the answer if the token may no longer see the repository.
-		_, _, err := g.with(ctx).GetRepo(g.owner, g.repo)
+		// That is also the answer if the token may no longer see the repository, or its pull requests.
+		_, _, err := g.with(ctx).ListRepoPullRequests(g.owner, g.repo, sdk.ListPullRequestsOptions{ListOptions: sdk.ListOptions{PageSize: 1}})
 		return nil, err
 	} else if err != nil {
 		return nil, err
