@@ -28,3 +28,4 @@ A second walk of the build's folder, and one more opening of each file, with no 
 
 A small file is hashed in a millisecond, so a slow or paused download was not noticed. The look for open writers was added for that (`artifact.TestCutRefusesAFileThatIsStillOpenForWriting`).
 That look waited for the writer to close the file, and then accepted the half that had been hashed. The files are now compared once more after it (`artifact.TestCutNoticesAWriterThatFinishesWhileItIsWaitedFor`).
+That mend held for an open file behind a symbolic link or a hard link, and for a folder that was still being filled.

@@ -34,3 +34,4 @@ Each new leader began the 30 s again, so leaders that changed often kept a build
 By reading, a store that dies in silence is connected for 4 s more. That cannot be told from one that dies just after the build has become ready.
 A third person read the narrowed `storeLongAway` and its cases, and ran nothing. It is narrower than before in length, regions and partitions, and still needs an earlier answer of "ready".
 It is wider in one way, rightly: faults under 10 s apart count as one absence. It errs towards excusing in that a partition from any controller counts, and not only from the leader.
+On real processes, the one store that had a build was killed and every controller restarted before the second store came. The build did not become ready, and `status` said why.

@@ -23,4 +23,5 @@ One more question to the remote when a mirror is made.
 
 ## Attacked
 
-The reproduction was run again by somebody else, and it held. No further variant was tried.
+The reproduction was run again by somebody else, and it held.
+It held too for a change of repository from SHA-1 to SHA-256 and back, and for a force push in between.

@@ -24,4 +24,5 @@ A damaged session, or one of a fleet that has been made anew, has to be removed 
 
 ## Attacked
 
-The reproduction was run again by somebody else, and it held. No further variant was tried.
+The reproduction was run again by somebody else, and it held.
+It held too with `$FLEETWAVE_FLEET`, with two contexts, and with a session whose certificate was damaged.

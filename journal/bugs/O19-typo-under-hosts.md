@@ -24,4 +24,5 @@ The script `hosts-typo`, and `diagnosis.TestEachCauseIsOneProblem`.
 
 ## Attacked
 
-The reproduction was run again by somebody else, and it held. No further variant was tried.
+The reproduction was run again by somebody else, and it held.
+It held too on real processes with nothing under `hosts`, an empty value, an empty list, and a selector that leaves only excluded hosts. Exactly half of the hosts leave without the flag, as intended.

@@ -23,4 +23,5 @@ The script `plan-and-apply-agree`.
 
 ## Attacked
 
-The reproduction was run again by somebody else, and it held. No further variant was tried.
+The reproduction was run again by somebody else, and it held.
+On real processes the two commands also agreed with what then rolled out for a rejected file that was applied again, another change beside a rejected secret, held settings, and a secret that was set again.

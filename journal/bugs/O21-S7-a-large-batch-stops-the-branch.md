@@ -30,3 +30,4 @@ The check that a revert is whole ran git once for each commit that a message nam
 A third person found that a full queue still refused a force push, and the commits that a thaw after a rollback waits for, so that the service never shipped again. It takes both now:
 `rollout.TestAFullQueueTakesWhatAThawWaitsForAndAForcePush`.
 A further reader ran `explore` on 100 new seeds after that mend, with no violation.
+Such a queue has no limit at all, since any limit could keep the fix out. LIMITS.md now says so.

@@ -24,3 +24,4 @@ By reasoning, one more merge for each conflicting commit that a later one says i
 ## Attacked
 
 The reproduction was run again, and the rule was read against a commit that is landed again, and a revert that a merge resolves away. It held.
+It held in 150 random histories with whole, partial and amended reverts, reverts of reverts, and merges that bring a revert in or resolve it away: each file that Fleetwave's revert changed was the work of a commit that it named.

@@ -27,3 +27,4 @@ One pass over a relay's facts for each summary, with no operation on a set.
 
 A relay that connected again after each message had dozens decoded at once, and the leader grew by 1.4 GB. A peer's new link is now read only once its last has ended (`breakin.TestAStolenRelayCannotHaveManyMessagesDecodedAtOnce`).
 The largest messages that are allowed, of a million empty fields or 32 million packed numbers, sent without a pause on one link, make the leader grow by up to 500 MB.
+That mend held when a stolen relay or store connected 240 times to each controller, four at once, with 250,000 empty aggregates, proofs or builds each time. The growth was 80 MB at most, and a ship succeeded afterwards.

@@ -28,3 +28,4 @@ are approved by a plain `approve`, or in the dashboard, and no longer by `--comm
 For a while `approve --build` was allowed again for new settings on the build that a stage runs. A rerun of the order that had approved the build then approved settings that nobody had looked at,
 which is this bug. The two uses cannot be told apart, so both are refused. The test had asserted the approval, and now asserts the refusal.
 A third person read the changed test. It demands the refusal, and still that a plain `approve` takes the settings.
+It held when `approve --build` and `approve --commit` were repeated at every step, before and during the rollout that they had approved, after a change of leader and after an abort.

@@ -24,3 +24,4 @@ None.
 ## Attacked
 
 Somebody else read the fix and ran its test, and found no fault. No real forge was tried.
+It held when, just before the push, the branch was deleted, moved on or moved back, and with a server that refuses force pushes.
