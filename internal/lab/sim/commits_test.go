@@ -10,11 +10,14 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
+// Here no fix waits, so each revert must come before the scenario's fix does.
 func TestCulpritsAreNamedAndReverted(t *testing.T) {
 	for name, want := range map[string]struct{ culprits, reverted []int }{
 		"two-culprits":              {[]int{2, 3}, []int{2, 3, 4}},
 		"leader-killed-at-a-revert": {[]int{2}, []int{2, 3}},
 		"push-races-a-revert":       {[]int{2}, []int{2}},
+		"incidents":                 {[]int{30}, []int{30}},
+		"ci-out-of-order":           {[]int{4}, []int{4}},
 	} {
 		s, err := scenario.Load("../../../scenarios/faults/" + name + ".yaml")
 		if err != nil {
