@@ -109,8 +109,19 @@ func (svc *Service) fixMayBeHidden(culprit *Entry) bool {
 		case e.Ahead && !e.probe && e.fixes(culprit):
 			searching, found = false, false // Without the culprit, all is well up to here.
 		case e.Seq < newest:
-			searching, found = searching || e.Suspect || e.awaitsResult(), found || e.Convicted
+			searching, found = searching || e.Suspect && !svc.trialIsInVain(e) || e.awaitsResult(), found || e.Convicted
 		}
 	}
 	return searching && !found
+}
+
+// trialIsInVain reports whether a suspect has had a whole trial that could not convict it, for want of a control that builds. That is always so
+// if the build command cannot leave a commit out.
+func (svc *Service) trialIsInVain(e *Entry) bool {
+	failures := e.attempts.failures
+	if e.Status != BuildFailed {
+		return svc.lacksControl(e)
+	}
+	return len(failures) >= failuresToConvict &&
+		!slices.ContainsFunc(failures[len(failures)-failuresToConvict:], func(r *api.BuildResult) bool { return !r.ControlFailed })
 }

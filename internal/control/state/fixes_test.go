@@ -67,3 +67,25 @@ func TestASecondBadCommitDoesNotGetAFixedCulpritReverted(t *testing.T) {
 		}
 	}
 }
+
+// A build command that fetches what was built elsewhere fails for every commit that leaves another out.
+func TestARevertDoesNotWaitForASearchInWhichNothingBuildsWithoutTheCulprit(t *testing.T) {
+	l := reverting(t, 10)
+	l.Merge("good", "bad", "one", "two")
+	l.Built("good")
+	l.Broke("bad")
+	l.FailedOn("builder-a", "two")
+	l.FailedOn("builder-a", "one")
+	for _, id := range []string{"two", "one"} { // These are without the culprit.
+		l.FailedOn("builder-a", id)
+	}
+	for _, builder := range []string{"builder-b", "builder-a"} {
+		if !l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("bad"), nil) {
+			t.Fatal("the revert did not wait for the second suspect's trial")
+		}
+		l.Finish(builder, &api.FinishCommitRequest{Commit: "one", Failure: "not found", ControlFailure: "not found"})
+	}
+	if l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("bad"), nil) {
+		t.Error("the revert still waits for a trial that can convict nobody")
+	}
+}
