@@ -19,3 +19,6 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 | `examples`, weak hosts | A script could be executed while a child of another test had it open for writing. | `supervisortest.WriteProgram`. |
 | `proxy.TestAClientsMistakeIsNotCountedAgainstTheProgram` | A bug: the verdict depended on whether the front had begun to read the body. | X-oversized. |
 | Tests of the shared dashboard in `web` | Its port was chosen by the kernel and given up, so an outgoing connection could take it. | `supervisortest.Port`. |
+| `deploy.TestTheGuideWordForWord` | The guide gave the hosts three seconds to join. | It waits until they have. |
+| The script `fetched-builds` | A bug in the fix of T5: the revert waited for a search that could not end. | T5. |
+| The lab's `TestOnlyTheBadCommitIsBlamedAmidIncidents` and `TestACulpritIsRevertedAmongBuildsThatCIPublishesOutOfOrder` | They demanded a revert even if the scenario's fix had been merged first, 27.5 s or 41.5 s after the culprit. Such a revert would be T5. | The fix waits for the revert (`fix_waits_s`). `sim.TestCulpritsAreNamedAndReverted` now holds both scenarios to their old times, in virtual time. |

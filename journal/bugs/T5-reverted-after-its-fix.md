@@ -82,7 +82,13 @@ The tests are `TestASecondBadCommitDoesNotGetAFixedCulpritReverted` and `TestCom
 `TestARevertWaitsUntilTheBranchAsItWasAtTheConvictionHasFailed` and `TestTheRevertOfASecondCulpritWaitsForWhatWasMergedBeforeItWasNamed` expected the revert while the commit before the last chance
 had no result without the culprit, which is this bug. They now give it one first.
 
+That wait first broke the script `fetched-builds`. A build command that cannot leave a commit out makes the next commit a suspect whose control fails too, so the search never ended, and the revert
+waited for `source.timeout`. It now stops waiting after a whole trial without a control that builds (`TestARevertDoesNotWaitForASearchInWhichNothingBuildsWithoutTheCulprit`).
+
+In the simulator, `scenarios/faults/incidents.yaml` has its revert 18.7 s after the bad merge, where version 0.1.0 took 10.1 s. The conviction comes no later. Half of the difference goes to the four chances, and half to this search.
+
 ## What is left
 
 Every last chance could be treated as a possible fix. But at the lab's pace about a third of all culprits are followed by another before their revert, and each would wait for that one's trial, which takes
 minutes. Too many reverts are late already ([N5](N5-a-round-that-was-not-side-by-side.md)). Also, only one second culprit is looked for, so two of them can hide any fix that does not conflict with the revert.
+An outage of builds that lasts for the whole of the second culprit's trial also ends the wait.
