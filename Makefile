@@ -48,8 +48,9 @@ test: build
 	$(TEST) -short -skip '$(LONG_TESTS)' $$(go list ./... | grep -vE '($(LONG_PACKAGES))$$')
 
 # Adds the long tests: most scripts, the runs of the lab, and the package under a real systemd. Many of them need root.
+PACKAGES ?= ./...
 test-all: build
-	$(TEST) ./...
+	$(TEST) $(PACKAGES)
 
 # The tests of cmd/fleetwave-lab only drive programs that are built apart, which the detector cannot see into. Those of
 # state, rollout and explore play thousands of runs in virtual time, each on a single goroutine, so it would only slow them down.

@@ -22,3 +22,6 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 | `deploy.TestTheGuideWordForWord` | The guide gave the hosts three seconds to join. | It waits until they have. |
 | The script `fetched-builds` | A bug in the fix of T5: the revert waited for a search that could not end. | T5. |
 | The lab's `TestOnlyTheBadCommitIsBlamedAmidIncidents` and `TestACulpritIsRevertedAmongBuildsThatCIPublishesOutOfOrder` | They demanded a revert even if the scenario's fix had been merged first, 27.5 s or 41.5 s after the culprit. Such a revert would be T5. | The fix waits for the revert (`fix_waits_s`). `sim.TestCulpritsAreNamedAndReverted` now holds both scenarios to their old times, in virtual time. |
+| The lab's `flaky-build` | With a load of over 500 on 32 cores, a verdict came 0.3 s after the checker's limit. Each crash then takes a second or more to look into, most of it in the kernel's list of sockets, and a verdict needs four. | No limit has changed. `.ci/run` no longer runs the lab beside other tests. |
+| The lab's `TestChaosWithEverythingMixed` | Not found. At the same load, a rollout ran to its deadline of 20 s, and the last build of `cache` never succeeded. The history was not kept. | The same. |
+| `consensus.TestOnRealSocketsAndDisks`, again | It used up its two minutes while other fleets on the machine reported that the disk did not answer. | None. |
