@@ -25,3 +25,4 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 | The lab's `flaky-build` | With a load of over 500 on 32 cores, a verdict came 0.3 s after the checker's limit. Each crash then takes a second or more to look into, most of it in the kernel's list of sockets, and a verdict needs four. | No limit has changed. `.ci/run` no longer runs the lab beside other tests. |
 | The lab's `TestChaosWithEverythingMixed` | Not found. At the same load, a rollout ran to its deadline of 20 s, and the last build of `cache` never succeeded. The history was not kept. | The same. |
 | `consensus.TestOnRealSocketsAndDisks`, again | It used up its two minutes while other fleets on the machine reported that the disk did not answer. | None. |
+| The tests of `supervisor` in `hoarding_test.go` | The start that was to fail counted as ready if it took over 20 ms to exit. | It has a health check that never passes. |

@@ -15,6 +15,7 @@ import (
 func (r *rig) hoardsAfter(script string) string {
 	old := r.serve([]string{"sh", "-c", script + " echo hold''ing; exec sleep 600"})
 	supervisortest.Eventually(r, "it has what it wants", func() bool { return strings.Contains(r.log(), "holding") })
+	r.run.Health.Command = []string{"false"} // Otherwise it is ready if it is slow to exit.
 	r.await(r.start([]string{"false"}), api.Program_PHASE_ENDED)
 	return r.fresh(old.Id).Hoards
 }
