@@ -98,6 +98,9 @@ func leavesPart(change, edits, revert diff) bool {
 		place := edits.follow(h.new)
 		visited := slices.ContainsFunc(revert, func(r hunk) bool { return r.old.meets(place) })
 		edited := slices.ContainsFunc(edits, func(e hunk) bool { return e.old.overlaps(h.new) })
-		return !visited || slices.ContainsFunc(h.added, kept) || !edited && slices.ContainsFunc(h.removed, missing)
+		keptAnEdit := slices.ContainsFunc(edits, func(e hunk) bool {
+			return e.old.overlaps(h.new) && len(e.added) > 0 && !slices.ContainsFunc(revert, func(r hunk) bool { return r.old.overlaps(e.new) })
+		})
+		return !visited || keptAnEdit || slices.ContainsFunc(h.added, kept) || !edited && slices.ContainsFunc(h.removed, missing)
 	})
 }

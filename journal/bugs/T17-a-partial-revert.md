@@ -28,3 +28,6 @@ for an ordinary commit. It then ships as the culprit's fix, and `where` does not
 
 Somebody else reverted half of one file. That was missed if a later commit had edited a line beside the other half, because after a conflict the revert only had to touch every file.
 The rule for lines has replaced that.
+
+A second attack broke that rule once. A commit added two lines, a later one edited the second, and a revert of the first line alone counted as whole, since it had changed that place.
+A revert must now change each edit of the commit's lines too. The test has both cases.
