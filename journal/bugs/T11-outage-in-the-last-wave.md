@@ -26,3 +26,17 @@ met an outage takes one more bake. `Fail` and `Ending` have one more field.
 ## Tests
 
 `rollout.TestAnOutageOfTheTrafficInTheLastWaveBarsNothing`, `rollout.TestABuildWhoseTrafficIsWorseWithoutAControlIsRolledBackAtOnceAndBarredTheSecondTime`, and `outage-in-the-last-wave` in `check/trains`.
+
+## Attacked
+
+Three things broke in the leader's tests, and were mended (`rollout/outage.go`):
+
+- A build that harms its control too, as by overloading a database, looked like an outage every time. It was never barred, and reached every host every five minutes. From the third rollout on,
+  the first wave now opens without hosts, and the stable build is watched alone for the warm-up and 15 s. If it serves 50 requests and is no worse, the verdict bars
+  (`TestABuildThatHarmsItsControlTooIsBarredTheThirdTime`). A service with fewer requests than that, or whose deadline has no room for the wait, still repeats such a build.
+- If the deadline had no room for a control, one outage barred a sound build in its retry, 5 s later. There a verdict now bars only five minutes after the first
+  (`TestAnOutageBarsNothingWhereTheDeadlineLeavesNoRoomForAControl`). A longer outage still can.
+- A bad build's first verdict was held against its fix, so one outage barred that. It no longer is once the bad build has been barred (`TestOneOutageDoesNotBarTheFixForABuildWhoseTrafficWasWorse`).
+
+The tests' relay now sends no sums before the first wave, like a real one, and counts requests. By reading: with one wave, each step of a bisection meets every host once without a control,
+and the culprit is named only after a pause of five minutes.

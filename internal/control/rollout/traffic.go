@@ -115,24 +115,15 @@ func (s *service) traffic(svc *state.Service) *trafficJudge {
 	return &s.progress.traffic
 }
 
-// controlHistory is what a leader has seen of the hosts that ran the stable release during a rollout's early waves.
-type controlHistory struct{ watched, wasWorse bool }
-
-func (p *progress) watchControl() {
-	p.control.watched = p.control.watched || !state.InLastWave(p.Rollout) || len(p.Policy.WavesPercent) == 1
-	p.control.wasWorse = p.control.wasWorse || p.traffic.watch.ControlIsWorse || p.traffic.watch.ControlFails
-}
-
-// outageMayExplainTraffic reports whether a bad verdict must bar nothing. Without a control, an outage looks just like a bad build. But
-// some faults show only once every host has the build, so it counts the second time, if the stable release has done well in between.
-func (p *progress) outageMayExplainTraffic() bool {
-	return !p.traffic.watch.Controlled && (!p.control.watched || p.control.wasWorse || !p.svc.WasWorseWithoutControl(p.Rollout))
-}
-
 // waitsForTraffic never lets the wait for a verdict take the time that the rest of the rollout needs.
 func (p *progress) waitsForTraffic(bakeEnded time.Duration) (until time.Duration, waits bool) {
 	until, waits = p.traffic.waits(p.term, bakeEnded, p.Policy)
-	later := time.Duration(len(p.Policy.WavesPercent) - len(p.Waves))
-	until = min(until, state.GiveUpAt(p.Rollout)-later*(fleet.Millis(p.Policy.BakeMs)+timePerLaterWave)-timePerLaterWave)
+	until = min(until, p.nextWaveDue())
 	return until, waits && p.now() < until && state.OpenWave(p.Rollout).PromotedBy == ""
+}
+
+// nextWaveDue is the latest time at which the next wave can open, or the last can end, if the rollout is to keep its deadline.
+func (p *progress) nextWaveDue() time.Duration {
+	later := time.Duration(len(p.Policy.WavesPercent) - len(p.Waves))
+	return state.GiveUpAt(p.Rollout) - later*(fleet.Millis(p.Policy.BakeMs)+timePerLaterWave) - timePerLaterWave
 }

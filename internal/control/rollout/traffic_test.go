@@ -80,7 +80,7 @@ func (r *rig) serveTraffic(fails func(*host) bool) {
 	r.Svc().Spec.Policy.Traffic = &api.TrafficPolicy{WarmUpMs: 1000}
 	r.afterStep = func() {
 		running := r.Svc().Running()
-		if running == nil {
+		if len(running.GetWaves()) == 0 {
 			return
 		}
 		sum := &api.TrafficSum{Rollout: running.Id, Region: r.hosts[0].Region, Candidate: traffic.NewArm(), Control: traffic.NewArm()}
@@ -92,6 +92,7 @@ func (r *rig) serveTraffic(fails func(*host) bool) {
 			if h.worse = fails(h); h.worse {
 				score = highest
 			}
+			arm.Requests += traffic.MinPast
 			arm.HostsByFailureScore[score]++
 			arm.HostsByLatencyScore[lowest]++
 		}
@@ -146,6 +147,49 @@ func TestABuildWhoseTrafficIsWorseWithoutAControlIsRolledBackAtOnceAndBarredTheS
 			t.Error("its commit has not been named")
 		}
 	}
+}
+
+func TestABuildThatHarmsItsControlTooIsBarredTheThirdTime(t *testing.T) {
+	for _, waves := range [][]float64{{100}, {25, 100}} {
+		r := newTrafficRig(t, waves...)
+		overloadsTheDatabase := func(h *host) bool { return h.serving.GetCommit() == "c2" }
+		r.serveTraffic(func(*host) bool { return slices.ContainsFunc(r.hosts, overloadsTheDatabase) })
+		r.mergeAndBuild("c2")
+		r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
+		if tries := len(r.Svc().Rollouts) - 1; tries != 3 {
+			t.Errorf("with the waves %v it had %d rollouts", waves, tries)
+		}
+	}
+}
+
+func TestAnOutageBarsNothingWhereTheDeadlineLeavesNoRoomForAControl(t *testing.T) {
+	r, outage := newTrafficRig(t, 100), true
+	r.Svc().Spec.Policy.DeadlineMs = 60_000
+	r.serveTraffic(func(h *host) bool {
+		// A host that switches at once has no time to stand for the control.
+		return outage && h.serving.GetCommit() == "c2" || h.serving.GetCommit() == "bad"
+	})
+	r.mergeAndBuild("c2")
+	r.runFor(2 * time.Minute)
+	if outage = false; len(r.Svc().Bars) > 0 {
+		t.Fatalf("one outage has brought %v", r.Svc().Bars)
+	}
+	r.runUntil("c2 live", func() bool { return r.stageOf("c2") == "live" })
+	r.mergeAndBuild("bad")
+	r.runUntil("a bar for a bad build", func() bool { return len(r.Svc().Bars) > 0 })
+}
+
+func TestOneOutageDoesNotBarTheFixForABuildWhoseTrafficWasWorse(t *testing.T) {
+	r, outage := newTrafficRig(t, 100), false
+	r.serveTraffic(func(h *host) bool { return outage || h.serving.GetCommit() == "bad" })
+	r.mergeAndBuild("bad")
+	r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
+	r.mergeAndBuild("fix")
+	r.runUntil("the last wave", func() bool { return len(r.Svc().Running().GetWaves()) == 2 })
+	outage = true
+	wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_STALLED)
+	outage = false
+	r.runUntil("the fix live", func() bool { return r.stageOf("fix") == "live" })
 }
 
 func TestNoBuildPassesItsCanariesWhileTheStableOneFailsItsRequestsToo(t *testing.T) {

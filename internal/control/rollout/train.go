@@ -22,6 +22,8 @@ const (
 	settingsPause = 3 * time.Second
 	// retryPause is the gap between two attempts at the same build.
 	retryPause = 5 * time.Second
+	// longStallPause is that gap after two stalls in a row.
+	longStallPause = 5 * time.Minute
 	// maxHostsNamed is the most hosts that one line of a status names.
 	maxHostsNamed = 10
 )
@@ -237,7 +239,7 @@ func pauseAfterStall(svc *state.Service, stalled *api.Rollout) time.Duration {
 			break
 		}
 		if r.StageIndex == stalled.StageIndex && r.Ending.Cause == api.Cause_CAUSE_STALLED {
-			return 5 * time.Minute
+			return longStallPause
 		}
 	}
 	if stalled.Ending.WorseWithoutControl {

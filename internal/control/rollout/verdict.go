@@ -100,7 +100,7 @@ func (p *progress) noteBestProgress() {
 		fetchedBytes: max(p.best.fetchedBytes, p.reports.flow(p.Service, p.Release.Build, "").DoneBytes),
 	}
 	// The wait for the first wave, a pause and a bake are not a lack of progress.
-	onCourse := len(p.Waves) == 0 || p.PausedBy != "" || count(p.healthy) >= healthyNeeded(p.Rollout, len(p.Waves)-1)
+	onCourse := len(p.Waves) == 0 || p.watchesStableAlone() || p.PausedBy != "" || count(p.healthy) >= healthyNeeded(p.Rollout, len(p.Waves)-1)
 	if best != p.best || onCourse && !p.cannotSucceed() {
 		best.improvedAt = p.now()
 	}

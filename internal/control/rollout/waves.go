@@ -39,6 +39,9 @@ func (p *progress) nextWaveStep() decision {
 		p.openWave = waveProgress{}
 		return d
 	}
+	if p.watchesStableAlone() && p.PausedBy == "" {
+		return p.fillFirstWave()
+	}
 	if len(p.Waves) > 0 {
 		if d, finished := p.finishWave(); !finished {
 			return d
@@ -79,6 +82,9 @@ func (p *progress) openNextWave() decision {
 	if count(p.holding) < size || awaitsDown || !p.everyRegionHolds() && 2*count(p.holding) < count(p.present) {
 		return decision{wait: waitf("the build to reach the hosts of wave %d: %d of %d hosts hold it",
 			wave+1, count(p.holding), p.HostCount)}
+	}
+	if wave == 0 && p.shouldWatchStableAlone() {
+		return decision{command: p.openWaveCommand(wave, roaring.New())}
 	}
 	return decision{command: p.openWaveCommand(wave, p.chooseWaveHosts(size-count(p.assigned)))}
 }

@@ -198,27 +198,27 @@ func (svc *Service) accept(r *api.Rollout, changes []*api.SettingsChange) {
 	}
 }
 
-// WasWorseWithoutControl reports whether an earlier rollout in r's stage has stalled for that reason, with the same release or with
-// commits that r carries too.
-func (svc *Service) WasWorseWithoutControl(r *api.Rollout) bool {
+// WorseWithoutControl returns the earlier rollouts in r's stage that have stalled for that reason, with the same release or with
+// commits that r carries too. The newest is first.
+func (svc *Service) WorseWithoutControl(r *api.Rollout) (stalled []*api.Rollout) {
 	for _, earlier := range slices.Backward(svc.Rollouts) {
 		same := earlier.Release.Id == r.Release.Id
 		sameCommits := max(earlier.FromSeq, r.FromSeq) < earlier.ToSeq && earlier.ToSeq <= r.ToSeq
 		switch {
 		case earlier.StageIndex != r.StageIndex || !same && !sameCommits:
 		case earlier.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED:
-			return false
+			return stalled
 		case earlier.Ending.GetWorseWithoutControl():
-			return true
+			stalled = append(stalled, earlier)
 		}
 	}
-	return false
+	return stalled
 }
 
 // keepControl gives such a rollout a first wave of half of the hosts, if it would otherwise have no control either and there is time.
 func (svc *Service) keepControl(r *api.Rollout) {
 	const bakesNeeded = 3 // One for each wave, and as much again for the starts and the verdicts.
-	if len(r.Policy.WavesPercent) == 1 && bakesNeeded*fleet.Millis(r.Policy.BakeMs) < fleet.TimeAllowed(r.Policy) && svc.WasWorseWithoutControl(r) {
+	if len(r.Policy.WavesPercent) == 1 && bakesNeeded*fleet.Millis(r.Policy.BakeMs) < fleet.TimeAllowed(r.Policy) && svc.WorseWithoutControl(r) != nil {
 		r.Policy = fleet.ShallowCopy(r.Policy)
 		r.Policy.WavesPercent = []float64{50, 100}
 	}

@@ -74,8 +74,8 @@ type Verdict struct {
 	// Hosts is how many of the candidate's hosts have a score, or may yet turn out to fail where the control does not. With
 	// none, waiting will not decide anything.
 	Hosts int
-	// Requests is how many of their requests have been weighed.
-	Requests float64
+	// Requests is how many of their requests have been weighed, and ControlRequests how many of the control's.
+	Requests, ControlRequests float64
 	// Controlled is false if the candidate could be compared only with the past.
 	Controlled bool
 	// ControlFails means that the candidate fails many requests somewhere, and the control too many for that to count against it.
@@ -183,7 +183,7 @@ func judge(sums []*api.TrafficSum) Verdict {
 	for _, name := range slices.Sorted(maps.Keys(regions)) {
 		places = append(places, regions[name])
 	}
-	v := Verdict{Result: Good, Hosts: fleet.hostsThatCanDecide(), Requests: fleet.candidate.requests}
+	v := Verdict{Result: Good, Hosts: fleet.hostsThatCanDecide(), Requests: fleet.candidate.requests, ControlRequests: fleet.control.requests}
 	v.ControlIsWorse = slices.ContainsFunc(places, func(c *comparison) bool { return c.control.mostlyWorse(failed) || c.control.mostlyWorse(slow) })
 	for _, c := range places {
 		switch hosts := c.census(); {

@@ -1,0 +1,75 @@
+package rollout
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
+)
+
+// Without a control, an outage of the traffic looks just like a bad build, so the first such verdict bars nothing. But some faults show
+// only once every host has the build. So a later one counts, if the stable release has done well in between.
+//
+// A build may also harm its control, as when it overloads a database. So from the third rollout on, the first wave has no hosts at
+// first, and the stable release is watched alone.
+
+// controlHistory is what a leader has seen of the hosts that ran the stable release during a rollout's early waves.
+type controlHistory struct{ watched, wasWorse, wasWellAlone bool }
+
+func (p *progress) watchControl() {
+	c, seen := &p.control, p.traffic.watch
+	c.watched = c.watched || !state.InLastWave(p.Rollout)
+	c.wasWorse = c.wasWorse || seen.ControlIsWorse || seen.ControlFails
+	if p.watchesStableAlone() {
+		c.wasWellAlone = !c.wasWorse && seen.ControlRequests >= traffic.MinPast
+	}
+}
+
+// outageMayExplainTraffic reports whether a bad verdict must bar nothing.
+func (p *progress) outageMayExplainTraffic() bool {
+	earlier := p.unexplainedStalls()
+	switch {
+	case p.traffic.watch.Controlled:
+		return false
+	case len(earlier) == 0:
+		return true
+	case len(p.Policy.WavesPercent) == 1: // There is no time for a control, so only a pause can show that an outage has ended.
+		return p.control.wasWorse || fleet.Millis(p.Accepted.FleetMs-earlier[len(earlier)-1].Ending.Ended.FleetMs) < longStallPause
+	}
+	return !p.control.wasWellAlone && (!p.control.watched || p.control.wasWorse)
+}
+
+// unexplainedStalls returns the earlier rollouts whose traffic has gone worse without a control, newest first. It leaves out those of
+// a build that has been barred since, because this one may be the fix.
+func (p *progress) unexplainedStalls() []*api.Rollout {
+	return slices.DeleteFunc(p.svc.WorseWithoutControl(p.Rollout), func(r *api.Rollout) bool { return p.svc.Barred(r.Release.Build) != nil })
+}
+
+// timeAlone is how long the stable release is watched alone.
+func (p *progress) timeAlone() time.Duration {
+	return fleet.Millis(p.Policy.Traffic.GetWarmUpMs()) + minTrafficWait
+}
+
+// shouldWatchStableAlone reports whether the first wave is to open without hosts.
+func (p *progress) shouldWatchStableAlone() bool {
+	return p.traffic.decides() && p.now()+p.timeAlone() < p.nextWaveDue() && len(p.unexplainedStalls()) > 1
+}
+
+func (p *progress) watchesStableAlone() bool {
+	return len(p.Waves) == 1 && !state.InLastWave(p.Rollout) && p.assigned.IsEmpty() && state.Hosts(p.svc.WaveHosts).IsEmpty()
+}
+
+// fillFirstWave gives the first wave its hosts, once the stable release has been watched for long enough.
+func (p *progress) fillFirstWave() decision {
+	until := fleet.Millis(p.Waves[0].Opened.FleetMs) + p.timeAlone()
+	if p.now() < until {
+		return decision{wait: waitf("the traffic of the stable build to show whether there is an outage").until(until)}
+	}
+	if hosts := p.chooseWaveHosts(state.WaveSize(p.Rollout, 0)); !hosts.IsEmpty() {
+		return decision{command: p.openWaveCommand(0, hosts)}
+	}
+	return decision{wait: waitf("the build to reach the hosts of wave 1")}
+}
