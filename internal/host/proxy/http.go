@@ -231,7 +231,7 @@ func (e *exchange) finish(r *http.Request) {
 	}
 	failed := isFailure(e.answer)
 	if !failed && e.answer.StatusCode < http.StatusBadRequest {
-		e.backend.Meter.noteServed(r)
+		e.backend.Meter.noteServed(r, e.answer)
 	}
 	if !failed || !e.mayBeClientsFault(r) {
 		// A client that hangs up is not the program's failure, though it may show that the program was slow.

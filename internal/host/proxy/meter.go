@@ -28,9 +28,9 @@ func NewMeter(repertoire *Repertoire) *Meter {
 }
 
 // noteServed takes a request that the program has neither failed nor refused.
-func (m *Meter) noteServed(r *http.Request) {
+func (m *Meter) noteServed(r *http.Request, answer *http.Response) {
 	if m != nil && m.repertoire != nil {
-		m.repertoire.learn(r)
+		m.repertoire.learn(r, answer)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // Most programs answer some odd request with a 5xx, and a stranger can send that to the hosts of a new build alone. So a failure counts
-// only if the request is like those that this host's programs have served.
+// only if the request is like those that this host's programs have served, or is one that they have invited.
 
 const (
 	// A request is known by its method, and by this many parts of its target. The last part is all that is left.
@@ -25,6 +25,14 @@ type Repertoire struct {
 	mu     sync.Mutex
 	root   place
 	places int
+	// headers has the hashes of the names of the requests' headers. newHeaders counts the requests that have added to it.
+	headers    map[uint64]bool
+	newHeaders uint64
+}
+
+// invitedHeaders has, for some headers of an answer, the one that clients send in return.
+var invitedHeaders = map[string]string{
+	"Set-Cookie": "Cookie", "Etag": "If-None-Match", "Last-Modified": "If-Modified-Since", "Accept-Ranges": "Range",
 }
 
 // A place is the beginning that some requests share.
@@ -39,9 +47,9 @@ func (p *place) varies() bool { return p.full || uint64(len(p.next))*variesOneIn
 var partSeed = maphash.MakeSeed()
 
 // partsOf appends the hashes of a request's parts. Each part of the target begins with its slash or question mark, and the end is a part too.
-func partsOf(r *http.Request, parts []uint64) []uint64 {
-	parts = append(parts, maphash.String(partSeed, r.Method))
-	rest := r.RequestURI
+func partsOf(method, target string, parts []uint64) []uint64 {
+	parts = append(parts, maphash.String(partSeed, method))
+	rest := target
 	for len(parts) < targetParts && rest != "" {
 		end := strings.IndexAny(rest[1:], "/?") + 1
 		if end == 0 {
@@ -52,13 +60,47 @@ func partsOf(r *http.Request, parts []uint64) []uint64 {
 	return append(parts, maphash.String(partSeed, rest))
 }
 
-// learn adds a request that a program has served.
-func (rep *Repertoire) learn(r *http.Request) {
-	parts := partsOf(r, make([]uint64, 0, targetParts+1))
+// learn adds a request that a program has served, and those that its answer invites. So a build cannot hide its failures by first
+// sending its clients somewhere new.
+func (rep *Repertoire) learn(r *http.Request, answer *http.Response) {
 	rep.mu.Lock()
 	defer rep.mu.Unlock()
+	rep.learnTarget(r.Method, r.RequestURI)
+	if location := answer.Header.Get("Location"); location != "" {
+		if next, err := r.URL.Parse(location); err == nil {
+			method := http.MethodGet
+			if answer.StatusCode == http.StatusTemporaryRedirect || answer.StatusCode == http.StatusPermanentRedirect {
+				method = r.Method
+			}
+			rep.learnTarget(method, next.RequestURI())
+		}
+	}
+	known := len(rep.headers)
+	for name := range r.Header {
+		rep.learnHeader(name)
+	}
+	for invitation, name := range invitedHeaders {
+		if answer.Header[invitation] != nil {
+			rep.learnHeader(name)
+		}
+	}
+	if len(rep.headers) > known {
+		rep.newHeaders++
+	}
+}
+
+func (rep *Repertoire) learnHeader(name string) {
+	if rep.headers == nil {
+		rep.headers = map[uint64]bool{}
+	}
+	if len(rep.headers) < maxBranches {
+		rep.headers[maphash.String(partSeed, name)] = true
+	}
+}
+
+func (rep *Repertoire) learnTarget(method, target string) {
 	at := &rep.root
-	for _, part := range parts {
+	for _, part := range partsOf(method, target, make([]uint64, 0, targetParts+1)) {
 		at.served++
 		if at.next[part] == nil {
 			if at.full = len(at.next) == maxBranches || rep.places == maxPlaces; at.full {
@@ -74,11 +116,18 @@ func (rep *Repertoire) learn(r *http.Request) {
 	}
 }
 
-// isUnusual reports whether a request leaves the tree at a place which requests hardly ever leave.
+// isUnusual reports whether a request leaves the tree at a place which requests hardly ever leave, or has a new header where they
+// hardly ever do.
 func (rep *Repertoire) isUnusual(r *http.Request) bool {
-	parts := partsOf(r, make([]uint64, 0, targetParts+1))
+	parts := partsOf(r.Method, r.RequestURI, make([]uint64, 0, targetParts+1))
 	rep.mu.Lock()
 	defer rep.mu.Unlock()
+	headersVary := len(rep.headers) == maxBranches || rep.newHeaders*variesOneIn > rep.root.served
+	for name := range r.Header {
+		if !headersVary && !rep.headers[maphash.String(partSeed, name)] {
+			return true
+		}
+	}
 	at := &rep.root
 	for _, part := range parts {
 		if at.next[part] == nil {

@@ -20,7 +20,7 @@ func TestARequestIsUnusualOnlyWhereOthersDoNotVary(t *testing.T) {
 	var rep Repertoire
 	for i := range 1000 {
 		for _, line := range []string{"GET /", "POST /api/cart", fmt.Sprintf("GET /wiki/page-%d/text", i), fmt.Sprintf("GET /find?q=%d", i)} {
-			rep.learn(requestOf(line))
+			rep.learn(requestOf(line), &http.Response{})
 		}
 	}
 	for line, unusual := range map[string]bool{
@@ -36,10 +36,10 @@ func TestARequestIsUnusualOnlyWhereOthersDoNotVary(t *testing.T) {
 func TestARepertoireIsBoundedAndThenTakesRequestsToBeUsual(t *testing.T) {
 	var rep Repertoire
 	for i := range 4 * maxPlaces {
-		rep.learn(requestOf(fmt.Sprintf("GET /%d/%d/a/b/c/d/e", i%200, i/200)))
+		rep.learn(requestOf(fmt.Sprintf("GET /%d/%d/a/b/c/d/e", i%200, i/200)), &http.Response{})
 	}
 	for range 1000 {
-		rep.learn(requestOf("POST /late"))
+		rep.learn(requestOf("POST /late"), &http.Response{})
 	}
 	if rep.places > maxPlaces || rep.isUnusual(requestOf("POST /late")) {
 		t.Errorf("it has %d places, and a request that has often been served is unusual: %v", rep.places, rep.isUnusual(requestOf("POST /late")))
@@ -50,20 +50,16 @@ func TestAFailureCountsOnlyIfEarlierProgramsHaveServedSuchRequests(t *testing.T)
 	var rep Repertoire
 	// release returns how to ask a new program, which fails one path, and its meter.
 	release := func(fails string) (func(path string, times int), *Meter) {
-		program := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		router, meter := meteredProgram(t, &rep, func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == fails {
 				w.WriteHeader(http.StatusInternalServerError)
 			}
-		}))
-		t.Cleanup(program.Close)
-		backend, router := NewBackend(program.Listener.Addr().String(), &api.Run{Front: api.Run_FRONT_HTTP}), NewRouter()
-		backend.Meter = NewMeter(&rep)
-		router.Switch(backend, func() bool { return true })
+		})
 		return func(path string, times int) {
 			for range times {
 				router.passRequest(httptest.NewRecorder(), requestOf("GET "+path))
 			}
-		}, backend.Meter
+		}, meter
 	}
 	wantFailed := func(m *Meter, want uint64, why string) {
 		if got := m.Read().Failed; got != want {
@@ -83,4 +79,64 @@ func TestAFailureCountsOnlyIfEarlierProgramsHaveServedSuchRequests(t *testing.T)
 	ask, bad := release("/shop")
 	ask("/shop", 5)
 	wantFailed(bad, 5, "the earlier programs served that request")
+}
+
+// meteredProgram returns a router to a new program, and that program's meter.
+func meteredProgram(t *testing.T, rep *Repertoire, handler http.HandlerFunc) (*Router, *Meter) {
+	program := httptest.NewServer(handler)
+	t.Cleanup(program.Close)
+	backend, router := NewBackend(program.Listener.Addr().String(), &api.Run{Front: api.Run_FRONT_HTTP}), NewRouter()
+	backend.Meter = NewMeter(rep)
+	router.Switch(backend, func() bool { return true })
+	return router, backend.Meter
+}
+
+func TestAFailedRequestWithSomethingNewCountsOnlyIfAProgramHasInvitedIt(t *testing.T) {
+	for _, c := range []struct {
+		invitation, value, target, header string
+		counts                            bool
+	}{
+		{target: "/shop", header: "Accept", counts: true},
+		{target: "/shop", header: "Boom"},
+		{target: "/shop", header: "Cookie"},
+		{target: "/shop", header: "Cookie", invitation: "Set-Cookie", value: "a=b", counts: true},
+		{target: "/login?next=shop", header: "Accept"},
+		{target: "/login?next=shop", header: "Accept", invitation: "Location", value: "login?next=shop", counts: true},
+	} {
+		var rep Repertoire
+		usual, odd := requestOf("GET /shop"), requestOf("GET "+c.target)
+		usual.Header.Set("Accept", "page")
+		odd.Header.Set(c.header, "harm")
+		stable, _ := meteredProgram(t, &rep, func(http.ResponseWriter, *http.Request) {})
+		for range 2 * traffic.MinPast {
+			stable.passRequest(httptest.NewRecorder(), usual.Clone(t.Context()))
+		}
+		candidate, meter := meteredProgram(t, &rep, func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get(c.header) == "harm" {
+				w.WriteHeader(http.StatusInternalServerError)
+			} else if c.invitation != "" {
+				w.Header().Set(c.invitation, c.value)
+				w.WriteHeader(http.StatusFound)
+			}
+		})
+		candidate.passRequest(httptest.NewRecorder(), usual)
+		candidate.passRequest(httptest.NewRecorder(), odd)
+		if counted := meter.Read().Failed == 1; counted != c.counts {
+			t.Errorf("%+v: that it was counted is %v", c, counted)
+		}
+	}
+}
+
+func TestANewHeaderIsUsualWhereHeadersVary(t *testing.T) {
+	for _, requests := range []int{maxBranches / 2, 100 * maxBranches} {
+		var rep Repertoire
+		r := requestOf("GET /")
+		for i := range requests {
+			rep.learn(r, &http.Response{})
+			r.Header = http.Header{fmt.Sprint("Meta-", i): {""}}
+		}
+		if len(rep.headers) > maxBranches || rep.isUnusual(r) {
+			t.Errorf("after %d requests it knows %d headers, and a new one is unusual: %v", requests, len(rep.headers), rep.isUnusual(r))
+		}
+	}
 }
