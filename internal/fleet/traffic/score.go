@@ -125,6 +125,9 @@ func (s *Score) Add(counters *api.RequestCounts) {
 	}
 }
 
+// IsHighest reports whether a score has reached its limit, which takes several bad reports.
+func (s *Score) IsHighest() bool { return max(s.score[failed], s.score[slow]) >= maxScore }
+
 // NewArm returns an arm that has no hosts.
 func NewArm() *api.TrafficArm {
 	return &api.TrafficArm{HostsByFailureScore: make([]uint32, scores), HostsByLatencyScore: make([]uint32, scores)}

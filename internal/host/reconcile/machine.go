@@ -109,6 +109,7 @@ type Machine struct {
 	hostLoss          hostLoss
 	crowding          crowding
 	warmUp            warmUp
+	lateScore         lateScore
 
 	// The outcome of the last step.
 	now, wake     time.Duration
@@ -170,6 +171,7 @@ func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration)
 	m.now, m.wake, m.actions = now, 0, nil
 	m.reviewPermits()
 	m.noteWarmUp()
+	m.weighTraffic()
 	m.answerChallenges()
 	if m.goal == nil {
 		return m.actions, 0

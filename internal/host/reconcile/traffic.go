@@ -69,6 +69,34 @@ func (m *Machine) noteWarmUp() {
 	}
 }
 
+// A lateScore is the score that the relay keeps for this host, kept here too. A fault that begins late, such as a leak, shows in it
+// long before it does in all the requests together.
+type lateScore struct {
+	*traffic.Score
+	rollout   string
+	weighedAt time.Duration
+}
+
+// weighTraffic runs in each step. It weighs the warm requests about as often as the relay does.
+func (m *Machine) weighTraffic() {
+	if m.warmUp.rollout == "" || m.goal.GetTraffic() == nil || !m.hasCandidate() || fleet.IsCanaryGroup(m.assigned.Group) {
+		m.lateScore = lateScore{}
+		return
+	}
+	s, at := &m.lateScore, time.Duration(m.supervisor.AtNs)
+	if s.rollout != m.warmUp.rollout {
+		*s = lateScore{traffic.NewScore(m.pastTraffic(), m.warmUp.counters), m.warmUp.rollout, at}
+	} else if at >= s.weighedAt+fleet.ReportEvery*3/4 {
+		s.Add(m.servingTraffic().Total)
+		s.weighedAt = at
+	}
+}
+
+// trafficHasTurned reports whether the requests of a release in a wave have been worse for some time.
+func (m *Machine) trafficHasTurned(rollout string) bool {
+	return m.lateScore.rollout == rollout && m.lateScore.IsHighest()
+}
+
 func (m *Machine) trafficIsWorse(rollout string) bool {
 	t := m.Traffic()
 	if t == nil || t.Rollout != rollout {

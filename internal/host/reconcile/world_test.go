@@ -192,8 +192,11 @@ func (w *world) do(words []string) {
 		}
 		w.m.Challenge(c)
 		return
-	case "requests": // BUILD fine | slow | PERCENT that fail, of 200 more
-		w.serveRequests(w.program(args[0]).Release, args[1])
+	case "requests": // BUILD fine | slow | PERCENT that fail, of 200 more, [TIMES]
+		times, _ := strconv.Atoi(args[2])
+		for range max(times, 1) {
+			w.serveRequests(w.program(args[0]).Release, args[1])
+		}
 	case "wait":
 		for end := w.now + w.duration(args[0]); w.now < end; w.settle() {
 			w.now = min(end, cmp.Or(w.wake, end))
