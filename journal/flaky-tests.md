@@ -6,7 +6,7 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 |---|---|---|
 | `agent.TestACrashLoopEndsInTheFallbackForGood` | A bug: the supervisor gave a dead program's output only 20 ms to be read. | X-lastwords. |
 | `supervisor.TestAProgramThatGetsReadyAfterItWasStoppedTakesNoTraffic` | Behind the kernel front the stop signal comes 50 ms after the order. It could hit the Go program before that had set its handler. | The shell becomes that program only after it has had the signal. |
-| `explore --seed 179` | The lab was wrong. Its operator applied a file before setting the secret that it uses, was refused in words that said so, and never applied it again. | The operator sets the secret first. No rule of the checker has changed. |
+| `explore --seed 179` | The lab was wrong. Its operator applied a file before setting the secret that it uses, was refused in words that said so, and never applied it again. | The operator sets the secret first. No rule of the checker has changed. A second reader found it as strict: the same two orders are given on the same conditions, and `checkSecretsUsable` is meant to refuse the other order. That reader could not make the seed fail at the commit before. |
 | `consensus.TestOnRealSocketsAndDisks` | A bug: while the machine's disk took over 0.3 s for a write, no election could be won. | X-slowvote. |
 | The script `restore-before-the-stores` | If a store reached the restored controller before that had started Raft, the revocations came back with no line in the audit log. | The stores start once the controller leads. |
 | The tests of `store` that use S3 | The server's port was picked, and let go before the server bound it. This was found by reading. | A bound socket keeps the port. |

@@ -31,3 +31,4 @@ Somebody else read the checker's change, and narrowed it: it also excused a buil
 a tried and an untried region at once, which is mended. Both tests have those cases now. By reading, a canary that is itself broken holds a sound release as under Cost.
 A third person read the narrowing and both tests. They only add cases, and excuse less.
 An approval hid a later failure in another untried region: see T7.
+A second reader read the rule for approvals by region, and did not break it.

@@ -34,3 +34,13 @@ small fault in the traffic that begins late, which a host's own test of all its 
 
 `rollout.TestOneRelaysWordRollsABuildBackAndDoesNotBarIt` and `breakin.TestAStolenRelayAloneCannotGetASoundBuildBarred`. `explore` no longer excuses a bar because a relay was stolen.
 In `rollout.TestABuildThatKillsItsHostsGoesNoFurther` the hosts now report through two relays, and in the tests of the traffic they give their proofs. What those assert has not changed.
+
+## Attacked
+
+A fault that begins late could not be proved even if it was large. When a leak makes every request slow after five minutes, those are too few among all of a host's requests by the time that the verdict is due.
+Such a build would stall one rollout after another. A host in a wave now also keeps the score that its relay does, and gives its proof once that has reached its limit, which takes about 10 s (`reconcile/testdata/traffic.txt`).
+A host without a past, or with an agent of version 0.1.0, still cannot.
+
+By reading: a build whose traffic fails on only one host of a wave of three or more now stalls every time, as one that crashes on only one host does.
+
+The changes to `explore` only take an excuse away. The changed tests assert what they did. `TestABuildThatKillsItsHostsGoesNoFurther` needs a second relay, which is the cost above, and the case of one relay has a test of its own.

@@ -29,7 +29,7 @@ met an outage takes one more bake. `Fail` and `Ending` have one more field.
 
 ## Attacked
 
-Three things broke in the leader's tests, and were mended (`rollout/outage.go`):
+Three things broke in the leader's tests, the first also with real processes, and were mended (`rollout/outage.go`):
 
 - A build that harms its control too, as by overloading a database, looked like an outage every time. It was never barred, and reached every host every five minutes. From the third rollout on,
   the first wave now opens without hosts, and the stable build is watched alone for the warm-up and 15 s. If it serves 50 requests and is no worse, the verdict bars

@@ -50,3 +50,6 @@ The changed tests, `trial`, the rig and the lab's builders were read, and are as
 
 A mirror that heals in the middle of a pair broke the first fix, which had no third build (`TestAMirrorThatHealsBetweenTheTwoBuildsOfAPairGetsNobodyBlamed`).
 `Reproduce` and `TestASecondCulpritInARowIsRevertedOnlyOnceItHasLostToANewBuild` now play that build too.
+
+The third build was attacked by reading only, and held: a build that fails, a control that is lost, a force push during the wait, and an old builder. A builder whose clock runs fast can make that build seem to have
+begun before the pair ended. The pair is then made again. The changed `Reproduce` and test assert what they did.

@@ -87,6 +87,9 @@ waited for `source.timeout`. It now stops waiting after a whole trial without a 
 
 In the simulator, `scenarios/faults/incidents.yaml` has its revert 18.7 s after the bad merge, where version 0.1.0 took 10.1 s. The conviction comes no later. Half of the difference goes to the four chances, and half to this search.
 
+This was attacked with 1,500 random branches of up to 13 commits, which had up to three commits that do not build and fixes for some, and were merged during the search. Every search ended with a commit that could ship.
+No unrelated commit was reverted, and a culprit whose fix git had reported was reverted only on branches with three bad commits (38 of them). Faults on hosts were not played. The two changed tests were read, and are as strict.
+
 ## What is left
 
 Every last chance could be treated as a possible fix. But at the lab's pace about a third of all culprits are followed by another before their revert, and each would wait for that one's trial, which takes

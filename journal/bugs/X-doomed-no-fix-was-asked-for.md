@@ -26,3 +26,5 @@ None.
 
 The first fix asked only if the culprit had been named. With the first run's commits pinned, a later bad commit never was, and the train was still rolling out failing commits after 390 s. That was X4.
 Why it went unnamed has not been found out, and X4's test has a simpler history, in which the bad commit has no parent that succeeded. The name no longer matters.
+
+The second fix was only read. It changes nothing but what `status` and `doctor` say. They may ask for a fix while a bisection is still looking for a culprit, which is true of the newest commit.

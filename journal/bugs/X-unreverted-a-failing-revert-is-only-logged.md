@@ -19,3 +19,7 @@ A builder reports a failed revert as it does a build that it lets go. From the s
 ## Tests
 
 The script `revert-git-outage`, which has one more check.
+
+## Attacked
+
+It was only read. A builder's count goes on from one culprit to the next unless a revert succeeds in between, so the next one's failure can show one try early. A revert that the controllers themselves keep refusing is not shown.
