@@ -242,9 +242,15 @@ func (c *checker) checkBar(bar *api.Bar) {
 func (c *checker) cameAfterARejectedBuild(b *build) bool {
 	rollouts := c.w.service().Rollouts
 	return slices.ContainsFunc(rollouts, func(bad *api.Rollout) bool {
+		entered := bad.Release.Sequence
+		for _, r := range rollouts { // The same build may have been shipped more than once.
+			if r.Release.Build == bad.Release.Build && r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && r.Release.Sequence > bad.Previous.GetSequence() {
+				entered = min(entered, r.Release.Sequence)
+			}
+		}
 		return bad.Ending.GetCause() == api.Cause_CAUSE_VERDICT && bad.Release.Build != b.id &&
 			bad.Ending.Ended.FleetMs == c.w.service().Barred(b.id).Made.FleetMs &&
-			slices.ContainsFunc(rollouts, func(r *api.Rollout) bool { return r.Release.Build == b.id && r.Release.Sequence > bad.Release.Sequence })
+			slices.ContainsFunc(rollouts, func(r *api.Rollout) bool { return r.Release.Build == b.id && r.Release.Sequence > entered })
 	})
 }
 
