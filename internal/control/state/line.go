@@ -386,7 +386,7 @@ func (w *walk) ahead(e *Entry) *Entry {
 		return e
 	}
 	ahead.Ahead, ahead.Fault, ahead.skipped = true, e.Fault, !e.Failing()
-	if slices.Equal(w.leftOutBefore, w.leftOut()) { // Otherwise it is a revert, and its parent leaves out more than it does.
+	if w.addsOnlyItself(ahead, w.aheadParent) {
 		ahead.Parent = w.aheadParent
 	}
 	// A second culprit would be reverted late if its trial had to wait for the revert of the first.
@@ -394,6 +394,21 @@ func (w *walk) ahead(e *Entry) *Entry {
 		ahead.Control = w.controlFor(ahead, ahead.without)
 	}
 	return ahead
+}
+
+// addsOnlyItself reports whether an entry's build differs from an earlier entry's by its own commit alone. That is not so if it is a revert of
+// something that the other leaves out, or if it has a commit in between, such as a fault that it has fixed.
+func (w *walk) addsOnlyItself(e, earlier *Entry) bool {
+	if earlier == nil {
+		return false
+	}
+	lacks := slices.Clone(earlier.without)
+	for seq := earlier.Seq + 1; seq < e.Seq; seq++ {
+		if c := w.svc.Commit(seq); !c.Dropped && !c.Ignored {
+			lacks = append(lacks, c.Id)
+		}
+	}
+	return slices.Equal(lacks, e.without)
 }
 
 // likelyToBeReverted is true of a fault even before it is a suspect, while its parent has yet to finish the same test.

@@ -695,6 +695,21 @@ func TestASecondCulpritHasItsTrialBeforeTheFirstIsReverted(t *testing.T) {
 	}
 }
 
+// The commit that does not build may have a second fault, which shows only once it does.
+func TestACommitThatMendsABuildIsNotComparedWithTheOneBeforeThat(t *testing.T) {
+	l := suspected(t)
+	l.Merge("does-not-build", "mends-it")
+	l.Broke("does-not-build")
+	l.Built("mends-it")
+	try(l, "mends-it", fails)
+	l.BuiltAs("mends-it", "ahead")
+	startRound(l, &api.StartCanaryRound_Side{Commit: "mends-it", Build: BuildID("ahead"), Hosts: hostsUpTo(2)})
+	endRound(l, fails)
+	if e := l.Svc().Line().Head(); !e.Ahead || e.Suspect {
+		t.Errorf("it is not built ahead, or is to have a trial: %v", e.Commit)
+	}
+}
+
 func TestACommitThatOnlyNeedsASuspectIsNotBlamedIfThatIsCleared(t *testing.T) {
 	l := aheadOfItsRevert(t)
 	l.Built("first")
