@@ -14,7 +14,7 @@ The rule that the parent must have been running made an exception for a suspect 
 ## Fix
 
 Such a round counts only if the leader saw the parent's start no later than one of the suspect's failures. If it did not, it waits 15 s for another failure, and then ends the round
-without a result. The order is that of the hosts' reports, so a report that is held up can still disguise it, and a new leader does not know it.
+without a result. The order is that of the hosts' reports, so a report that is held up can still disguise it. For a new leader, see [X-order](X-order-a-new-leader-counted-an-unfair-round.md).
 
 ## Cost
 

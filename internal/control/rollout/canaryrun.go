@@ -51,9 +51,10 @@ type canaryRun struct {
 
 	// These say when each host was first seen to have started the release, and to be healthy on it.
 	startedAt, healthySince map[uint32]time.Duration
-	// failures is how many the hosts have reported, and lastFailure is when the latest was first seen.
-	failures    int
-	lastFailure time.Duration
+	// failures is how many the hosts have reported, and lastFailure is when the latest was first seen. Those that come with a host's first report
+	// to this leader, or with its first after a silence, may be of any age. lastFreshFailure leaves them out.
+	failures                      int
+	lastFailure, lastFreshFailure time.Duration
 	// What the hosts have proved.
 	health       *proofs // that they were healthy for a whole bake
 	failure      *proofs // that the release failed
@@ -74,7 +75,7 @@ func newCanaryRound(t *term, svc *state.Service, record *api.CanaryRound) *canar
 		policy := fleet.ShallowCopy(svc.Spec.Policy)
 		policy.BakeMs = side.BakeMs
 		r := &canaryRun{
-			bake: newBake(t, svc.Name(), side.Release, policy), hosts: state.Hosts(side.Hosts),
+			bake: newBake(t, svc.Name(), side.Release, policy), hosts: state.Hosts(side.Hosts), live: roaring.New(),
 			startedAt: map[uint32]time.Duration{}, healthySince: map[uint32]time.Duration{}, progressedAt: t.now(),
 		}
 		r.failure = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id})
@@ -87,6 +88,7 @@ func newCanaryRound(t *term, svc *state.Service, record *api.CanaryRound) *canar
 
 func (c *canaryRound) observe(doubted *roaring.Bitmap) {
 	for i, r := range c.runs {
+		wasLive := r.live
 		r.record, r.live, r.doubted = c.Sides[i].Run, roaring.And(r.hosts, r.reports.Present()), doubted
 		if fetched := r.reports.flow(r.service, r.release.Build, "").DoneBytes; fetched > r.fetchedBytes {
 			r.fetchedBytes, r.progressedAt = fetched, r.now()
@@ -95,7 +97,7 @@ func (c *canaryRound) observe(doubted *roaring.Bitmap) {
 			continue
 		}
 		r.watch(r.hosts)
-		r.noteAttempts()
+		r.noteAttempts(wasLive)
 		for host := range roaring.Values(r.healthy) {
 			if _, seen := r.healthySince[host]; seen {
 				continue
@@ -109,7 +111,7 @@ func (c *canaryRound) observe(doubted *roaring.Bitmap) {
 }
 
 // noteAttempts records the order of a trial's starts and failures.
-func (r *canaryRun) noteAttempts() {
+func (r *canaryRun) noteAttempts(wasLive *roaring.Bitmap) {
 	if r.record.Round == 0 {
 		return
 	}
@@ -120,9 +122,21 @@ func (r *canaryRun) noteAttempts() {
 	for _, hosts := range r.reports.failures(r.service, r.release.Rollout) {
 		failures += count(roaring.And(hosts, r.hosts))
 	}
-	if failures > r.failures {
-		r.failures, r.lastFailure = failures, r.now()
+	if failures <= r.failures {
+		return
 	}
+	if r.failures, r.lastFailure = failures, r.now(); roaring.AndNot(r.live, wasLive).IsEmpty() {
+		r.lastFreshFailure = r.now()
+	}
+}
+
+// startedInTime reports whether a control is known to have been started on one of some hosts by the time of one of the suspect's failures.
+// A leader that has not seen the two happen knows their order only if the control was opened first.
+func (r *canaryRun) startedInTime(hosts *roaring.Bitmap, suspect *canaryRun) bool {
+	if suspect.lastFreshFailure < suspect.lastFailure && r.record.Opened.FleetMs < suspect.record.Opened.FleetMs {
+		return true
+	}
+	return slices.ContainsFunc(hosts.ToArray(), func(host uint32) bool { return r.startedAt[host] <= suspect.lastFreshFailure })
 }
 
 // decide returns the round's next command, or none, and the work that its runs need done.
@@ -298,7 +312,7 @@ func (r *canaryRun) outlast(suspect *canaryRun, failed *roaring.Bitmap) *ending 
 	candidates := r.healthyFor(life)
 	r.outlasting.want(candidates)
 	proven := roaring.And(candidates, r.outlasting.proven)
-	startedLate := lasted == 0 && !slices.ContainsFunc(proven.ToArray(), func(host uint32) bool { return r.startedAt[host] <= suspect.lastFailure })
+	startedLate := (lasted == 0 || suspect.lastFreshFailure < suspect.lastFailure) && !r.startedInTime(proven, suspect)
 	switch {
 	case !r.needNotWaitBeyond(proven, failed) || proven.IsEmpty():
 		return nil

@@ -520,6 +520,36 @@ func TestARoundInWhichTheParentStartsAfterTheSuspectsLastFailureCountsForNothing
 	}
 }
 
+func TestANewLeaderDoesNotCountARoundWhoseOrderItHasNotSeen(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.crashes = is("sound")
+	r.delayControls()
+	r.land("sound")
+	r.runUntil("a trial", func() bool { return r.Svc().Line().Head().Canaries.Running.GetRound() > 0 })
+	r.runFor(10 * time.Second)
+	r.elect()
+	r.runUntil("the end of its round", func() bool { return r.Svc().Line().Head().Canaries.Last.GetRound() > 0 })
+	if r.Svc().Line().Head().Canaries.Last.Outlasted {
+		t.Errorf("the round has counted: %v", r.runsOf("sound"))
+	}
+}
+
+func TestACulpritIsConvictedAlthoughTheLeaderChangesInEveryRound(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.crashes = is("bad")
+	r.land("bad")
+	changedIn := map[string]bool{}
+	r.afterStep = func() {
+		for _, h := range r.hosts {
+			if h.failures == 3 && !changedIn[h.failed] {
+				changedIn[h.failed] = true
+				r.elect()
+			}
+		}
+	}
+	r.runUntil("a conviction", func() bool { return r.Svc().Line().Head().Convicted })
+}
+
 func TestACulpritIsConvictedAlthoughItsParentIsAlwaysSlowToStart(t *testing.T) {
 	r := newCanaryRig(t, 2, 2)
 	r.crashes = is("bad")
