@@ -26,3 +26,6 @@ Somebody else read the fix, ran the reproduction, and ran the tests under the ra
 Another reader took the supervisor's file descriptors away, as enough idle clients do, and broke two things. A listening socket that it had not yet seen was taken for a stranger's, so the check failed.
 And a program that was stopped got no stop signal, only the kill. Both are mended (`TestAListenerThatCannotBeInspectedIsNotTakenForAStrangers`, `TestAProgramGetsItsStopSignalFromASupervisorThatLacksFileDescriptors`).
 By reading, in that state only the first process's group is signalled, and the drain ends when that process does.
+A third reader ran that case, and it lost data: a child in a group of its own was killed with no signal. Without cgroups the program also counted as gone while the child ran, and with them one that ignored its signal was not killed.
+A listing now knows whether it lacked a descriptor, and then shows nobody to be gone. The signal is tried again for the rest until the drain ends, and the first group is killed without a descriptor
+(`TestAProgramsChildrenGetTheirSignalAndTheirDrainOnceThereAreFileDescriptors`, `TestAProgramIsKilledByASupervisorThatLacksFileDescriptors`). If the lack lasts for the whole drain, the other groups still get only the kill.

@@ -35,10 +35,10 @@ func (s *supervisor) drain(p *program) {
 		p.awaitClients(limit/2-min(time.Since(began), limit/4), p.wantsSteering())
 		p.backend.CloseIdleConnections()
 	}
-	p.process.signal(p.stopSignal())
 
 	ctx, cancel := withRunningTimeout(p.grace, limit-min(time.Since(began), limit/2))
 	defer cancel()
+	p.process.signal(ctx, p.stopSignal())
 	if !p.process.awaitGone(ctx) && p.inherits() {
 		p.awaitClients(maxIdleWait, p.member != nil)
 	}

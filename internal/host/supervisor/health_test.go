@@ -94,6 +94,36 @@ func TestAProgramGetsItsStopSignalFromASupervisorThatLacksFileDescriptors(t *tes
 	r.awaitFile("../saved")
 }
 
+func TestAProgramsChildrenGetTheirSignalAndTheirDrainOnceThereAreFileDescriptors(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_NONE, func(r *rig) {
+		r.run.DrainMs = time.Hour.Milliseconds()
+		const child = `trap "touch ../saved; exit" TERM; touch ../trapped; while :; do sleep 0.05; done`
+		p := r.serve([]string{"sh", "-c", "setsid sh -c '" + child + "' & wait"})
+		r.awaitFile("../trapped")
+		giveBack := r.takeFileDescriptors()
+		r.stop(p.Id)
+		r.awaitDeath(int(p.Pid))
+		time.Sleep(100 * time.Millisecond) // This only gives the supervisor time to go wrong.
+		if r.fresh(p.Id) == nil {
+			r.Error("the program counts as gone while its child runs")
+		}
+		giveBack()
+		r.awaitFile("../saved")
+		r.await(p.Id, forgotten)
+	})
+}
+
+func TestAProgramIsKilledByASupervisorThatLacksFileDescriptors(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_NONE, func(r *rig) {
+		r.run.DrainMs = 100
+		p := r.serve([]string{"sh", "-c", "trap '' TERM; touch ../trapped; exec sleep 600"})
+		r.awaitFile("../trapped")
+		defer r.takeFileDescriptors()()
+		r.stop(p.Id)
+		r.awaitDeath(int(p.Pid))
+	})
+}
+
 // awaitFile waits for a path from the build's folder.
 func (r *rig) awaitFile(name string) {
 	r.Helper()

@@ -211,11 +211,14 @@ func (p *process) exitError() error {
 	return err
 }
 
-func (p *process) signal(signal syscall.Signal) {
+// signal returns once all the processes in the container have had the signal, or the context has ended.
+func (p *process) signal(ctx context.Context, signal syscall.Signal) {
+	var known []int
 	if p.exited.Err() == nil {
-		contain.Signal(p.container, signal, p.pid)
-	} else {
-		contain.Signal(p.container, signal)
+		known = []int{p.pid}
+	}
+	again := contain.Signal(p.container, signal, known...)
+	for again != nil && wait.Sleep(ctx, emptyPoll) && !again() {
 	}
 }
 
@@ -224,7 +227,7 @@ func (p *process) awaitGone(ctx context.Context) bool {
 	if !wait.For(ctx, p.exited.Done()) {
 		return false
 	}
-	for len(p.container.Processes()) > 0 {
+	for !contain.IsEmpty(p.container) {
 		if !wait.Sleep(ctx, emptyPoll) {
 			return false
 		}
@@ -234,6 +237,11 @@ func (p *process) awaitGone(ctx context.Context) bool {
 
 // kill kills all the processes in the container, and returns once they are gone, however long that takes.
 func (p *process) kill() {
+	if missedSome := contain.Signal(p.container, syscall.SIGKILL) != nil; missedSome {
+		// This kills the first process's group with no file descriptor, and may give back those that its clients take.
+		p.tether.hold(true)
+		p.tether.cut()
+	}
 	_ = p.container.Stop(context.Background())
 	p.tether.cut()
 	<-p.exited.Done()

@@ -48,9 +48,29 @@ func Open(dir string) Runtime {
 
 // Signal sends a signal to each process of a container, once. It signals whole process groups, so that a child which is
 // forked just then gets the signal too. The caller may name processes that it knows of, since listing them takes file descriptors.
-func Signal(c Container, signal syscall.Signal, known ...int) {
+// If some may have been missed for that reason it returns a function, which tries the rest again and reports whether it is done.
+func Signal(c Container, signal syscall.Signal, known ...int) (again func() (done bool)) {
 	signalled := map[int]bool{}
-	for _, pid := range append(c.Processes(), known...) {
+	again = func() bool {
+		pids, complete := completely(c.Processes)
+		signalGroups(append(pids, known...), signal, signalled)
+		known = nil
+		return complete
+	}
+	if again() {
+		return nil
+	}
+	return again
+}
+
+// IsEmpty reports whether a container is known to have no process.
+func IsEmpty(c Container) bool {
+	pids, complete := completely(c.Processes)
+	return complete && len(pids) == 0
+}
+
+func signalGroups(pids []int, signal syscall.Signal, signalled map[int]bool) {
+	for _, pid := range pids {
 		target := pid
 		if group, err := syscall.Getpgid(pid); err == nil && group > 1 && group != syscall.Getpgrp() {
 			target = -group
@@ -133,8 +153,8 @@ const firstPause, longestPause = 200 * time.Microsecond, 50 * time.Millisecond
 // killAll kills the processes that list returns, again and again, until there are none and finish succeeds.
 func killAll(ctx context.Context, list func() []int, finish func() bool) error {
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		pids := list()
-		if len(pids) == 0 && finish() {
+		pids, complete := completely(list)
+		if len(pids) == 0 && complete && finish() {
 			return nil
 		}
 		for _, pid := range pids {

@@ -2,12 +2,15 @@ package contain
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 )
 
 // A process is identified by its number and its start time, because numbers are used again.
@@ -23,10 +26,28 @@ type status struct {
 	alive         bool // false for a zombie, and for a process that does not exist
 }
 
+// lacks counts the reads that have failed for lack of a file descriptor.
+var lacks atomic.Uint64
+
+// noteLack passes on the result of a read. A process that has ended gives an error too, and reads as nothing.
+func noteLack[T any](result T, err error) T {
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		lacks.Add(1)
+	}
+	return result
+}
+
+// completely calls list, and reports whether that cannot have missed a process for lack of a file descriptor.
+func completely(list func() []int) (pids []int, complete bool) {
+	before := lacks.Load()
+	pids = list()
+	return pids, lacks.Load() == before
+}
+
 func statusOf(pid int) status {
 	// These are the positions after the name, which may hold any characters.
 	const state, parent, group, threads, started = 0, 1, 2, 17, 19
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	text := noteLack(os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)))
 	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
 	if len(fields) <= started {
 		return status{}
@@ -93,8 +114,7 @@ func children(parent int) (pids []int) {
 
 // numbersIn lists the entries of a folder whose names are numbers.
 func numbersIn(dir string) (numbers []int) {
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
+	for _, entry := range noteLack(os.ReadDir(dir)) {
 		if number, err := strconv.Atoi(entry.Name()); err == nil {
 			numbers = append(numbers, number)
 		}
@@ -104,7 +124,7 @@ func numbersIn(dir string) (numbers []int) {
 
 // readPIDs reads a list of processes. It leaves out zero, which stands for a process of another PID namespace.
 func readPIDs(path string) (pids []int) {
-	text, _ := os.ReadFile(path)
+	text := noteLack(os.ReadFile(path))
 	for field := range strings.FieldsSeq(string(text)) {
 		if pid, _ := strconv.Atoi(field); pid > 0 {
 			pids = append(pids, pid)

@@ -33,7 +33,7 @@ func (m mark) putOn(pid int) {
 
 // markOf reads /proc, because prlimit(2) needs a capability to look at another user's process.
 func markOf(pid int) (m mark) {
-	limits, _ := os.ReadFile(fmt.Sprintf("/proc/%d/limits", pid))
+	limits := noteLack(os.ReadFile(fmt.Sprintf("/proc/%d/limits", pid)))
 	_, values, _ := strings.Cut(string(limits), "Max file locks")
 	_, _ = fmt.Sscan(values, &m)
 	return m
@@ -139,13 +139,18 @@ func (t *tree) Processes() []int {
 	t.runtime.mu.Lock()
 	defer t.runtime.mu.Unlock()
 	for {
-		roots := stillAlive(append(t.known, t.first)) // A listing that lacked file descriptors has found nothing.
+		lacked := lacks.Load()
+		roots := stillAlive(append(t.known, t.first))
 		roots = append(roots, t.orphans()...)
 		hadRoots := len(roots) > 0
 		if t.cgroup != nil {
 			roots = append(roots, identify(t.cgroup.Processes())...)
 		}
-		t.known = withDescendants(append(roots, identify(t.limiter.processes())...))
+		found := withDescendants(append(roots, identify(t.limiter.processes())...))
+		if lacks.Load() != lacked {
+			return pidsOf(found) // Those that were known may have been missed, and must not be forgotten.
+		}
+		t.known = found
 		// If the roots have all ended meanwhile, their children have become orphans, and the search must begin again.
 		if len(t.known) > 0 || !hadRoots || t.adopted {
 			return pidsOf(t.known)
