@@ -37,3 +37,4 @@ meanwhile (`TestASupervisorIsNotReplacedWhileAProgramDrainsOrStarts`), so a long
 and the second reaches the same state without freezing the supervisor. By reading, a withdrawn supervisor whose only fault is in its proxy, so that no program fails, stays until the host is drained or rebooted.
 A further reader broke that sparing: a supervisor whose fault is that a start or a drain never ends was spared for good, with nothing serving. It is now spared only until that is two minutes overdue
 (`TestASupervisorIsNotSparedForAStartOrADrainThatNeverEnds`, which plays such a supervisor's states).
+One more found that a supervisor which never switches to a ready program was still spared for good. That too now lasts for two minutes (`TestASupervisorIsNotSparedForASwitchThatNeverComes`).

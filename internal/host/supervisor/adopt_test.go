@@ -259,6 +259,18 @@ func TestASupervisorIsNotSparedForAStartOrADrainThatNeverEnds(t *testing.T) {
 	}
 }
 
+func TestASupervisorIsNotSparedForASwitchThatNeverComes(t *testing.T) {
+	t.Parallel()
+	dir, heard := t.TempDir(), new(answers)
+	answering.Store(dir, heard)
+	for _, after := range []time.Duration{0, time.Minute, time.Hour} {
+		heard.note(&api.SupervisorState{AtNs: int64(time.Hour + after), Programs: []*api.Program{{Id: 1, Phase: api.Program_PHASE_READY}}})
+		if got := inTrouble(dir); got != (after > time.Minute) {
+			t.Errorf("after %v, in trouble is %v", after, got)
+		}
+	}
+}
+
 // An agent that has only just started may come to replace a supervisor before it has been sent that supervisor's sockets.
 func TestASupervisorIsNotReplacedUntilItsSocketIsKept(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)

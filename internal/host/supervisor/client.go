@@ -192,7 +192,8 @@ var answering sync.Map
 // troubleLasts is how long a program's fault is remembered. The agent takes such a program off the list at once.
 const troubleLasts = 5 * time.Second
 
-// overrunAllowed is how long a start or a drain may outlast its limit, before the supervisor is taken to be stuck in it.
+// overrunAllowed is how long a start or a drain may outlast its limit, or a ready program wait for its switch, before the supervisor
+// is taken to be stuck.
 const overrunAllowed = 2 * time.Minute
 
 // answers is what a supervisor's states have shown.
@@ -220,7 +221,7 @@ func (a *answers) note(state *api.SupervisorState) {
 			// One that runs out of time is drained in this phase.
 			sound = sound || within(fleet.Millis(run.GetHealth().GetStartTimeoutMs()+run.GetDrainMs()))
 		case api.Program_PHASE_READY:
-			sound = true
+			sound = sound || within(0)
 		case api.Program_PHASE_SERVING:
 			sound = sound || p.Healthy
 		case api.Program_PHASE_DRAINING:
