@@ -19,3 +19,8 @@ None.
 ## Tests
 
 `TestANameThatCannotBeLookedUpDoesNotHoldUpTheSupervisor`, `TestAServiceCanListenOnAName`.
+
+## Attacked
+
+Somebody else found that the name was still looked up under the lock by a supervisor that adopts a program with no socket from the agent. The record now has the address that the name led to
+(`TestAProgramThatListensOnANameIsAdoptedWithoutANameServer`).

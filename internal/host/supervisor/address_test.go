@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 )
@@ -145,6 +147,30 @@ func TestANameThatCannotBeLookedUpDoesNotHoldUpTheSupervisor(t *testing.T) {
 	if r.supervisorPID() != pid || !r.fresh(p.Id).GetHealthy() {
 		t.Errorf("the supervisor was %d and is %d, and its program is {%v}", pid, r.supervisorPID(), r.program(p.Id))
 	}
+	r.expect("/", "v1")
+}
+
+func TestAProgramThatListensOnANameIsAdoptedWithoutANameServer(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	p := r.serve(supervisortest.Command("v1"))
+	r.disconnect()
+	r.killSupervisor()
+	// The record is made to look as if a name had led to that address.
+	_, port, _ := net.SplitHostPort(r.address)
+	left, order := readRecord(runDirOf(r.dir)), new(api.StartProgram)
+	_ = proto.Unmarshal(left.Serving.Order, order)
+	order.Listen = "web.example:" + port
+	left.Fronts[0].Address = order.Listen
+	left.Serving.Order, _ = proto.Marshal(order)
+	if err := left.write(runDirOf(r.dir)); err != nil {
+		t.Fatal(err)
+	}
+	supervisortest.Eventually(t, "the agent has let go of the socket", func() bool {
+		open, err := socketsOn(number(t, port), listening)
+		return err == nil && !open[left.Fronts[0].Socket]
+	})
+	r.connect()
+	r.awaitAdoption(p)
 	r.expect("/", "v1")
 }
 

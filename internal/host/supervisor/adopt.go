@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ func (s *supervisor) save() {
 	}
 	r := &record{Dir: s.dir, Owner: s.owner, FiltersPorts: s.filtersPorts}
 	for address, front := range s.fronts {
-		r.Fronts = append(r.Fronts, frontRecord{Address: address, Named: front.Named(), Socket: front.SocketName()})
+		r.Fronts = append(r.Fronts, frontRecord{Address: address, Resolved: front.Addr.String(), Named: front.Named(), Socket: front.SocketName()})
 	}
 	if s.serving != nil {
 		r.Serving = s.serving.record()
@@ -121,8 +122,9 @@ func (s *supervisor) adoptFront(r frontRecord, besideProgram bool) {
 			return
 		}
 	}
-	if _, err := s.openFront(r.Address, nil, r.Named); errors.Is(err, unix.EADDRINUSE) && besideProgram {
-		if front, err := proxy.ListenBeside(s.filteredSockets(r.Address), r.Address, router); err == nil {
+	resolved := cmp.Or(r.Resolved, r.Address)
+	if _, err := s.openFront(r.Address, map[string]string{r.Address: resolved}, r.Named); errors.Is(err, unix.EADDRINUSE) && besideProgram {
+		if front, err := proxy.ListenBeside(s.filteredSockets(r.Address), resolved, router); err == nil {
 			s.fronts[r.Address] = front
 		}
 	}

@@ -63,9 +63,10 @@ type record struct {
 }
 
 type frontRecord struct {
-	Address string
-	Named   bool
-	Socket  string // its name in /proc/PID/fd
+	Address  string
+	Resolved string // the address without a host's name, so that a successor needs no name server
+	Named    bool
+	Socket   string // its name in /proc/PID/fd
 }
 
 type programRecord struct {
