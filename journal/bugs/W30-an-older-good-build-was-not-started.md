@@ -30,3 +30,12 @@ A goal grows by up to three ids for each assignment. Permits for these releases 
 
 Both of the lab's checkers called any such start a violation of P4. `explore` now allows it if the committed goal names the release and the host has nothing healthy. The history checker allows it
 if the host had served nobody for 15 s and never started one of the newer builds, and had failed with, or never started, each of the others.
+
+## Attacked
+
+Somebody else ran `explore` on 12 seeds with 200 hosts, of which one could fetch nothing and crashed every 25 s, under the usual faults and orders. It made 83 activations of older builds, among 82 successes, 16 withdrawals and
+159 rollbacks, and broke no promise. `explore.TestAHostThatCanFetchNothingRunsAnOlderGoodBuild` keeps the plain case.
+
+Both excuses were too wide. `explore` did not ask that the host lack a newer build, and the history checker allowed a build of any age, though a goal names only five. Both now do.
+
+"What is left" does not show that no fix is possible, but only that the host cannot decide alone. A service remembers every bar, so a leader that also remembered every success could commit a goal which names an older build for that host. That was not tried.

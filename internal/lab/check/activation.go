@@ -22,6 +22,8 @@ const (
 	recoveryTime = 30 * second
 	// fetchPatience is the least that such a host waits for its goal's build before it starts the fallback.
 	fetchPatience = 15 * second
+	// namedGoodReleases is how many good releases a goal names, the stable one included.
+	namedGoodReleases = 5
 	// slowLinkAllowance is what a host under a delay is given to roll back, beyond the deadline. A lab's deadline is
 	// seconds where a real one is minutes, but round trips do not shrink with it.
 	slowLinkAllowance = 8 * longestRoundTrip
@@ -124,7 +126,8 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 	}
 	// A host goes back further than the fallback only if its goal does not arrive, and never past a build that it could run.
 	couldRun := func(n *rollout) bool { return !r.mayHaveFailed(h, n, a.until) && !r.mayStillFetch(h, n, a) }
-	if slices.ContainsFunc(newer, couldRun) || len(newer) > 1 && !slices.ContainsFunc(newer, func(n *rollout) bool { return r.mayStillFetch(h, n, a) }) {
+	awaited := slices.ContainsFunc(newer, func(n *rollout) bool { return r.mayStillFetch(h, n, a) })
+	if slices.ContainsFunc(newer, couldRun) || len(newer) > 1 && !awaited || len(newer) >= namedGoodReleases {
 		return "P4", "although its goal was rollout " + newer[len(newer)-1].Id
 	}
 	return "", ""

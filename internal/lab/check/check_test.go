@@ -244,6 +244,20 @@ type telling struct {
 	want  string
 }
 
+func TestAHostThatFetchesNothingGoesBackOnlyToABuildThatAGoalNames(t *testing.T) {
+	for missed, forbidden := range map[int]bool{2: false, 4: false, 5: true} {
+		st := newStory().fails(9)
+		for i := range missed {
+			build, at := fmt.Sprint("v", i), float64(10+5*i)
+			st.ship(at, build).runs(at+1, build, h2).succeeds(at+4, build)
+		}
+		got := strings.Join(st.runs(50, "old", h1).judge().Violations, "\n")
+		if strings.Contains(got, "P4") != forbidden {
+			t.Errorf("after %d missed rollouts, got:\n%s", missed, got)
+		}
+	}
+}
+
 func judgeAll(t *testing.T, stories map[string]telling) {
 	for name, c := range stories {
 		got := strings.Join(c.story.judge().Violations, "\n")

@@ -342,9 +342,14 @@ func (c *checker) assigns(h *host, release *api.Release) bool {
 	return slices.ContainsFunc(allowed(c.w.service().Goal, h), func(r *api.Release) bool { return r.GetId() == release.Id })
 }
 
-// hasOnlyOlder reports whether the goal names the release as an older good one, and the host has nothing healthy.
-func (c *checker) hasOnlyOlder(h *host, release *api.Release) bool {
-	return slices.Contains(fleet.Assign(c.w.service().Goal, h.Node).OlderGood, release.Id) && c.w.service().Barred(release.Build) == nil &&
+// hasOnlyOlder reports whether the goal names the release as an older good one, and the host has nothing healthy and has just lacked
+// a build that its goal puts first.
+func (c *checker) hasOnlyOlder(h *host, release *api.Release, known *api.Goal) bool {
+	lacked := slices.ContainsFunc(allowed(known, h), func(r *api.Release) bool {
+		held := h.disk.find(r.GetBuild())
+		return r != nil && (held == nil || c.w.now()-held.fetchedAt < fleet.PermitLife)
+	})
+	return lacked && slices.Contains(fleet.Assign(c.w.service().Goal, h.Node).OlderGood, release.Id) && c.w.service().Barred(release.Build) == nil &&
 		!h.serving().GetHealthy()
 }
 
@@ -357,7 +362,7 @@ func (c *checker) checkActivation(h *host, release *api.Release, known *api.Goal
 	case cutOff && lastGood && release.Build != c.knownToAll:
 		c.w.counts[CutOffStarts]++
 	case c.assigns(h, release):
-	case lastGood && c.hasOnlyOlder(h, release):
+	case lastGood && c.hasOnlyOlder(h, release, known):
 		c.w.counts[OlderStarts]++
 	case c.w.service().Barred(release.Build) != nil:
 		c.w.violate("P5", "%s activated build %s after its rollback", h.Name, fleet.Short(release.Build))

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
@@ -45,6 +46,30 @@ func TestASeedReplaysExactly(t *testing.T) {
 		if first, second := Run(seed, nil, nil), Run(seed, nil, nil); first.Digest != second.Digest {
 			t.Errorf("seed %d gave the digests %x and %x", seed, first.Digest, second.Digest)
 		}
+	}
+}
+
+// No seed has this: a host misses a success only in a large fleet, and every store's fault ends soon.
+func TestAHostThatCanFetchNothingRunsAnOlderGoodBuild(t *testing.T) {
+	t.Parallel()
+	w := newRun(1, stormPace, nil)
+	w.spec.Policy = &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000, DeadlineMs: deadline.Milliseconds()}
+	w.populate(fleetSize{controllers: 3, relays: 2, hosts: 200, builders: 1})
+	h := w.hosts[0]
+	for _, starved := range []bool{false, true, true} {
+		h.starved = starved
+		w.people.mergeFix()
+		if !w.runUntil(5*deadline, func() bool { return w.service().Stable().GetBuild() == w.source.tree().id }) {
+			t.Fatalf("a commit has not shipped; violations: %v", w.violations)
+		}
+	}
+	h.CrashServing(serviceName)
+	if !w.runUntil(30*time.Second, func() bool { return h.serving().GetHealthy() }) || w.counts[OlderStarts] == 0 {
+		t.Errorf("the host serves {%v}, after %d activations of an older build", h.serving(), w.counts[OlderStarts])
+	}
+	h.starved = false
+	if w.converge(); w.failed() {
+		t.Error(w.violations)
 	}
 }
 

@@ -17,6 +17,8 @@ type host struct {
 	disk disk
 	// pastDisks are the earlier contents of the disk, any of which a power cut may bring back.
 	pastDisks []disk
+	// starved is set while no download gets through to it.
+	starved bool
 
 	// These belong to the present agent.
 	wanted   []*api.Stage
@@ -30,7 +32,8 @@ type disk struct {
 }
 
 type copyOnDisk struct {
-	build string
+	build     string
+	fetchedAt time.Duration
 	// damagedAt is when a bit flipped, or zero if none has.
 	damagedAt time.Duration
 }
@@ -114,8 +117,8 @@ func (h *host) fetchWanted() {
 func (h *host) finishFetch(build string) {
 	delete(h.fetching, build)
 	wanted := slices.ContainsFunc(h.wanted, func(s *api.Stage) bool { return s.Build == build })
-	if wanted && slices.ContainsFunc(h.w.stores, func(s *store) bool { return s.holds(build) && s.Talks(h.Process) }) {
-		h.disk.builds = append(h.disk.builds, copyOnDisk{build: build})
+	if wanted && !h.starved && slices.ContainsFunc(h.w.stores, func(s *store) bool { return s.holds(build) && s.Talks(h.Process) }) {
+		h.disk.builds = append(h.disk.builds, copyOnDisk{build: build, fetchedAt: h.w.now()})
 		h.BuildsChanged()
 	}
 	h.fetchWanted()
