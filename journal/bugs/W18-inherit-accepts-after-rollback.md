@@ -1,5 +1,7 @@
 # W18. With front: inherit, a program could begin to accept after its rollback
 
+Fixed, but on some hosts the fix hides the clients' addresses, which is a known issue. See "Cost" and "Attacked".
+
 ## How it showed
 
 The documents admitted it. A program that was started under a permit, and took long to start, began to accept whenever it chose, even if its host was cut off and the rollout had
@@ -25,7 +27,7 @@ clients. The `kernel` front's steering ends with the supervisor, and passes wait
 
 ## Cost
 
-**It takes root and Linux 5.14. On any other host the program's socket is on a private port, behind the `tcp` front.** The rule holds there too, but clients come from 127.0.0.1, at the proxy's speed, and their
+**It takes root and Linux 5.14. On any other host the program's socket is on a private port, behind the `tcp` front.** The rule holds there too, but clients come from an address of the host, at the proxy's speed, and their
 connections break if the supervisor is killed. In 0.1.0 they did not. The log says so at each start.
 
 By reasoning: a start makes one more socket, by one more short process where ports are filtered. The old program's signal waits up to a second for it to accept the clients that were on their way. Those in the backlog of a
@@ -43,3 +45,15 @@ These asserted how the shared socket was managed, and were replaced:
   `TestACheckThatASharedSocketPreventsShowsNoCure` is `TestAnotherProgramsHealthShowsNoCure`, and no longer expects the new program to be unchecked.
 - H12's, by `TestAProgramThatShutsItsSocketDownHarmsNoOther`, which allows no failed request.
 - `TestAProgramWithoutTheTrafficDiesWithItsSupervisor` asked such a program for its child's number as a client. It now reads that from the log.
+
+## Attacked
+
+Somebody else broke the case without root or Linux 5.14. Every client came from 127.0.0.1, so an upgrade opened to the world whatever such a program allows to localhost. A client from elsewhere now comes from an address of the
+host that is not loopback (`proxy.TestAProgramThatInheritsDoesNotTakeAStrangerForLocalhost`). That was run in a network namespace too, as root and as another user, over IPv4 and IPv6. The true address is still lost, and a host with no
+IPv4 address but loopback uses 127.0.0.2. Such a program can have only as many clients as there are ephemeral ports. The fix was kept, since the old bugs lost data and served a build after its rollback.
+
+These were run, and failed no request: 1,000 switches among all four fronts on each kind of host, after which the supervisor had no more descriptors or children than after 100; 200 rounds of killed supervisors, killed agents, stops and
+programs that shut their sockets down; 20 switches under a supervisor of 0.1.0. A new supervisor then served that address.
+
+By reading, the kernel is told of a switch a moment after the last look at the permit. A supervisor that is frozen just then finishes the switch when it wakes, as one behind a proxy then begins to pass clients on.
+The replaced tests were read, and are as strict.

@@ -37,7 +37,17 @@ type Backend struct {
 // NewBackend returns the backend of a program with the given settings.
 func NewBackend(address string, run *api.Run) *Backend {
 	b := &Backend{Address: address, run: run, byAddress: map[string]*Backend{}}
-	b.Connect = func(ctx context.Context) (net.Conn, error) { return connect(ctx, address) }
+	b.Connect = func(ctx context.Context) (net.Conn, error) {
+		client, ok := ctx.Value(clientKey{}).(net.Conn)
+		if !ok || run.GetFront() != api.Run_FRONT_INHERIT {
+			return connect(ctx, address)
+		}
+		source, err := sourceFor(client.RemoteAddr(), client.LocalAddr(), net.InterfaceAddrs)
+		if err != nil {
+			return nil, err
+		}
+		return connectFrom(ctx, source, address)
+	}
 	b.upgrades, b.http2 = b.newTransport(), b.newTransport()
 	b.http2.Protocols = new(http.Protocols)
 	b.http2.Protocols.SetUnencryptedHTTP2(true)
@@ -74,17 +84,43 @@ var dialer = net.Dialer{KeepAlive: -1}
 func connect(ctx context.Context, address string) (net.Conn, error) {
 	conn, first := dialer.DialContext(ctx, "tcp", address)
 	for err, last := first, byte(2); errors.Is(err, unix.EADDRNOTAVAIL) && last < math.MaxUint8; last++ {
-		other := dialer
-		other.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, last)}
-		other.Control = func(_, _ string, raw syscall.RawConn) error {
-			// The port is then chosen when the destination is known, so other destinations can use it too.
-			return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
-		}
-		if conn, err = other.DialContext(ctx, "tcp", address); err == nil {
+		if conn, err = connectFrom(ctx, net.IPv4(127, 0, 0, last), address); err == nil {
 			return conn, nil
 		}
 	}
 	return conn, first
+}
+
+func connectFrom(ctx context.Context, source net.IP, address string) (net.Conn, error) {
+	bound := dialer
+	bound.LocalAddr = &net.TCPAddr{IP: source}
+	bound.Control = func(_, _ string, raw syscall.RawConn) error {
+		// The port is then chosen when the destination is known, so other destinations can use it too.
+		return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
+	}
+	return bound.DialContext(ctx, "tcp", address)
+}
+
+// sourceFor returns the IPv4 address from which to pass a client on to a program that inherits a private socket. That program expects
+// its clients' true addresses, and may trust loopback. So a client from elsewhere comes from an address of this host that is not
+// loopback: the one that it has reached, if possible.
+func sourceFor(client, reached net.Addr, hostAddresses func() ([]net.Addr, error)) (net.IP, error) {
+	if ip := client.(*net.TCPAddr).IP; ip.Equal(net.IPv6loopback) {
+		return net.IPv4(127, 0, 0, 1), nil
+	} else if ip.IsLoopback() {
+		return ip, nil
+	}
+	usable := func(ip net.IP) bool { return ip.To4() != nil && !ip.IsLoopback() }
+	if ip := reached.(*net.TCPAddr).IP; usable(ip) {
+		return ip, nil
+	}
+	addresses, err := hostAddresses()
+	for _, address := range addresses {
+		if network, ok := address.(*net.IPNet); ok && usable(network.IP) {
+			return network.IP, nil
+		}
+	}
+	return net.IPv4(127, 0, 0, 2), err // The host has nothing better.
 }
 
 type clientKey struct{}

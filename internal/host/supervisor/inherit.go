@@ -30,7 +30,7 @@ func (s *supervisor) openOwnSocket(p *program) (socket *os.File, err error) {
 	s.mu.Unlock()
 	p.member, socket, err = newMember(p.front, sockets, fronts...)
 	if errors.Is(err, proxy.ErrNoGroups) {
-		s.logf(p, "gets its clients through the tcp front, and so from 127.0.0.1, because it cannot have a socket on %v: %v", p.front.Addr, err)
+		s.logf(p, "gets its clients through the tcp front, and so without their true addresses, because it cannot have a socket on %v: %v", p.front.Addr, err)
 		if p.port, err = s.claims.reservePort(0); err == nil {
 			s.mu.Lock()
 			sockets = s.filteredSockets(fmt.Sprint(":", p.port.number))

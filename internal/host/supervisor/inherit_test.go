@@ -55,7 +55,7 @@ func (r *rig) askWhoItIs() (expect func(name string)) {
 		r.Helper()
 		want := name + " " + conn.LocalAddr().String()
 		if strings.Contains(r.log(), "through the tcp front") {
-			want = name + " 127.0.0.1:"
+			want = name + " " + stranger + ":"
 		}
 		_ = conn.SetDeadline(time.Now().Add(supervisortest.Patience))
 		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
