@@ -31,3 +31,4 @@ A third reader put it back: it had let such a program take clients at any time i
 That test again demands the kill before the program is ready. `TestAProgramThatIsStillStartingGetsItsSignalAndItsDrain` asks for stop-first with `inherit` alone.
 A fourth read that test. It is as strict for the other fronts, and the case that it gives up is the open one, which `knownbugs` had.
 With a socket for each program, both tests make the same demands of `inherit` as of the other fronts. `TestAStatefulProgramThatInheritsIsKilledIfItGetsReadyAfterItWasStopped` asserted the kill, and is gone.
+A fifth read the tests as they are with a socket for each program. They ask more of `inherit` than before.

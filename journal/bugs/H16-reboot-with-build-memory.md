@@ -33,3 +33,5 @@ By reasoning, a large build on a host with few cores is written to the disk more
 ## Attacked
 
 Somebody else tried, in transcripts, a scan of 60 s with the controllers up, and an outage that ends during the scan. Both times the host started its build under a permit.
+Another read "What is left". It shows that no rule serves every speed. It does not show that this case cannot be met, since the host takes 12 s without the flag, and a shorter chain for every build would move the limit at the cost of more writes.
+A further run served after 48 s, and lost its first start too, which cost 10 s. That is not mended: a host that forgets its wait after a stall is also what keeps a frozen one from starting without a permit.

@@ -28,3 +28,4 @@ was waiting for a program is delivered even if its client has left meanwhile, as
 Somebody else read the fix, ran the reproduction, and ran the tests under the race detector. Nothing broke.
 Another reader got the 502 with a request that offers an upgrade, as to `h2c`. That is mended (`TestAClientThatOffersAnUpgradeAndHasFinishedSendingGetsItsAnswer`). The half-close is not passed on
 for such a request, so its program learns only after a minute that a client has left, and has that long to finish.
+A third read that mend, and found nothing.

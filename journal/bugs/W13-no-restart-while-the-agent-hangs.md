@@ -29,3 +29,8 @@ An installed agent whose control loop stands still for 20 to 60 s is now restart
 ## Tests
 
 `launcher.TestTheWatchdogIsFedWhileTheNextAgentStarts`. The tests under a real systemd show the watchdog at work. None of them measures the 20 s.
+
+## Attacked
+
+Somebody else read the change, and found no fault. But "What is left" holds only for a supervisor that cannot ask for a permit. One that had the host's identity and a way to the relays could tell the two histories apart.
+That would be a second agent, and was not tried. The 22 s are within P8's 30 s only if the next agent checks and starts the build in the rest.

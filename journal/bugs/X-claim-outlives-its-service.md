@@ -19,3 +19,7 @@ None. A claim that version 0.1.0 has left behind stays, until its file in `ports
 ## Tests
 
 `TestAServiceThatLeavesAHostWhileThatIsOffGivesUpItsPorts`.
+
+## Attacked
+
+Somebody else read the fix, and found no fault. Nothing was run beyond its tests.

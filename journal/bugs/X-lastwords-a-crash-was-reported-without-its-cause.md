@@ -22,3 +22,7 @@ By reasoning: while the log's disk hangs, a crash is reported up to 4 s later. O
 ## Tests
 
 `supervisor.TestACrashIsExplainedByItsLastWordsEvenIfTheLogIsSlow`.
+
+## Attacked
+
+Somebody else read the fix, and found no fault. Nothing was run beyond its tests.

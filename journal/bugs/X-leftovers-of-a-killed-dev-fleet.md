@@ -20,3 +20,7 @@ By reasoning, one reading of `/proc/net/tcp` for each free block that is tried.
 ## Tests
 
 `dev.TestAFleetAvoidsTheAddressesAtWhichAnEarlierOneHasLeftPrograms`.
+
+## Attacked
+
+Somebody else read the fix, and found no fault. Nothing was run beyond its tests.

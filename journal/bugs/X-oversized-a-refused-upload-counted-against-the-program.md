@@ -20,3 +20,7 @@ By reasoning: if the program hangs up while the client is pausing in its upload,
 ## Tests
 
 `proxy.TestAnOversizedBodyIsNotCountedIfTheProgramHangsUpBeforeItsFirstByte`.
+
+## Attacked
+
+Somebody else read the fix, and found no fault. Nothing was run beyond its tests.

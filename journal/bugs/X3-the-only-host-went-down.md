@@ -39,3 +39,8 @@ Each failed start reads the serving program's descriptors in `/proc`.
 ## Tests
 
 `reconcile/testdata/last-healthy.txt`, `rollout.TestPermitsSayWhenOnlyOneHostIsHealthy`, and those in `supervisor/hoarding_test.go`.
+
+## Attacked
+
+Somebody else read the fix, and the two histories. They hold: a build that needs both the lock and the old database fails in the same way until the program has been stopped.
+By reading, a last healthy program that has used up the host's memory is kept too. And healthy canaries, or hosts of other stages, count as the service's others, so a stage's only host may still stop its program on a guess.
