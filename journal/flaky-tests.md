@@ -26,3 +26,5 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 | The lab's `TestChaosWithEverythingMixed` | Not found. At the same load, a rollout ran to its deadline of 20 s, and the last build of `cache` never succeeded. The history was not kept. | The same. |
 | `consensus.TestOnRealSocketsAndDisks`, again | It used up its two minutes while other fleets on the machine reported that the disk did not answer. | None. |
 | The tests of `supervisor` in `hoarding_test.go` | The start that was to fail counted as ready if it took over 20 ms to exit. | It has a health check that never passes. |
+| `supervisor.TestAFailedStartShows...` | The program that was to fail its start counted as ready if it took 20 ms to exit. | It can no longer get ready. |
+| `supervisor.TestAProcessThatLeavesItsCgroupIsStillStopped` | A bug: a program that died just before its adoption left its other processes running. | See H3. |

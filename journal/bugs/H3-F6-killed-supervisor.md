@@ -69,4 +69,5 @@ Somebody else read that change, and it is as strict. The same search found that 
 `contain.TestAStrangerThatIsGivenTheNumberOfAProcessDuringASearchIsLeftAlone`, and broke the same rule elsewhere: an adopted program without a cgroup took a stranger for its own, and signalled it.
 Every search now takes a process's start time as it finds it. A number is still trusted from the moment that it is read or checked until the next call, or the end of one walk of a program's processes.
 The same person read the wait for a supervisor that is exiting, and saw its transcript fail without it.
-A fifth read that change and its test, and found nothing.
+A fifth read that change and its test, and found nothing in it. But `TestAProcessThatLeavesItsCgroupIsStillStopped` failed about once in 75, and that was a bug. If the program died after the agent had spared it and before the
+next supervisor looked, nobody killed its other processes, so they could run beside a stop-first successor. That supervisor now sweeps them (`TestAProgramThatDiesJustBeforeItsAdoptionLeavesNothingBehind`). It waits up to 5 s for them to end.

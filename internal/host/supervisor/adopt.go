@@ -82,6 +82,12 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDir string, err error) {
 	defer s.mu.Unlock()
 	r := readRecord(s.runDir)
 	survivor := r.survivor(s.dir)
+	if survivor == nil && r.Serving != nil {
+		// The program may have died only after the agent had spared its processes.
+		ctx, cancel := context.WithTimeout(context.Background(), fleet.SupervisorKillAfter/2)
+		defer cancel()
+		_ = contain.SweepExcept(ctx, s.dir, r.Owner, nil)
+	}
 	s.filtersPorts = r.FiltersPorts
 	for _, front := range r.Fronts {
 		s.adoptFront(front, survivor != nil && r.Serving.Socket != "" && r.Serving.Port == 0)

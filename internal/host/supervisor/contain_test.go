@@ -210,6 +210,19 @@ func TestAProcessThatLeavesItsCgroupIsStillStopped(t *testing.T) {
 	}
 }
 
+func TestAProgramThatDiesJustBeforeItsAdoptionLeavesNothingBehind(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {
+		r.serve(script(leavesAStray, supervisortest.Command("v1")))
+		stray := r.stray()
+		if err := os.WriteFile(filepath.Join(r.dir, "lose-survivor"), nil, 0o600); err != nil {
+			r.Fatal(err)
+		}
+		r.killSupervisor()
+		supervisortest.Eventually(r, "no program is listed", func() bool { return len(r.state.Load().Programs) == 0 })
+		r.expectGone(stray)
+	})
+}
+
 // A login, as through su, sets all of a process's limits afresh.
 func TestACgroupHoldsAProcessThatHasLostItsMark(t *testing.T) {
 	eachRuntime(t, api.Run_FRONT_HTTP, func(r *rig) {

@@ -53,6 +53,13 @@ func TestMain(m *testing.M) {
 		}
 		// A test chooses the runtime by exiting its name in the supervisor's folder.
 		openRuntime = func(dir string) contain.Runtime {
+			if os.Remove(filepath.Join(dir, "lose-survivor")) == nil {
+				survivor := readRecord(runDirOf(dir)).Serving.Container
+				_ = syscall.Kill(survivor.PID, syscall.SIGKILL)
+				for survivor.Alive() {
+					time.Sleep(time.Millisecond)
+				}
+			}
 			if os.Remove(filepath.Join(dir, "die-once")) == nil {
 				panic("out of threads")
 			} else if _, err := os.Stat(filepath.Join(dir, "die")); err == nil {
