@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `consensus.TestAnOverruleStandsUntilTheControllerHasCaughtUp`, and the scenario `overrule-lapses` of `check/fleet`.
+
+## Attacked
+
+Somebody else read it, and found no fault. An order that stands lets only its own controller run Raft, and that votes for no log below the one that was named. A `restore` ends it.

@@ -27,3 +27,8 @@ By reasoning: nothing for the first two elections. After more have failed, an at
 ## Tests
 
 `consensus.TestABareMajorityWithSlowDisksElectsALeader` and `TestElectionsAreSlowOnlyWhileTheyKeepFailing`.
+
+## Attacked
+
+Somebody else cut the leader's power 150 times in virtual time. Of three controllers, another led after 1.7 s at the median and 2.1 s at the 90th percentile, and of five after 1.6 s and 1.9 s. With the fix taken out it was 1.8 s and 2.3 s, and 1.6 s and 1.9 s.
+By reading, no permit and no lease depends on the election timeout, and `FailoverTime` is that of a first election, which has not changed.

@@ -28,3 +28,14 @@ A mark has one more field, and a barrier entry may have data. While a store is u
 
 `consensus/excuse_test.go`. `model/guard.pml` with `EXCUSES` holds in 12 million states, and refutes four flaws, the first design among them.
 With `LAST_TO_EXCUSE=5`, which was run once, it holds in 29 million.
+
+## Attacked
+
+Somebody else read the code against the model, for terms, eras, intents, retired stores and version 0.1.0, whose controllers stop once a newer one leads. Without an operator, no history was found that loses a decision or changes an ending.
+Three things were found in virtual time.
+
+- A leader held an election as soon as an excused store was back, although the spare controller was long dead. That did no good, and if the other store was down, the new term could show nothing.
+  It also ended the first half of `TestAnExcusedStoreMakesNothingDurableWhileTheOthersMayVouchWithoutIt` before that had tested anything. The spare must now answer, and the test checks why the order waits.
+- A leader said that it waited for a store while the excused one was up. It now says why that one does not count.
+- `overrule` has one more cost. The order takes an excused store back without a spare, and a decision is then confirmed by that store alone. It is lost if that store and one controller go down, the other's disk goes back to before the order, and
+  the absent controller and the silent store return. Those three are then exactly as they were before the order, when they had to go on, so no rule can stop them. With an empty disk in place of the old one they waited. CONTROLLERS.md now says so.

@@ -136,7 +136,11 @@ func (t *Term) notDurable() string {
 	if t.waitingSince.IsZero() || time.Since(t.waitingSince) < notDurableAfter {
 		return ""
 	}
-	return "decisions are held back until a store, or one controller more than a majority, has a record of them"
+	why := "decisions are held back until a store, or one controller more than a majority, has a record of them"
+	if len(t.unmarked) > 0 {
+		why += fmt.Sprintf(" (%s had long been silent, and cannot be that store until a controller is to spare)", list(t.unmarked))
+	}
+	return why
 }
 
 func (t *Term) refusedMarks() map[string]string {

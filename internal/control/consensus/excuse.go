@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/raft"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -58,7 +60,7 @@ func (t *Term) keepExcuses() {
 			t.update(func() { t.excused = nil })
 			t.leaveUnmarked(nil)
 		case waived || !settled || len(voters) == 1 || time.Since(began) < notDurableAfter:
-		case len(stillMarked) < len(up) && spare && time.Since(began) >= t.r.excuseAfter/5:
+		case len(stillMarked) < len(up) && spare && t.r.hearsASpare(voters) && time.Since(began) >= t.r.excuseAfter/5:
 			t.r.log.Info("a store that had long been silent is back, and it takes a new term for it to be a witness again")
 			_ = t.r.raiseTerm(t.ctx, t.Number+1)
 		case len(stillMarked) > 0 && len(without(silent, was)) > 0:
@@ -70,6 +72,17 @@ func (t *Term) keepExcuses() {
 			t.excuse(was)
 		}
 	}
+}
+
+// hearsASpare reports whether one controller more than a majority answers this leader now.
+func (r *replica) hearsASpare(voters []string) bool {
+	heard := 0
+	for _, name := range voters {
+		if at, ok := r.lastAck.Load(raft.ServerID(name)); name == r.name || ok && time.Since(at.(time.Time)) < heardWithin {
+			heard++
+		}
+	}
+	return heard >= min(len(voters)/2+2, len(voters))
 }
 
 // leaveUnmarked commits an entry that names all the stores which get no marks, and reports whether it has become durable.

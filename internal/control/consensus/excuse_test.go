@@ -54,6 +54,9 @@ func TestAnExcusedStoreMakesNothingDurableWhileTheOthersMayVouchWithoutIt(t *tes
 		if <-a.order("V") {
 			w.t.Fatal("the leader has relied on the excused store")
 		}
+		if why := a.node.Status().NotDurable; !strings.Contains(why, "s1 had long been silent") {
+			w.t.Errorf("a store is up, and the leader says: %s", why)
+		}
 		w.powerCut(a, b)
 		w.start(a, b, c)
 		w.withhold(a, c)
