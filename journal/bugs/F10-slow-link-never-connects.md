@@ -36,3 +36,4 @@ By reasoning: after two relays in a row have completed a handshake and then said
 ## Attacked
 
 The reproduction was run again, and held. In the model of a host, a round trip of 6 s still leaves it on the withdrawn build.
+The two histories were read. They hold for a host that never stops serving. One that stopped the withdrawn build would have nothing healthy, and could start its last good one without a permit, but that breaks P3 instead.

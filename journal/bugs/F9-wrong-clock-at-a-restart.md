@@ -41,3 +41,5 @@ It sees the same in both. To go on would change an ending in the first, so it ro
 A process that was killed between a write and the update of its record could not vouch for itself. The record now names the write in progress too
 (`TestAProcessThatIsKilledDuringAWriteCanVouchForItself`). It is no longer kept in `/dev/shm`, where another user could take its name first.
 The two histories were read. They prove that the rollout cannot safely go on. It could be left without an ending until the absent controller is back, but that breaks P1 instead.
+A later reader found that they prove less than the bug covers. They hold if every machine that can be asked has restarted. If a store or the other controller has stayed up since before the rollout, its steady clock could
+bound the time that has passed, and nothing asks it. That would narrow the bug and not end it, and needs a change to the guard's protocol. It has not been tried. `knownbugs/run F9` shows what is left.

@@ -35,3 +35,6 @@ So it waits for the deadline by the fleet's clock: a changed ending is worse tha
 
 The two histories were read, and hold: the leader sees the same in both, and one of the two promises must give way. The lab's elections were compared with the boot guard,
 which likewise needs every store and no open intent.
+A later reader found that they hold only for what the stores record today. The stores are fenced as they vouch. If the fence carried the time that is charged, a successor that they vouch for would know of the charge, and the window would close.
+That changes the rule that keeps endings from changing, and has been neither modelled nor tried. Without the time, a successor could only roll back whenever it finds an unknown era in the fence, which two controllers that start together
+leave there as a rule. `knownbugs/run N1` shows what is left.
