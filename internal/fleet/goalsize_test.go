@@ -13,7 +13,7 @@ func TestSettingsThatWouldNotFitInAGoalAreRefused(t *testing.T) {
 	for i := range 5 {
 		s.Run.Env[fmt.Sprint("LARGE_", i)] = strings.Repeat("v", 50<<10)
 	}
-	for stages, want := range map[int]bool{0: false, 7: false, 9: true} {
+	for stages, want := range map[int]bool{0: false, 5: false, 7: true, 9: true} {
 		s.Stages = nil
 		for i := range stages {
 			s.Stages = append(s.Stages, &api.RolloutStage{Name: fmt.Sprint("stage-", i)})

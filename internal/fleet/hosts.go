@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -38,12 +39,21 @@ func MayBeMissing(counted int) int { return counted / 200 }
 // MaxCanaryGroups limits the assignments that canaries add to a goal.
 const MaxCanaryGroups = 64
 
-// CanaryGroups is how many groups so many canaries form. The hosts that are left over join the others' groups.
-func CanaryGroups(policy *api.Canaries, hosts int) int {
+// CanaryGroups is how many groups so many canaries form. The hosts that are left over join the others' groups. There are fewer
+// if the goal would otherwise be too large, with the service's settings or with those of the releases that are in use.
+func CanaryGroups(s *api.Service, hosts int, inUse ...*api.Release) int {
 	if hosts == 0 {
 		return 0
 	}
-	return min(max(1, hosts/int(policy.GroupSize)), MaxCanaryGroups)
+	size := proto.Size(s.Run)
+	for _, r := range inUse {
+		size = max(size, proto.Size(r.GetRun()))
+	}
+	groups := min(hosts/int(s.Policy.Canary.GroupSize), MaxCanaryGroups)
+	for groups > 1 && size*copiesInGoal(s, groups) > roomForSettings {
+		groups--
+	}
+	return max(1, groups)
 }
 
 // MaxFailuresReported is the highest count of a release's failures that a host reports. The cap is needed because

@@ -236,9 +236,8 @@ func CheckService(s *api.Service) error {
 	}
 
 	problems = append(problems, checkStages(s.GetStages()))
-	// A goal has the settings about four times for each stage, and must fit in one message to a host.
-	maxRunBytes := MaxRelayToHostBytes * 7 / 8 / (4 * max(1, len(s.GetStages())))
-	need(proto.Size(run) <= maxRunBytes, "the run section has %d bytes, and with this many stages it may have %d: "+
+	maxRunBytes := MaxRunBytes(s)
+	need(proto.Size(run) <= maxRunBytes, "the run section has %d bytes, and with these stages and this rollout section it may have %d: "+
 		"put large values in the build", proto.Size(run), maxRunBytes)
 
 	need(len(s.GetNotify()) <= maxNotified, "notify may have %d entries at most", maxNotified)

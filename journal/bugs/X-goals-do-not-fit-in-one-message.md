@@ -11,7 +11,7 @@ A relay put all of a host's goals in one message, and a host refuses a message o
 ## Fix
 
 A relay stops adding goals at half that size, and sends the rest in further messages. One service's goal must still fit by itself, so `apply` refuses
-settings that are too large for the number of stages: with nine, more than 200 KB.
+settings that are too large for the number of stages: with nine, more than 180 KB.
 
 ## Cost
 
@@ -20,3 +20,15 @@ None for goals of ordinary size. Hosts of 0.1.0 take goals in any number of mess
 ## Tests
 
 `aggregate.TestGoalsThatDoNotFitInOneMessageGoInSeveral`, `fleet.TestSettingsThatWouldNotFitInAGoalAreRefused`.
+
+## Attacked
+
+Somebody else broke it in three ways.
+
+- The leader still sent a relay the goals and statuses of all services in one message, and a relay refuses one of over 64 MiB. A thousand services with goals of 67 KB, or ten with the largest settings,
+  would have left every relay without a leader from the next election on. They now go 4 MiB at a time, and a relay already kept a permit back until it had its goal: `leaderdriver.TestARelayGetsTheLatestOfAThousandLargeServicesInMessagesThatItCanRead`.
+- Each group of canaries repeats the settings too, so 24 groups with 200 KB of them made a goal that no host could read. A service with large settings now has fewer and larger groups: `rollout.TestManyCanariesWithLargeSettingsStillHaveAGoalThatAHostCanRead`.
+- The limit overlooked the hosts that wait for their turn, and a borrowed host. It now counts them, and so refuses 250 KB with seven stages, which the first test had allowed.
+  `state.TestTheGoalOfTheLargestSettingsFitsInAMessageWith120000Hosts` measures a goal at the limit.
+
+The limit is applied to the file alone. By reading, a goal can still be too large if one `apply` adds stages and shrinks settings of over 50 KB, until the releases with the old ones have been replaced.

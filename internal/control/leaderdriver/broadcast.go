@@ -58,13 +58,29 @@ func (s *byService[T]) set(service string, value T, version uint64) {
 	s.items[s.index[service]] = item[T]{value, version}
 }
 
-func (s *byService[T]) since(version uint64) (changed []T) {
-	for _, item := range s.items {
-		if item.version > version {
-			changed = append(changed, item.value)
+// A feed is how far one link has got with the items of a byService.
+type feed[T proto.Message] struct {
+	version uint64 // every item that had changed by then has been sent, or is in unsent
+	unsent  []int  // by index, so that what is sent is the latest value
+}
+
+// next returns the items for one message. Those that have waited longest go first.
+func (f *feed[T]) next(from *byService[T], version uint64) (values []T) {
+	waiting := f.unsent
+	for i, item := range from.items {
+		if item.version > f.version && !slices.Contains(waiting, i) {
+			f.unsent = append(f.unsent, i)
 		}
 	}
-	return changed
+	f.version = version
+	for size := 0; len(f.unsent) > 0; f.unsent = f.unsent[1:] {
+		value := from.items[f.unsent[0]].value
+		if size += proto.Size(value); size > maxServicesBytes && len(values) > 0 {
+			break
+		}
+		values = append(values, value)
+	}
+	return values
 }
 
 func (b *broadcast) nextVersion() uint64 {

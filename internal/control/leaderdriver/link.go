@@ -23,6 +23,9 @@ const (
 	// maxDirectoryPerMessage lets heartbeats and goals through while a new relay is sent a large fleet's hosts.
 	maxDirectoryPerMessage = 5000
 	maxQueuedForHosts      = 1024
+	// A message has this much of goals, and of statuses, at most, unless one alone is larger. Those of all services
+	// together can be more than a relay accepts.
+	maxServicesBytes = fleet.MaxLeaderLinkBytes / 16
 )
 
 // A Conn is the connection behind a Link. Neither method may block or call back.
@@ -47,6 +50,8 @@ type Link struct {
 	version          uint64
 	memberList       *api.Signed
 	directoryVersion uint64
+	goals            feed[*api.Signed]
+	statuses         feed[*api.ServiceStatus]
 
 	// These wait for the next message.
 	unsentHosts []*api.Node
@@ -89,7 +94,7 @@ func (l *Link) Close(reason error) {
 
 func (l *Link) isRelay() bool { return l.peer.Role == api.Role_ROLE_RELAY }
 
-// Next returns all that the peer has not been sent yet. If there is nothing, the message serves as a heartbeat.
+// Next returns what the peer has not been sent yet, as far as it fits. If there is nothing, the message serves as a heartbeat.
 func (l *Link) Next() *api.FromLeader {
 	t, b := l.term, &l.term.broadcast
 	m := &api.FromLeader{Term: t.number, Grants: l.grants, Challenges: l.challenges}
@@ -98,8 +103,8 @@ func (l *Link) Next() *api.FromLeader {
 		m.MemberList, l.memberList = memberList, memberList
 	}
 	if l.isRelay() {
-		m.Goals = b.goals.since(l.version)
-		m.Statuses = b.statuses.since(l.version)
+		m.Goals = l.goals.next(&b.goals, b.version)
+		m.Statuses = l.statuses.next(&b.statuses, b.version)
 		m.Directory = l.nextHosts()
 		if b.absent.version > l.version {
 			m.AbsentHosts = b.absent.value
@@ -132,7 +137,7 @@ func (l *Link) queueForHosts(effects rollout.Effects) {
 }
 
 func (l *Link) wakeIfBehind() {
-	waiting := len(l.unsentHosts) + len(l.grants) + len(l.challenges)
+	waiting := len(l.unsentHosts) + len(l.goals.unsent) + len(l.statuses.unsent) + len(l.grants) + len(l.challenges)
 	if !l.Closed() && (waiting > 0 || l.version < l.term.broadcast.version) {
 		l.conn.Wake()
 	}

@@ -1,11 +1,16 @@
 package leaderdriver
 
 import (
+	"fmt"
+	"maps"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func TestSummariesThatWaitTogetherLoseOnlyWhatWasOvertaken(t *testing.T) {
@@ -23,5 +28,53 @@ func TestSummariesThatWaitTogetherLoseOnlyWhatWasOvertaken(t *testing.T) {
 	want := &api.Summary{PresentHosts: []byte("second"), Aggregates: []*api.Aggregate{aggregate("b", "only"), aggregate("a", "new")}}
 	if !proto.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+type noMemberList struct{ Environment }
+
+func (noMemberList) MemberList() *api.Signed { return nil }
+
+type wakeful struct{ woken bool }
+
+func (c *wakeful) Wake()     { c.woken = true }
+func (*wakeful) Close(error) {}
+
+func TestARelayGetsTheLatestOfAThousandLargeServicesInMessagesThatItCanRead(t *testing.T) {
+	term := &Term{env: noMemberList{}, state: state.New(), links: map[string]*Link{}}
+	want, got, large := map[string]uint64{}, map[string]uint64{}, strings.Repeat("v", 80<<10)
+	change := func(service string) {
+		b := &term.broadcast
+		want[service] = b.nextVersion()
+		b.goals.set(service, &api.Signed{Body: fmt.Append(nil, service, " ", b.version, " ", large)}, b.version)
+		term.PublishStatus(&api.ServiceStatus{Service: service, WaitingFor: large})
+	}
+	for i := range 1000 {
+		change(fmt.Sprint("s", i))
+	}
+	conn, statuses := &wakeful{woken: true}, map[string]bool{}
+	link := term.Attach(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY}, 0, conn)
+	for sent := 0; conn.woken; sent++ {
+		conn.woken = false
+		m := link.Next()
+		if size := proto.Size(m); size > fleet.MaxLeaderLinkBytes {
+			t.Fatalf("a message has %d bytes, and a relay takes %d", size, fleet.MaxLeaderLinkBytes)
+		}
+		for _, goal := range m.Goals {
+			var service string
+			var version uint64
+			fmt.Sscan(string(goal.Body[:20]), &service, &version)
+			got[service] = version
+		}
+		for _, status := range m.Statuses {
+			statuses[status.Service] = true
+		}
+		if sent == 0 {
+			change("s0")   // It has been sent,
+			change("s999") // and this one has not.
+		}
+	}
+	if !maps.Equal(got, want) || len(statuses) != len(want) {
+		t.Errorf("it has %d goals, not all of which may be the latest, and %d statuses", len(got), len(statuses))
 	}
 }

@@ -182,7 +182,7 @@ func (k *canaries) newLayout(svc *state.Service) *api.GroupCanaries {
 	if r := svc.Running(); r != nil && !hosts.Equals(grouped) {
 		hosts.AndNot(state.Hosts(r.CountedHosts)) // They become canaries when the rollout ends.
 	}
-	wanted := fleet.CanaryGroups(svc.Spec.Policy.Canary, count(hosts))
+	wanted := fleet.CanaryGroups(svc.Spec, count(hosts), svc.Good()...)
 	if hosts.Equals(grouped) && wanted == groups && layout.BorrowedHost == borrowed {
 		return nil
 	}

@@ -518,3 +518,19 @@ func TestStatusAndWhereSayWhyCanariesCannotStartABuild(t *testing.T) {
 		}
 	}
 }
+
+func TestManyCanariesWithLargeSettingsStillHaveAGoalThatAHostCanRead(t *testing.T) {
+	r := newCanaryRig(t, 24, 1)
+	spec := proto.CloneOf(r.Svc().Spec)
+	spec.Run.Env = map[string]string{}
+	for i := range 4 {
+		spec.Run.Env[fmt.Sprint("LARGE_", i)] = strings.Repeat("v", 50<<10)
+	}
+	r.Must(&api.Command{RollOut: true, Kind: &api.Command_ApplyService{ApplyService: spec}})
+	r.runUntil("the new settings", func() bool { return len(r.Svc().Stable().Run.Env) > 0 })
+	r.land("a")
+	r.untilShipped("a")
+	if size := proto.Size(r.Svc().Goal); size > fleet.MaxRelayToHostBytes {
+		t.Errorf("with %d groups the goal has %d bytes", len(r.Svc().CanaryGroups), size)
+	}
+}

@@ -141,7 +141,7 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 	for _, h := range hosts {
 		if canary := next.Policy.Canary; h.Node.ExcludedBecause == "" && canary != nil && fleet.Selects(canary.Hosts, h.Node) {
 			p.Canaries++
-			p.CanaryGroups = fleet.CanaryGroups(canary, p.Canaries)
+			p.CanaryGroups = fleet.CanaryGroups(next, p.Canaries)
 		} else if h.Node.ExcludedBecause == "" {
 			p.Hosts++
 			p.HostsByRegion[h.Node.Region]++
