@@ -53,3 +53,4 @@ Somebody else read this mend for a sound fleet that would wait for good, found n
 If the stores vouch for an overruled log before it has committed a command, the operator's word is lost, and may have to be given again.
 A third attack broke it on real processes. Once the mistaken fleet had enrolled stores of the old names, an old store passed for its own, and lost its mark and its member list. A server is now known by its key, present or revoked.
 The tests are `founded-by-mistake-with-the-same-names.txtar` and `state.TestAStoreIsKnownByItsKeyAndNotByItsName`.
+Somebody else read that for a sound fleet that would wait, with stores that were retired or enrolled again and with a state of 0.1.0, and found none: a key that is replaced is revoked, and no revocation ends.

@@ -24,3 +24,4 @@ None. Marks are smaller, and 0.1.0 reads them.
 ## Attacked
 
 `doctor` still called a store fine that could not save its mark. It now gives the store's reason (`mark-not-saved.txtar`), from the new field `DescribeResponse.refused_marks`.
+The test's mark named one store. It now names a hundred, with the longest names, and excuses all but one.

@@ -33,3 +33,4 @@ The reproduction was run again, and the three changed tests were read: they are 
 A second attack broke it through `$HOME`. Git settings, attributes and hooks that one commit's build left there changed the files of later checkouts, and a damaged `.gitconfig` stopped them all. The checkout now ignores those, at the cost that
 an operator's own must be in `/etc/gitconfig` (`builder.TestGitSettingsThatABuildLeavesDoNotReachTheNextCheckout`). Temporary files and a process that left its group did not get through.
 Two tests relied on such a hook. `TestAHookThatOneServicePlantsDoesNotRunForAnother` now has the build itself run git. `TestABuildCannotAnswerAnotherServicesBuildOrTakeItsPort` lost its case of a hook in the checkout, which can no longer run.
+Somebody else read that mend and the two changed tests, and found no fault.

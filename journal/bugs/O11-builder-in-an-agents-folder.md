@@ -27,3 +27,4 @@ The script `shared-data-folder`, and `builder.TestTwoBuildersDoNotShareAFolder`.
 The reproduction was run again, and it held. `drain` with a wrong folder left an agent's lock file there, which would keep a builder out: see X-drain.
 A store and an agent could still share a folder. Both keep `builds` there, and the agent deleted three of the store's seven, a stable one among them, while `doctor` found nothing wrong. Each now refuses the other's folder,
 so such a store needs a new one, and fetches its builds again (`store.TestAStoreKeepsNoBuildsInAnAgentsFolder`, and the script). A link to an agent's folder did not get a builder in.
+Somebody else read that mend, also for a folder that the two shared under 0.1.0, and found no fault.

@@ -39,3 +39,4 @@ events were lost, and a sound commit failed for one that it never opened. Each q
 `builder.TestABuildThatFetchesThousandsOfFilesMayLeaveOneThatItDoesNotNeed`. The changed test was read, and is stricter than before.
 That search blamed a sound commit whose output had an ordinary file with the same text as a pointer, such as a fixture. Such a file may now ship under its own name: `builder.TestAPlaceholderNeverShipsInPlaceOfItsFiles`.
 That exception let a real pointer ship if a fixture had its base name, and still blamed a build that renamed the fixture. The ends of the paths now decide, and where they cannot, whether the pointer was opened. The test has four more cases.
+Somebody else read that. A pointer can still ship if the repository has a fixture with the very same text, and the build copies the pointer to the fixture's path before it fetches the file.

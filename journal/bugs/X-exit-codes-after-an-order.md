@@ -31,3 +31,4 @@ The scripts `full-output` and `publish-then-revoked`. The case of `controllers a
 `approve`, `unbar`, `promote`, `controllers promote`, `keys retire`, `restore` and `overrule` were each carried out on a real fleet with the answer lost once, lost for good, or followed by calls that were unanswered or refused, and were then repeated. Every code was true.
 `controllers` showed "no" under VOTES when no controller answered, and now shows "unknown" (the script `restore`). A `restore` that failed after it had written the backup said "refused", lost its audit record, and took effect at the next start.
 It now exits with 5, and keeps the record: `consensus.TestARestoreThatIsCutShortSaysThatItMayTakeEffect`.
+Somebody else read that for a failure after the log has changed that would still say "refused", and found none.

@@ -25,3 +25,4 @@ One more call before a pull request is opened.
 
 Somebody else read the fix and ran its test, and found no fault. No real forge was tried.
 Gitea also answers 404 if only the pull requests are hidden or turned off, and that still closed the proposal. The leader now asks for the list of pull requests, and the test has that case.
+Somebody else read that, and found no fault.

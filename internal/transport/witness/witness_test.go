@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -91,7 +93,8 @@ func TestAMarkAndAFenceFitAfterTheLastRotation(t *testing.T) {
 	must(0, id.AdoptMemberList(leader.SignedMemberList()))
 
 	w := must(Open(id, t.TempDir(), quiet))
-	mark := leader.Authority().Sign(&api.Mark{Term: 2, Index: 5, Witnesses: []string{store.Name}})
+	stores := slices.Repeat([]string{strings.Repeat("s", 63)}, 100) // Ten in each of nine regions would be plenty.
+	mark := leader.Authority().Sign(&api.Mark{Term: 2, Index: 5, Witnesses: stores, Excused: stores[1:]})
 	reply, err := w.answer(t.Context(), &api.GuardCall{Mark: mark, Nonce: w.state.Nonce})
 	if err != nil || markOf(must(Verify(leader, reply.Testimony)).Mark) != (position{2, 5}) {
 		t.Errorf("the witness answered %v, %v", reply, err)
