@@ -28,3 +28,4 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 | The tests of `supervisor` in `hoarding_test.go` | The start that was to fail counted as ready if it took over 20 ms to exit. | It has a health check that never passes. |
 | `supervisor.TestAFailedStartShows...` | The program that was to fail its start counted as ready if it took 20 ms to exit. | It can no longer get ready. |
 | `supervisor.TestAProcessThatLeavesItsCgroupIsStillStopped` | A bug: a program that died just before its adoption left its other processes running. | See H3. |
+| `store-disks` in `check/fleet` | A bug: the publisher stayed for 90 s with a hung store, if that had been the first to answer. | X-stalled-upload. |

@@ -65,6 +65,7 @@ type Publication struct {
 	base     *artifact.Source // the earlier build that deltas are made against, or nil
 	offer    *api.Offer
 	stores   []*api.Node
+	stalled  []*api.Node // the stores at which an upload has stalled, which have been moved to the end of stores
 }
 
 // Progress is how far an upload has got.
@@ -122,8 +123,11 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 	lastProgress := time.Now()
 	failures := map[string]error{}
 	for {
-		for _, store := range p.stores {
-			u := &attempt{source: p.source, base: p.base, parts: partsFor(p.source.Manifest.Size())}
+		for _, store := range slices.Clone(p.stores) {
+			u := &attempt{source: p.source, base: p.base, parts: partsFor(p.source.Manifest.Size()), patience: firstStallTimeout}
+			if len(p.stores) == 1 || slices.Contains(p.stalled, store) {
+				u.patience = stallTimeout
+			}
 			err := u.run(ctx, p.id, store, p.offer, func(done int64) {
 				if done > furthest[store.Name] {
 					furthest[store.Name], lastProgress = done, time.Now()
@@ -138,6 +142,10 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 			sent += u.sent.Load()
 			if ctx.Err() != nil {
 				break
+			}
+			if errors.Is(err, errStalled) {
+				p.stalled = append(p.stalled, store)
+				p.stores = append(slices.DeleteFunc(p.stores, func(other *api.Node) bool { return other == store }), store)
 			}
 			failures[store.Name] = fmt.Errorf("store %s: %w", store.Name, err)
 			if errors.As(err, new(permanentError)) {

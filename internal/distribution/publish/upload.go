@@ -35,7 +35,12 @@ const (
 	maxReceiptBytes = 4 << 20
 	// stallTimeout is how long a store may keep sending receipts that show no progress, as one with a hung disk would.
 	stallTimeout = 90 * time.Second
+	// firstStallTimeout takes its place while the store lacks chunks, until it has once run out. Another store may well be quicker,
+	// but if the publisher's own link is slow then none is.
+	firstStallTimeout = 15 * time.Second
 )
+
+var errStalled = errors.New("it has stored nothing")
 
 // A permanentError is caused by the publisher or its build, so trying another store would not help.
 type permanentError struct{ error }
@@ -47,7 +52,9 @@ type attempt struct {
 	source *artifact.Source
 	base   *artifact.Source // may be nil
 	parts  int
-	sent   atomic.Int64
+	// patience is how long the store may make no progress while it lacks chunks.
+	patience time.Duration
+	sent     atomic.Int64
 }
 
 func partsFor(size int64) int {
@@ -96,7 +103,8 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 	// A failed send is not reported: the store's last receipt, or its silence, explains it better.
 	sending.Go(func() { u.conn.Send(offer) })
 	var done, rounds int64
-	for lastProgress := time.Now(); time.Since(lastProgress) < stallTimeout; {
+	patience := u.patience
+	for lastProgress := time.Now(); time.Since(lastProgress) < patience; {
 		receipt := new(api.Receipt)
 		u.conn.SetReadDeadline(time.Now().Add(fleet.LinkTimeout))
 		switch err := u.conn.Receive(receipt, maxReceiptBytes); {
@@ -116,6 +124,9 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 		if receipt.DoneBytes > done {
 			done, lastProgress = receipt.DoneBytes, time.Now()
 		}
+		if done >= u.source.Manifest.Size() {
+			patience = stallTimeout // It is syncing or checking the build, and other stores can fetch it meanwhile.
+		}
 		if len(receipt.Lacks) > 0 {
 			rounds++
 			if rounds > maxRounds {
@@ -128,7 +139,7 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 			})
 		}
 	}
-	return fmt.Errorf("it has stored nothing for %v", stallTimeout)
+	return fmt.Errorf("%w for %v", errStalled, patience)
 }
 
 // sendChunks sends these chunks. It does not report network errors, which run sees when it reads the next receipt.

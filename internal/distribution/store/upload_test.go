@@ -180,6 +180,29 @@ func TestAPublisherLeavesAStoreThatAsksForEver(t *testing.T) {
 	must(t, publication.Upload(ctx, nil))
 }
 
+func TestAPublisherSoonLeavesAStoreWhoseDiskHangs(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	sound, b := r.store("west"), newBuild(t, random(100))
+	hung := r.member("hung", api.Role_ROLE_STORE, "east")
+	server := listen(t, hung)
+	defer server.Close()
+	uploads := server.Stream(wire.Upload)
+	go func() {
+		for conn, err := uploads.AcceptConn(); err == nil; conn, err = uploads.AcceptConn() {
+			for conn.Send(new(api.Receipt)) == nil {
+				time.Sleep(receiptEvery)
+			}
+		}
+	}()
+	registry := listing{r, []*api.Node{identitytest.At(hung, server.Addr().String()), sound.node}}
+	publication, err := publish.Register(t.Context(), registry, r.member("ci", api.Role_ROLE_BUILDER, "east"), "web", b.source)
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 80*time.Second)
+	defer cancel()
+	must(t, publication.Upload(ctx, nil))
+}
+
 // A listing is a registry that names other stores than the rig's.
 type listing struct {
 	*rig

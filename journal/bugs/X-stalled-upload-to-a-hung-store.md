@@ -1,0 +1,22 @@
+# X-stalled-upload. One store with a hung disk held a rollout up for 90 s
+
+## How it showed
+
+In the scenario `store-disks` of `check/fleet`, a rollout ran out of its 40 s with the build in no store, although two of three stores were sound.
+
+## Cause
+
+A publisher uploads to one store, which for an operator is the one that answers first. A store whose disk hangs still sends receipts, and the publisher put up with 90 s of
+those. So the scenario passed only if the hung store was not the quickest.
+
+## Fix
+
+A store that lacks chunks and takes none for 15 s goes to the end of the publisher's list. At its next turn it has 90 s as before, and so has a fleet's only store, and one that has every chunk.
+
+## Cost
+
+By reasoning: a publisher whose link needs over 15 s for a chunk loses 15 s at each store, once. A store that pauses for that long loses the upload to another, which may be further away.
+
+## Tests
+
+`store.TestAPublisherSoonLeavesAStoreWhoseDiskHangs`.
