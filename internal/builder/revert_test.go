@@ -377,6 +377,26 @@ func TestARevertCountsOnlyIfItLeavesNothingOfTheChangeInTheServicesPaths(t *test
 	}
 }
 
+// Anybody can write the lines that end Fleetwave's own reverts.
+func TestACommitOutsideAServicesPathsRevertsNothingWhateverItSays(t *testing.T) {
+	for name, trailers := range map[string]string{
+		"git's words":                 "",
+		"as the service's revert":     "Fleetwave-Service: web\nFleetwave-Culprit: 1",
+		"as another service's revert": "Fleetwave-Service: other\nFleetwave-Culprit: 1",
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newRevertWorld(t)
+			w.service.Source.Paths = []string{"ours.txt"}
+			bad := w.change("ours.txt", "bad")
+			w.write("theirs.txt", "new")
+			w.commit("Revert\n\nThis reverts commit " + bad + ".\n\n" + trailers)
+			if w.revertOf(bad) != "" {
+				t.Error("it counts")
+			}
+		})
+	}
+}
+
 func TestARevertOfPartOfAFileDoesNotCountAlthoughGitReportsAConflict(t *testing.T) {
 	// Each case has a file as it is at first, after the bad commit, after an edit, and after the revert. Each word is a line.
 	for name, c := range map[string]struct {

@@ -220,8 +220,14 @@ func (m *mirror) commitTree(ctx context.Context, tree, parent string, options ..
 
 // checkReverts removes from what a commit says that it reverts every change of which something is still there in a service's paths.
 func (m *mirror) checkReverts(ctx context.Context, paths []string, c commit, before string) error {
-	if c.revertedFor() != "" || before == "" {
-		return nil // Fleetwave's own reverts are whole.
+	if before == "" {
+		return nil
+	}
+	// Fleetwave's own reverts are whole. Anybody can copy their message, so it is believed only of one who may change the service.
+	if c.revertedFor() != "" {
+		if changed, err := m.changedFiles(ctx, paths, before, c.Id); err != nil || len(changed) > 0 {
+			return err
+		}
 	}
 	left := map[string]bool{}
 	for ids := range slices.Chunk(c.Reverts, maxReverts) {

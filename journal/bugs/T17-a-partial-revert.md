@@ -31,3 +31,4 @@ The rule for lines has replaced that.
 
 A second attack broke that rule once. A commit added two lines, a later one edited the second, and a revert of the first line alone counted as whole, since it had changed that place.
 A revert must now change each edit of the commit's lines too. The test has both cases.
+A commit could also escape the check by copying the message of Fleetwave's own reverts: see X-mimic.

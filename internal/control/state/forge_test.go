@@ -133,6 +133,19 @@ func TestAProposalIsRecognisedHoweverItIsMerged(t *testing.T) {
 	}
 }
 
+func TestACommitOutsideTheServicesPathsCannotPassForAProposalByItsTitle(t *testing.T) {
+	l, p := proposing(t)
+	observe(l, &api.Commit{Id: "theirs", Subject: "Revert bad: Oops", Ignored: true})
+	if bad := l.Svc().CommitByID("bad"); bad.RevertedBy != "" || p.ObsoleteBecause != "" {
+		t.Fatalf("the culprit is %v, and the proposal is %v", bad, p)
+	}
+	// A squashed proposal that changes nothing looks the same, until the forge names it.
+	reportOfForge(l, &api.ForgeReport{Proposal: &api.Proposal{Branch: p.Branch, State: api.Proposal_STATE_MERGED, MergedAs: "theirs"}})
+	if bad := l.Svc().CommitByID("bad"); bad.RevertedBy != "theirs" || l.Svc().CommitByID("theirs").Ignored {
+		t.Errorf("the culprit is %v", bad)
+	}
+}
+
 func TestAProposalIsObsoleteOnceItsReasonHasGone(t *testing.T) {
 	for because, change := range map[string]func(*Log){
 		"has fixed":    func(l *Log) { l.Merge("fix"); l.Built("fix") },

@@ -94,7 +94,8 @@ func (svc *Service) recogniseProposals(c *api.Commit) {
 			continue
 		}
 		titled := func(c *api.Commit) bool { return strings.HasPrefix(c.Subject, fleet.ProposalTitle(culprit.Id)) }
-		merges := c.Id == p.MergedAs || p.ObsoleteBecause == "" && (titled(c) || slices.ContainsFunc(c.MergedCommits, titled))
+		// Another team can choose any title, for a commit that changes nothing of the service's.
+		merges := c.Id == p.MergedAs || p.ObsoleteBecause == "" && !c.Ignored && (titled(c) || slices.ContainsFunc(c.MergedCommits, titled))
 		if merges && !slices.Contains(c.Reverts, culprit.Id) {
 			c.Reverts = slices.Concat(c.Reverts, p.Reverts)
 		}
