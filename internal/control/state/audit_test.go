@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -29,5 +30,21 @@ func TestRoutineOrdersDoNotPushOthersOutOfTheAuditRecord(t *testing.T) {
 	}
 	if !slices.ContainsFunc(l.Audit(), func(r *api.AuditRecord) bool { return strings.Contains(r.What, "something rare") }) {
 		t.Error("it has gone")
+	}
+}
+
+// An autoscaling group does this by itself, and so can whoever has stolen its token.
+func TestHostsThatComeAndGoPushNoOrderOutOfTheAuditRecord(t *testing.T) {
+	l, token := New(t, 3, nil), Hash("token")
+	l.Must(&api.Command{By: "ann", Kind: &api.Command_CreateToken{CreateToken: &api.Token{
+		Hash: token, Role: api.Role_ROLE_HOST, TtlMs: 3_600_000, MayLeave: true,
+	}}})
+	for i := range 10_000 {
+		n := &api.Node{Name: fmt.Sprint("spot", i), Region: "a", Address: "spot:1", PublicKey: Hash(fmt.Sprint("key", i))}
+		l.Must(&api.Command{Kind: &api.Command_Enrol{Enrol: &api.Enrolments{Enrolments: []*api.Enrolment{{TokenHash: token, Node: n}}}}})
+		l.Must(&api.Command{Kind: &api.Command_Leave{Leave: n}})
+	}
+	if !slices.ContainsFunc(l.Audit(), func(r *api.AuditRecord) bool { return r.By == "ann" }) {
+		t.Error("the record no longer says who made the token")
 	}
 }

@@ -96,7 +96,7 @@ func (s *State) leave(who *api.Node) error {
 	n.Retired, n.Left = true, true
 	s.revoke(n, departed)
 	s.putNode(n)
-	s.record(n.Name, "left the fleet")
+	s.recordRoutine(n.Name, "left the fleet")
 	return nil
 }
 
