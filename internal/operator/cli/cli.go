@@ -52,7 +52,7 @@ func Main() int {
 	defer stop()
 	stdout := &checkedOutput{file: os.Stdout}
 	a := &app{stdout: stdout, stderr: os.Stderr}
-	cmd, err := a.root().ExecuteContextC(ctx)
+	cmd, err := withStrictBuiltins(a.root()).ExecuteContextC(ctx)
 	if failure := stdout.failure.Load(); err == nil && failure != nil && a.givesOrder {
 		err = &exitError{ExitUnknown, fmt.Errorf("the order was carried out, but its answer could not be printed: %w", *failure)}
 	} else if err == nil && failure != nil {
@@ -121,6 +121,20 @@ func (a *app) root() *cobra.Command {
 		a.upgradeCommand(), a.limitsCommand(), a.keysCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand())
 	group("Run a node:", a.roleCommands()...)
 	root.AddCommand(a.versionCommand())
+	return root
+}
+
+// withStrictBuiltins adds cobra's own commands. Left to themselves they answer a typo with help and exit code 0, and a script would
+// save that help as its completions.
+func withStrictBuiltins(root *cobra.Command) *cobra.Command {
+	root.InitDefaultCompletionCmd()
+	if completion, _, err := root.Find([]string{"completion"}); err == nil {
+		completion.RunE = func(c *cobra.Command, _ []string) error { return c.Help() }
+	}
+	root.InitDefaultHelpCmd()
+	if help, _, err := root.Find([]string{"help"}); err == nil {
+		help.Args = func(_ *cobra.Command, args []string) error { _, _, err := root.Find(args); return err }
+	}
 	return root
 }
 

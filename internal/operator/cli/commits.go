@@ -28,7 +28,9 @@ func (a *app) whereCommand() *cobra.Command {
 	c := command("where COMMIT", "Show how far a commit has got on its way to the fleet",
 		a.connected(func(ctx context.Context, args []string) error {
 			request.Commit = args[0]
-			if timeout > 0 {
+			if err := a.checkService(ctx, request.Service); err != nil {
+				return err
+			} else if timeout > 0 {
 				return a.awaitCommit(ctx, &request, timeout)
 			}
 			found, err := a.client.GetCommit(ctx, &request)
@@ -44,6 +46,19 @@ func (a *app) whereCommand() *cobra.Command {
 	c.Flags().DurationVar(&timeout, "wait",
 		0, "follow it for up to this long, until it is live in every service (exit code 0) or has failed in one (3)")
 	return c
+}
+
+// checkService fails if a service has been named that is known not to exist. Waiting for a commit of it would be in vain.
+func (a *app) checkService(ctx context.Context, name string) error {
+	if name == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
+	defer cancel()
+	if _, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: name}); connect.CodeOf(err) == connect.CodeNotFound {
+		return err
+	}
+	return nil
 }
 
 func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, timeout time.Duration) error {

@@ -172,11 +172,7 @@ func (a *app) showHostCommand() *cobra.Command {
 		if h.AgentVersion != "" {
 			t.addf("Agent", "%s, on %s", describeVersions(h), h.Processor)
 		}
-		labels := []string{"region=" + h.Node.Region, "rack=" + h.Node.Rack}
-		for _, key := range slices.Sorted(maps.Keys(h.Node.Labels)) {
-			labels = append(labels, key+"="+h.Node.Labels[key])
-		}
-		t.add("Labels", strings.Join(labels, " "))
+		t.add("Labels", describeLabels(h.Node))
 		for _, s := range h.Services {
 			t.add("Service "+s.Service, describeHostService(h, s))
 			for _, build := range s.HeldBuilds {
@@ -201,6 +197,14 @@ func (a *app) nodeOrder(use string, action api.ChangeNodeRequest_Action, short, 
 	return c
 }
 
+func describeLabels(n *api.Node) string {
+	labels := []string{"region=" + n.Region, "rack=" + n.Rack}
+	for _, key := range slices.Sorted(maps.Keys(n.Labels)) {
+		labels = append(labels, key+"="+n.Labels[key])
+	}
+	return strings.Join(labels, " ")
+}
+
 func (a *app) labelCommand() *cobra.Command {
 	request := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_LABEL}
 	c := a.order("label HOST", "Change a host's labels, and so its services and its secrets",
@@ -213,7 +217,7 @@ func (a *app) labelCommand() *cobra.Command {
 			if err != nil {
 				return orderError(err, key)
 			}
-			return a.showf(node, "Changed the labels of %s. It renews its certificate by itself, and then follows them.", args[0])
+			return a.showf(node, "The labels of %s are now %s. It renews its certificate by itself, and then follows them.", args[0], describeLabels(node))
 		})
 	c.Flags().StringToStringVar(&request.SetLabels, "set", nil, "a label to add or change, as `KEY=VALUE`; may be repeated")
 	c.Flags().StringSliceVar(&request.RemoveLabels, "remove", nil, "the `KEY` of a label to remove; may be repeated")

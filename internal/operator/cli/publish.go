@@ -54,7 +54,7 @@ func (a *app) publishCommand() *cobra.Command {
 	program.addTo(c)
 	c.Flags().StringVar(&request.Failure, "failed", "", "instead of PATH, the `reason` why the commit did not build")
 	c.Flags().BoolVar(&follow, "wait", false, "follow the commit until it is live (exit code 0) or has failed (3)")
-	c.Flags().DurationVar(&timeout, "timeout", time.Hour, "give up after this long (exit code 5)")
+	c.Flags().DurationVar(&timeout, "timeout", time.Hour, "give up after this long (exit code 5, or 4 if nothing was published)")
 	return required(required(c, "service"), "commit")
 }
 

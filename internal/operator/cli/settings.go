@@ -69,7 +69,7 @@ func (a *app) awaitSettings(ctx context.Context, name string, revision uint32) (
 			return nil, &exitError{ExitRolledBack, fmt.Errorf("%s has %s", name, describePending(now.PendingSettings))}
 		case !due:
 			return nil, &exitError{ExitUnknown, fmt.Errorf(
-				"revision %d of the settings has been replaced or held, and did not roll out: see `fleetwave status %s`", revision, name)}
+				"revision %d of the settings did not roll out, and has been replaced or held if it exists: see `fleetwave status %s`", revision, name)}
 		case !waiting:
 			waiting = true
 			a.notef("Waiting for revision %d of the settings to start. If it does not, `fleetwave status %s` says why.", revision, name)

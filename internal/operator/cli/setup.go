@@ -56,8 +56,9 @@ func (a *app) tokenCommand() *cobra.Command {
 		labels, services []string
 		mayLeave         bool
 		maxHosts         uint32
+		create           *cobra.Command
 	)
-	create := a.order("create", "Print a token with which nodes or operators can join",
+	create = a.order("create", "Print a token with which nodes or operators can join",
 		func(ctx context.Context, key string, _ []string) error {
 			if roleName == "agent" {
 				roleName = "host"
@@ -65,6 +66,9 @@ func (a *app) tokenCommand() *cobra.Command {
 			role, err := fleet.ParseRole(roleName)
 			if err != nil {
 				return usageError("%w", err)
+			}
+			if maxHosts == 0 && create.Flags().Changed("hosts") {
+				return usageError("--hosts must be 1 or more")
 			}
 			request := &api.CreateTokenRequest{
 				Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name, Services: services, MayLeave: mayLeave, MaxHosts: maxHosts,
