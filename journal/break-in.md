@@ -27,3 +27,29 @@ needed summaries to be split. Counting the parts first costs nothing for a messa
 **Not done at the time** ([quotas](quotas.md) came later). Hosts' failures are not signed, so a relay can bar a good
 build. Nothing limits a member's calls or connections. A receipt is forgotten after 10,000 later orders, and a copy of
 an order that came later still would run. A fleet can have had 1,000 service names at most, deleted ones included.
+
+## After the fixes of S1 to S16
+
+Somebody who had written none of those fixes repeated the attacks on them, on loopback.
+
+**The reproductions** of S1 to S16 and A9 were each run once, and none showed. That is not the whole of S9 and S16, whose narrower cases are known issues.
+
+**Variants.**
+
+| Of | What was tried | What came of it |
+|---|---|---|
+| S3, S15 | Binding and connecting with plain, Multipath TCP and inherited sockets, by fast open, deferred and from a chosen address | All refused. The kernel had no SMC. |
+| S5 | Each call that changes anything, on a fleet | All are in the audit record. Sign-ins, a host's change of address and builders' reports are not, and are no orders. |
+| S5, S9, S11 | 10,000 hosts that come and go | They emptied the audit record. Fixed: [X-churn](bugs/X-churn-hosts-that-left-emptied-the-audit-record.md). |
+| S12 | Many names from one token | The leader grows by 40 MB for each viewer. **Open**: [S12](bugs/S12-a-viewer-fills-the-memory.md#what-is-left). |
+| S13, T17 | Another team's commit with the words of a revert | It was believed. Fixed: [X-mimic](bugs/X-mimic-another-teams-commit-passed-for-a-revert.md). |
+| S9 | A fleet that has lost all its successes, by reading only | A token without `--hosts` then has no limit again. The known issue says so now. |
+
+No new variant was tried of S1, S2, S4, S6, S7, S8, S10, S14, S16 or A9. Their files in [bugs](bugs) have those that others tried. The four suspicions are in
+[bugs/README.md](bugs/README.md#suspicions-about-security).
+
+**A rollback gets through.** `breakin.TestARollbackGetsThroughWhileThievesTakeAllThatTheyCan` has a deployer roll back during the attacks of S10, S12, S14 and the first of A9,
+all at once, and waits until every host has gone back. Its hosts still have the earlier build, so it does not show one that must fetch it from a store under attack.
+
+**SECURITY.md's table** had understated three things: the token for hosts in a fleet without a success, the memory that any token can take, and whose orders a deployer can push out of the
+audit record. The first is the one theft that is known to break the letter of P11. A stolen relay can also show a false success on the dashboard, though no ending comes of it.

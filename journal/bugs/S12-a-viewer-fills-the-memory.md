@@ -1,5 +1,7 @@
 # S12. Anybody with `view` could run a controller or a host out of memory
 
+Partly fixed: whoever has a token can enrol many names, and each has a quota.
+
 ## How it showed
 
 A viewer who signed in 20 times, and left calls unfinished with each key, made the leader grow by 1 GB. One who asked an agent 250 times for 2 MB of a log, and read no answer, made it grow by 530 MB.
@@ -21,6 +23,11 @@ CI jobs that sign in under one name share 1,024 connections to each node, and 16
 ## Tests
 
 `breakin.TestAViewerWhoSignsInManyTimesHasOneQuota` and `breakin.TestAnswersThatNobodyReadsTakeLittleOfAHostsMemory`.
+
+## What is left
+
+With one token for viewers, 20 names made the leader grow by 798 MB. With one for hosts, 198 names with 4 of their 64 connections each made it grow by 412 MB. A rollback took under a second in both cases.
+No fix has been tried. One quota for all names, or for all of a token's, would let the thief keep an honest rollback out. A number of names for each token would have to be very small, and would stop scripts that enrol each CI job.
 
 ## Attacked
 

@@ -24,3 +24,4 @@ One more process, once for each address that a supervisor opens. A socket that a
 ## Attacked
 
 Somebody else read the fix and its test, and found nothing. No new case was run.
+A third person tried inherited sockets with fast open, a deferred connect and a chosen source address, and plain and Multipath TCP ones too, to bind and to connect. The filter refused each.

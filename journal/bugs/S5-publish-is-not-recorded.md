@@ -24,3 +24,5 @@ A new list in the snapshot, of 30,000 entries at most: about 3 MB, and three day
 ## Attacked
 
 `where` did not name the publisher, so after three days nothing did. It now does, and the test checks that. The reproduction passes.
+The test of every order sends empty commands, so it passes over each kind that refuses one, and over calls that are not commands.
+`breakin.TestEveryCallThatChangesAnythingIsInTheAuditRecord` makes the calls on a fleet, and fails for a new one that it does not know. It found none missing. X-churn is a related hole.
