@@ -78,7 +78,7 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 	recorded("Backup", "admin +took a backup", "backup", filepath.Join(dir, "backup"))
 	leaver := f.Of(host)[0].Name
 	recorded("ChangeNode", "admin .*"+leaver, "hosts", "allow-leave", leaver)
-	must(client.New(f.load(leaver)).Leave(t.Context(), &api.LeaveRequest{}))(t)
+	devtest.Run(t, f.Program, "leave", "--identity", f.IdentityDir(leaver))
 	recorded("Leave", leaver+" +left")
 	recorded("ChangeController", "admin +added controller", "controllers", "add", "new=r=127.0.0.1:1",
 		"--from", f.IdentityDir(f.Of(controller)[0].Name), "--dir", filepath.Join(dir, "new"))
