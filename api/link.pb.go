@@ -61,6 +61,8 @@ const (
 	Fact_KIND_WELL_WITHOUT_TRAFFIC Fact_Kind = 15
 	// The subject is a rollout: the host has just stopped a healthy program to make room for its release, which has failed all the same.
 	Fact_KIND_FAILS_ALONE Fact_Kind = 16
+	// The subject is a rollout: the host has gone down more than once while its release was running.
+	Fact_KIND_WENT_DOWN_TWICE Fact_Kind = 17
 	// These are about the host, and not about a service. The subject is a processor, by Go's name for it, or a version of Fleetwave.
 	Fact_KIND_PROCESSOR          Fact_Kind = 30
 	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
@@ -87,6 +89,7 @@ var (
 		14: "KIND_ON_PROBATION",
 		15: "KIND_WELL_WITHOUT_TRAFFIC",
 		16: "KIND_FAILS_ALONE",
+		17: "KIND_WENT_DOWN_TWICE",
 		30: "KIND_PROCESSOR",
 		31: "KIND_AGENT_VERSION",
 		32: "KIND_SUPERVISOR_VERSION",
@@ -109,6 +112,7 @@ var (
 		"KIND_ON_PROBATION":         14,
 		"KIND_WELL_WITHOUT_TRAFFIC": 15,
 		"KIND_FAILS_ALONE":          16,
+		"KIND_WENT_DOWN_TWICE":      17,
 		"KIND_PROCESSOR":            30,
 		"KIND_AGENT_VERSION":        31,
 		"KIND_SUPERVISOR_VERSION":   32,
@@ -2096,11 +2100,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\x9c\x04\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xb6\x04\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xb6\x03\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xd0\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2120,7 +2124,8 @@ const file_link_proto_rawDesc = "" +
 	"\x11KIND_FAILED_TWICE\x10\r\x12\x15\n" +
 	"\x11KIND_ON_PROBATION\x10\x0e\x12\x1d\n" +
 	"\x19KIND_WELL_WITHOUT_TRAFFIC\x10\x0f\x12\x14\n" +
-	"\x10KIND_FAILS_ALONE\x10\x10\x12\x12\n" +
+	"\x10KIND_FAILS_ALONE\x10\x10\x12\x18\n" +
+	"\x14KIND_WENT_DOWN_TWICE\x10\x11\x12\x12\n" +
 	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
 	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
 	"\x17KIND_SUPERVISOR_VERSION\x10 \"\x8a\x01\n" +

@@ -32,4 +32,4 @@ bar a sound build. `Record` has two new fields.
 
 The reproduction was run again. On real processes, three orderly reboots of both hosts of a first wave counted against nothing, and the rollout succeeded.
 
-Seed 61200022 of `explore` later barred a sound build by this rule: one host went down twice, and a regional outage failed the build on another. That is open, as X5. No fix has been tried.
+Seed 61200022 of `explore` later barred a sound build by this rule: one host went down twice, and a regional outage failed the build on another. That was [X5](X5-one-host-went-down-twice.md).

@@ -287,6 +287,27 @@ func TestASecondHostThatGoesDownGetsTimeToComeBackBeforeAThirdIsAdded(t *testing
 	r.wantExposed(v2, 2)
 }
 
+func TestAHostThatGoesDownTwiceAccusesABuildOnlyIfAnotherHasToo(t *testing.T) {
+	for wentDown, cause := range map[int]api.Cause{1: api.Cause_CAUSE_UNSPECIFIED, 2: api.Cause_CAUSE_VERDICT} {
+		r, v2 := secondRollout(t, 40, 20*time.Second)
+		r.runUntil("the second wave", func() bool { return len(r.exposed(v2)) == 20 })
+		failing, down := r.exposed(v2)[:2], roaring.New()
+		for _, h := range failing[:wentDown] {
+			down.Add(h.Number)
+		}
+		r.lie = func(a *api.Aggregate) {
+			a.Facts = append(a.Facts, &api.FactSet{Fact: &api.Fact{Kind: api.Fact_KIND_WENT_DOWN_TWICE, Subject: v2.Id}, Hosts: fleet.EncodeHosts(down)})
+		}
+		for range 2 {
+			for _, h := range failing {
+				h.fail(v2.Release)
+			}
+			r.runFor(time.Second)
+		}
+		wantCause(t, r.ending(v2), cause)
+	}
+}
+
 // failOnlyUnderTraffic has every build that crashes do well in its second look.
 func (r *rig) failOnlyUnderTraffic() {
 	r.lie = func(aggregate *api.Aggregate) {

@@ -24,6 +24,8 @@ type evidence struct {
 	// recovered are the hosts on which the release has failed twice, and some program has worked in between and since. Without a
 	// stable release there is nothing else to try, so nothing need have worked since.
 	recovered *roaring.Bitmap
+	// wentDown are the hosts that have gone down twice while they ran the release.
+	wentDown *roaring.Bitmap
 	// fallbackFails are the failed hosts on which the stable release has failed too.
 	fallbackFails *roaring.Bitmap
 	// flaky are the hosts on which the stable release has kept failing lately.
@@ -39,7 +41,7 @@ type evidence struct {
 func newEvidence() evidence {
 	return evidence{
 		gaveUp: roaring.New(), cannotTell: roaring.New(), recovered: roaring.New(), fallbackFails: roaring.New(), flaky: roaring.New(),
-		keptFailingBefore: roaring.New(), wellWithoutTraffic: roaring.New(),
+		keptFailingBefore: roaring.New(), wellWithoutTraffic: roaring.New(), wentDown: roaring.New(),
 	}
 }
 
@@ -50,6 +52,7 @@ func (p *progress) gatherEvidence() {
 	p.gather(e.gaveUp, api.Fact_KIND_GAVE_UP)
 	e.gaveUp.And(p.failed) // No honest host gives up without having failed.
 	p.gather(e.cannotTell, api.Fact_KIND_CANNOT_TELL)
+	p.gather(e.wentDown, api.Fact_KIND_WENT_DOWN_TWICE)
 	p.gather(e.recovered, api.Fact_KIND_FALLBACK_STARTS)
 	if p.Previous == nil {
 		p.gather(e.recovered, api.Fact_KIND_FAILED_TWICE)
@@ -112,7 +115,13 @@ func (p *progress) controlIsFailing(stableFailed *roaring.Bitmap) bool {
 
 // accusers returns the hosts on which the release fails and the stable one does not.
 func (p *progress) accusers() *roaring.Bitmap {
-	return roaring.AndNot(p.evidence.recovered, roaring.FastOr(p.evidence.fallbackFails, p.evidence.cannotTell, p.evidence.flaky))
+	e := &p.evidence
+	accusers := roaring.AndNot(e.recovered, roaring.FastOr(e.fallbackFails, e.cannotTell, e.flaky))
+	// A build that takes hosts down does so to more than one. A host that alone goes down is believed only once it has given up.
+	if count(e.wentDown) < min(2, int(p.HostCount)) {
+		accusers.AndNot(roaring.AndNot(e.wentDown, e.gaveUp))
+	}
+	return accusers
 }
 
 // undecided returns the hosts on which the release has failed, and that have neither recovered nor shown what they will.

@@ -9,7 +9,8 @@ import (
 
 // A build can take its host down, and with it all that the agent knew. So a host saves that a candidate is running before it starts
 // one, and an agent that finds this and no such program counts a failure. A power cut looks the same. So the first such loss only
-// starts the bake again, the second counts against the candidate, and the third makes the host give up.
+// starts the bake again, the second counts against the candidate if another host has had two as well, and the third makes
+// the host give up.
 
 // hostLoss is what an agent knows of the candidate's Record.Running.
 type hostLoss struct {

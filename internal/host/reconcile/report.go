@@ -40,6 +40,7 @@ func (m *Machine) Report() *api.ServiceReport {
 		addFact(durable.GetFallback() == api.Record_FALLBACK_UNKNOWN, api.Fact_KIND_CANNOT_TELL, r.Rollout)
 		addFact(wasWellWithoutTraffic(durable), api.Fact_KIND_WELL_WITHOUT_TRAFFIC, r.Rollout)
 		addFact(r.Rounds > 1 && m.hasCandidate() && r.Rollout == m.assigned.Release.Rollout, api.Fact_KIND_FAILED_TWICE, r.Rollout)
+		addFact(r.HostLosses > 1, api.Fact_KIND_WENT_DOWN_TWICE, r.Rollout)
 		addFact(r.Strikes > 1, api.Fact_KIND_KEEPS_FAILING, r.Rollout)
 		if r.Failures > 0 {
 			report.Facts = append(report.Facts, &api.Fact{

@@ -499,7 +499,7 @@ func describe(report *api.ServiceReport) string {
 		return "nothing"
 	}
 	text := fmt.Sprint("epoch ", report.Epoch)
-	for kind := api.Fact_KIND_HOLDS; kind <= api.Fact_KIND_FAILS_ALONE; kind++ {
+	for kind := api.Fact_KIND_HOLDS; kind < api.Fact_KIND_PROCESSOR; kind++ {
 		var subjects []string
 		for _, fact := range report.Facts {
 			if fact.Kind == kind && fact.Count > 0 {

@@ -1,0 +1,23 @@
+# X5. A host that went down twice, for reasons of its own, helped to bar a sound build
+
+## How it showed
+
+In seed 61200022 of `explore`, one host lost its power twice during a service's first rollout, and a regional outage failed the build on another. The two were taken for accusers.
+
+## Cause
+
+Since the fix of H5, the second loss of a host made it an accuser like any other. But the two hosts had failed in unrelated ways, so neither confirmed the other.
+
+## Fix
+
+A host now reports that it has gone down twice. The leader counts it as an accuser only if a second host has done so too, or if it is the service's only host, or once a third loss has made it give up.
+
+Two power cuts on each of two hosts of a small wave still bar a sound build, as two crashes on each do. Nothing tells them from a build that takes its hosts down.
+
+## Cost
+
+By reasoning: none for a build that takes every host down. One that takes a single host down, and crashes on one other, is barred one loss later. There is one new fact.
+
+## Tests
+
+`rollout.TestAHostThatGoesDownTwiceAccusesABuildOnlyIfAnotherHasToo`. The transcript `reconcile/testdata/host-loss.txt` shows the new fact.
