@@ -17,7 +17,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
 func (a *app) upgradeCommand() *cobra.Command {
@@ -45,7 +44,7 @@ func (a *app) upgradeCommand() *cobra.Command {
 				err = a.checkUpgrade(ctx, binaries)
 			}
 			if err == nil {
-				err = a.recordInstalledAgents(ctx, filepath.Join(scratch, fleet.AgentInstalledFile))
+				err = a.recordInstalledAgents(ctx, key, filepath.Join(scratch, fleet.AgentInstalledFile))
 			}
 			if err == nil {
 				_, err = a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key + "-waves", Service: spec})
@@ -188,7 +187,9 @@ func describeVersion(version string) string {
 
 // recordInstalledAgents comes before a fleet's first upgrade. It rolls out a build that stands for each host's installed agent, and
 // that changes nothing. The upgrade then has a good release to fall back on and to be rolled back to, like any other rollout.
-func (a *app) recordInstalledAgents(ctx context.Context, path string) error {
+//
+// Another run may have got further since the service was read. So the orders take their keys from the upgrade's, and overtake nothing.
+func (a *app) recordInstalledAgents(ctx context.Context, key, path string) error {
 	service, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: fleet.AgentService})
 	if connect.CodeOf(err) != connect.CodeNotFound && err != nil || service.GetGoal().GetStable() != nil {
 		return err
@@ -200,7 +201,7 @@ func (a *app) recordInstalledAgents(ctx context.Context, path string) error {
 	if err := checkPresence(hosts.Hosts); err != nil {
 		return err
 	}
-	if _, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: client.NewKey(), Service: fleet.AgentSpec(nil, 0)}); err != nil {
+	if _, err := a.client.ApplyService(ctx, &api.ApplyServiceRequest{Key: key + "-setup", Service: fleet.AgentSpec(nil, 0)}); err != nil {
 		return err
 	}
 	a.notef("This is the first upgrade, so the installed agents are first recorded as the release to go back to.")
@@ -209,7 +210,7 @@ func (a *app) recordInstalledAgents(ctx context.Context, path string) error {
 	}
 	aside := *a // Standard output is for the upgrade itself.
 	aside.stdout = a.stderr
-	request := &api.StartRolloutRequest{Key: client.NewKey(), Service: fleet.AgentService, DespiteFreeze: true}
+	request := &api.StartRolloutRequest{Key: key + "-first", Service: fleet.AgentService, IfIdle: true, DespiteFreeze: true}
 	if aside.ship(ctx, request, []string{path}, &programFlags{}, false) != nil {
 		return fmt.Errorf("the installed agents could not be recorded: see `fleetwave history %s`", fleet.AgentService)
 	}

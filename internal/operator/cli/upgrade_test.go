@@ -72,7 +72,7 @@ func (neverUpgraded) ApplyService(context.Context, *api.ApplyServiceRequest) (*a
 
 func TestAFirstUpgradeIsRefusedBeforeItGivesAnyOrder(t *testing.T) {
 	a := &app{client: &client.Client{ControlClient: neverUpgraded{}}}
-	if err := a.recordInstalledAgents(t.Context(), ""); !strings.Contains(fmt.Sprint(err), "1 host: gone") {
+	if err := a.recordInstalledAgents(t.Context(), "key", ""); !strings.Contains(fmt.Sprint(err), "1 host: gone") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -1,0 +1,22 @@
+# X-firstupgrade. Two runs of a fleet's first upgrade, with one key, did not make one upgrade
+
+## How it showed
+
+A script gave a fleet's first `fleetwave upgrade` five times at once, with the same `--key`. Runs were refused, although the upgrade was sound.
+
+## Cause
+
+A first upgrade begins by recording the installed agents, with two orders of its own. Those had fresh keys, and the rollout among them could overtake another. So each run
+overtook the recording of the one before. A slow run could also put the default waves back, and overtake the upgrade itself.
+
+## Fix
+
+Both orders take their keys from the upgrade's, so all runs follow one recording. A run with another key is refused while a rollout of the agent is running, as it is in any later upgrade.
+
+## Cost
+
+A first upgrade that was interrupted during the recording must be repeated with its key, or once the recording has ended. After a recording that has failed, a new try needs a new key.
+
+## Tests
+
+The scenario `first-upgrade-twice` in `check/fleet`, which CI now plays.
