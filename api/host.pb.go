@@ -990,7 +990,9 @@ type SupervisorState struct {
 	// The version of Fleetwave that the supervisor runs.
 	FleetwaveVersion string `protobuf:"bytes,11,opt,name=fleetwave_version,json=fleetwaveVersion,proto3" json:"fleetwave_version,omitempty"`
 	// The supervisor is draining its programs before it exits, and starts no more. One of version 0.1.0 does not say so.
-	Exiting       bool `protobuf:"varint,12,opt,name=exiting,proto3" json:"exiting,omitempty"`
+	Exiting bool `protobuf:"varint,12,opt,name=exiting,proto3" json:"exiting,omitempty"`
+	// A program that inherits a socket gets no client before its switch. That is not so under a supervisor of version 0.1.0.
+	OwnSockets    bool `protobuf:"varint,13,opt,name=own_sockets,json=ownSockets,proto3" json:"own_sockets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1079,13 @@ func (x *SupervisorState) GetFleetwaveVersion() string {
 func (x *SupervisorState) GetExiting() bool {
 	if x != nil {
 		return x.Exiting
+	}
+	return false
+}
+
+func (x *SupervisorState) GetOwnSockets() bool {
+	if x != nil {
+		return x.OwnSockets
 	}
 	return false
 }
@@ -1687,7 +1696,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
-	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xaa\x02\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xcb\x02\n" +
 	"\x0fSupervisorState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x13\n" +
@@ -1697,7 +1706,9 @@ const file_host_proto_rawDesc = "" +
 	" \x01(\bR\funresponsive\x126\n" +
 	"\atraffic\x18F \x03(\v2\x1c.fleetwave.v1.ReleaseTrafficR\atraffic\x12+\n" +
 	"\x11fleetwave_version\x18\v \x01(\tR\x10fleetwaveVersion\x12\x18\n" +
-	"\aexiting\x18\f \x01(\bR\aexiting\"\xc8\x01\n" +
+	"\aexiting\x18\f \x01(\bR\aexiting\x12\x1f\n" +
+	"\vown_sockets\x18\r \x01(\bR\n" +
+	"ownSockets\"\xc8\x01\n" +
 	"\x0eReleaseTraffic\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +

@@ -57,7 +57,8 @@ const (
 	Fact_KIND_FAILED_TWICE Fact_Kind = 13
 	// The subject is a rollout: its release has failed here once and serves again, but has not yet run for as long as it did before.
 	Fact_KIND_ON_PROBATION Fact_Kind = 14
-	// The subject is a rollout: its release failed here while it had the traffic, and then did well without any. KIND_CANNOT_TELL holds too.
+	// The subject is a rollout: its release failed here while it had the traffic, and then did well without any, or cannot run without.
+	// KIND_CANNOT_TELL holds too.
 	Fact_KIND_WELL_WITHOUT_TRAFFIC Fact_Kind = 15
 	// The subject is a rollout: the host has just stopped a healthy program to make room for its release, which has failed all the same.
 	Fact_KIND_FAILS_ALONE Fact_Kind = 16

@@ -1,7 +1,5 @@
 # T3. One failure on each of two hosts barred a sound build
 
-Partly fixed: under `stop-first` or `front: inherit`, one outage still bars a sound build if, on two hosts, it ends the running program, fails its restart, and is over when the fallback starts.
-
 ## How it showed
 
 A database was away for a moment as a wave started its program, or the program was killed once on each of two hosts. The same build then ran
@@ -27,8 +25,12 @@ record, so a reboot changes nothing (`reconcile/secondlook.go`). All this comes 
 - No wave opens, and no rollout succeeds, while second looks could still bring a verdict.
 - Where thousands of hosts share a relay, they spread the second looks at a stop-first build over 30 s, so that only the first few pay for it.
 
-A stop-first or `inherit` candidate cannot run without traffic. If it has had the traffic, it gets no second look, and a crash that is followed by a
-failed restart counts as two failures. Canaries leave the second look to a trial, and agents get none.
+A stop-first candidate cannot be watched. Nor can one with `front: inherit` under a supervisor of version 0.1.0, where it would share the fallback's socket. Suppose that it
+crashes, fails its restart, and the fallback then starts. A sound build in a short outage and a bad one that has spoilt its own state look the same, and only giving it the
+traffic again would tell them apart. At first the host accused it, which left this bug open. Now the host says that it cannot tell, as after a watch that went well. So
+the rollout ends as stalled, and the next one is the second look.
+
+Canaries leave the second look to a trial, and agents get none.
 
 ## Cost
 
@@ -45,6 +47,9 @@ In the same 100 seeds of `explore`, rollouts barred 34 sound builds, where they 
 A build that never gets ready costs one more `start_timeout`, and under stop-first the host serves nothing meanwhile. `Record` has three new fields, `Fail` and `Ending` one, and there are three
 new facts. An agent or a relay of version 0.1.0 sends none, so there a host accuses a build only once it has given up on it.
 
+By reasoning, a bad stop-first build that crashes and then never starts again reaches a first wave twice before it is barred. One that gets ready again is barred as before.
+`SupervisorState` has a new field, `own_sockets`.
+
 ## Tests
 
 `reconcile/testdata/second-look.txt`, `rollout.TestOneFailureOnEachOfTwoHostsBarsNothing` and `rollout.TestNoWaveOpensWhileHostsOweASecondLook`. These changed:
@@ -59,7 +64,7 @@ new facts. An agent or a relay of version 0.1.0 sends none, so there a host accu
 
 A build that fails only under traffic stalled again and again, and is now barred the second time (`rollout.TestABuildThatFailsOnlyUnderTrafficStallsOnceAndIsThenBarred`).
 The changed tests and transcripts were read. `hostsDoNotFlip` let any number of starts, and the traffic, follow a second look. It now forbids both, with two more stories.
-The case under stop-first stays open: a host could tell only by moving its traffic back and forth, or by running the build after its rollback.
+The case under stop-first was left open at first. Its fix, above, came later than these attacks.
 On real processes, one outage then barred a sound build because an unrelated one had stalled before it. That is mended (`rollout.TestAStallUnderTrafficIsNoEvidenceAgainstAnUnrelatedBuild`).
 The new `hostsDoNotFlip` was read, and is stricter. An outage in each of two rollouts of the same build or commits still brings a bar.
 A later reader compared `check`'s `activation.go`, `faults.go` and `success.go`, and `explore`'s `checker.go`, `faults.go` and `repository.go`, with 0.1.0's. Each loosening is explained here, or in A4, H3 or H14.

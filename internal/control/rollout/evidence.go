@@ -19,7 +19,7 @@ type evidence struct {
 	// gaveUp are the hosts that have stopped trying the release. Of those, cannotTell do not know whether it is to blame, and so
 	// are neither accusers nor a sign of an incident.
 	gaveUp, cannotTell *roaring.Bitmap
-	// wellWithoutTraffic are the hosts on which the release has failed with traffic, and has then run well without.
+	// wellWithoutTraffic are the hosts on which the release has failed with traffic, and has then run well without, or could not be run so.
 	wellWithoutTraffic *roaring.Bitmap
 	// recovered are the hosts on which the release has failed twice, and some program has worked in between and since. Without a
 	// stable release there is nothing else to try, so nothing need have worked since.

@@ -12,7 +12,8 @@ import (
 // that has failed twice, with a sound start in between and another afterwards. If all of its failures came in a row, the host tries it once
 // more after the fallback has started, and tells the leader that it has given up only then. This all comes before any rollback.
 //
-// Traffic never returns to a candidate that has lost it. Such a candidate is only watched for a while beside the fallback.
+// Traffic never returns to a candidate that has lost it. Such a candidate is only watched for a while beside the fallback. If it
+// cannot run there, the host cannot tell whether it is to blame.
 
 const (
 	// secondLookAfter is the pause between a candidate's last failure and the second look.
@@ -24,8 +25,8 @@ const (
 	secondLookSpread, secondLookSlots = 30 * time.Second, 16
 )
 
-// owesSecondLook reports whether the record is that of a candidate which the host would try again after giving up on it. Canaries
-// leave that to a trial, and an agent that has failed is never tried again.
+// owesSecondLook reports whether the record is that of a candidate which has failed too little to be accused. Canaries
+// leave the second look to a trial, and an agent that has failed is never tried again.
 func (m *Machine) owesSecondLook(record *api.Record) bool {
 	candidate, fallback := m.assigned.Release, m.assigned.Fallback
 	switch {
@@ -35,14 +36,19 @@ func (m *Machine) owesSecondLook(record *api.Record) bool {
 		return false
 	case record.Fallback == api.Record_FALLBACK_FAILS || record.Fallback == api.Record_FALLBACK_UNKNOWN:
 		return false
-	case m.hasLostTraffic(record) && (exclusive(candidate, fallback) || candidate.Run.GetFront() == api.Run_FRONT_INHERIT):
-		return false // It cannot run without traffic.
 	}
 	return record.Rounds == 1 && !record.SecondLook
 }
 
 func (m *Machine) hasLostTraffic(record *api.Record) bool {
 	return record.GetLongestRunMs() > 0 && m.assigned.Fallback != nil
+}
+
+// canWatch reports whether the candidate can run beside the fallback, and get none of its clients.
+func (m *Machine) canWatch() bool {
+	candidate := m.assigned.Release
+	sharesSocket := candidate.Run.GetFront() == api.Run_FRONT_INHERIT && m.supervisor.GetVersion() != 0 && !m.supervisor.OwnSockets
+	return !exclusive(candidate, m.assigned.Fallback) && !sharesSocket
 }
 
 // takesSecondLook reports whether r is the candidate, and has not failed since the host began its second look.
@@ -63,7 +69,12 @@ func (m *Machine) reviewSecondLook() {
 	m.onProbation = m.hasYetToOutlastFailure(candidate)
 	switch record := m.record(candidate); {
 	case m.owesSecondLook(record):
-		if record.GaveUp && record.Fallback == api.Record_FALLBACK_STARTS && m.reached(m.secondLookAt()) {
+		switch {
+		case !record.GaveUp || record.Fallback != api.Record_FALLBACK_STARTS:
+		case m.hasLostTraffic(record) && !m.canWatch():
+			record = m.edit(candidate)
+			record.SecondLook, record.Fallback = true, api.Record_FALLBACK_UNKNOWN
+		case m.reached(m.secondLookAt()):
 			record = m.edit(candidate)
 			record.SecondLook, record.GaveUp, record.Strikes = true, false, 1
 			record.Fallback, record.EarlierPrograms = api.Record_FALLBACK_UNSPECIFIED, nil
@@ -77,7 +88,8 @@ func (m *Machine) reviewSecondLook() {
 	}
 }
 
-// wasWellWithoutTraffic reports whether the record is that of a candidate which has been watched, and has not failed again.
+// wasWellWithoutTraffic reports whether the record is that of a candidate which has not failed since it lost the traffic. Either it
+// has been watched, or it could not be.
 func wasWellWithoutTraffic(record *api.Record) bool {
 	return record.GetFallback() == api.Record_FALLBACK_UNKNOWN && record.SecondLook && record.Rounds == 1
 }

@@ -130,7 +130,7 @@ func (w *world) do(words []string) {
 		w.readTakes = w.duration(args[0])
 	case "habit": // BUILD is slow | needs-room | crashes | never-ready | port-in-use | loses-port | fine, when it is started
 		w.habits[args[0]] = args[1]
-	case "disk", "controllers", "supervisor": // disk slow | full | fine; controllers down | holding | revoking | empty | old | up; supervisor frozen | unresponsive | fine
+	case "disk", "controllers", "supervisor": // disk slow | full | fine; controllers down | holding | revoking | empty | old | up; supervisor frozen | unresponsive | old | fine
 		w.set[verb] = args[0]
 	case "withdrawing": // RELEASE, which controllers that are revoking name too
 		w.set[verb] = args[0]
@@ -252,7 +252,8 @@ func (w *world) duration(text string) time.Duration {
 }
 
 // A release is written as its build, "A", or "A/2" for the same release under another rollout, or "A+2" for another
-// release of the same build. A build whose name ends in "!" is run stop-first. A "#3" at the end gives a release its sequence.
+// release of the same build. A build whose name ends in "!" is run stop-first, and one that ends in "^" inherits its socket.
+// A "#3" at the end gives a release its sequence.
 func parseGoal(words []string) *api.Goal {
 	epoch, _ := strconv.ParseUint(words[0], 10, 64)
 	goal := &api.Goal{Service: "s", Epoch: epoch, Traffic: &api.TrafficPolicy{WarmUpMs: 1000}}
@@ -267,6 +268,8 @@ func parseGoal(words []string) *api.Goal {
 		}
 		if strings.HasSuffix(build, "!") {
 			release.Run.Replace = api.Run_REPLACE_STOP_FIRST
+		} else if strings.HasSuffix(build, "^") {
+			release.Run.Front = api.Run_FRONT_INHERIT
 		}
 		switch key {
 		case "stable":
@@ -471,7 +474,7 @@ func (w *world) tell() {
 		}
 		w.m.Supervisor(state)
 	default:
-		w.supervisor.AtNs = int64(w.now)
+		w.supervisor.AtNs, w.supervisor.Version, w.supervisor.OwnSockets = int64(w.now), supervisorVersion, w.set["supervisor"] != "old"
 		w.m.Supervisor(proto.CloneOf(w.supervisor))
 	}
 }

@@ -410,6 +410,7 @@ func (s *supervisor) state() *api.SupervisorState {
 	s.noteAwake(now)
 	state := &api.SupervisorState{
 		Version: protocolVersion, FleetwaveVersion: Version, AtNs: int64(now), Traffic: s.meters.read(now), Exiting: s.exiting,
+		OwnSockets: true,
 	}
 	for _, p := range s.programs {
 		status := proto.CloneOf(p.status)
