@@ -761,7 +761,9 @@ type Grant struct {
 	// The activations that are held back because a change that is not yet committed takes their release away.
 	Revoking []*Activation `protobuf:"bytes,4,rep,name=revoking,proto3" json:"revoking,omitempty"`
 	// The services that are healthy on at most one host.
-	LastHealthy   []string `protobuf:"bytes,5,rep,name=last_healthy,json=lastHealthy,proto3" json:"last_healthy,omitempty"`
+	LastHealthy []string `protobuf:"bytes,5,rep,name=last_healthy,json=lastHealthy,proto3" json:"last_healthy,omitempty"`
+	// For each service whose healthy hosts would all stop a rolled-back program in the same turn, the one that takes another.
+	OutOfTurn     []*HostOfService `protobuf:"bytes,6,rep,name=out_of_turn,json=outOfTurn,proto3" json:"out_of_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +833,65 @@ func (x *Grant) GetLastHealthy() []string {
 	return nil
 }
 
+func (x *Grant) GetOutOfTurn() []*HostOfService {
+	if x != nil {
+		return x.OutOfTurn
+	}
+	return nil
+}
+
+type HostOfService struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Host          uint32                 `protobuf:"varint,2,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostOfService) Reset() {
+	*x = HostOfService{}
+	mi := &file_link_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostOfService) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostOfService) ProtoMessage() {}
+
+func (x *HostOfService) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostOfService.ProtoReflect.Descriptor instead.
+func (*HostOfService) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HostOfService) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *HostOfService) GetHost() uint32 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
 type Permit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grant         *Signed                `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
@@ -842,7 +903,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +915,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +928,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Permit) GetGrant() *Signed {
@@ -913,7 +974,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +986,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +999,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{10}
+	return file_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Challenge) GetService() string {
@@ -1010,7 +1071,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1083,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1096,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{11}
+	return file_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Proof) GetNonce() []byte {
@@ -1067,7 +1128,7 @@ type ToLeader struct {
 
 func (x *ToLeader) Reset() {
 	*x = ToLeader{}
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1140,7 @@ func (x *ToLeader) String() string {
 func (*ToLeader) ProtoMessage() {}
 
 func (x *ToLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1153,7 @@ func (x *ToLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToLeader.ProtoReflect.Descriptor instead.
 func (*ToLeader) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{12}
+	return file_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ToLeader) GetGreeting() *Greeting {
@@ -1142,7 +1203,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1215,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1228,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{13}
+	return file_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Greeting) GetDirectoryVersion() uint64 {
@@ -1207,7 +1268,7 @@ type FromLeader struct {
 
 func (x *FromLeader) Reset() {
 	*x = FromLeader{}
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1280,7 @@ func (x *FromLeader) String() string {
 func (*FromLeader) ProtoMessage() {}
 
 func (x *FromLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1293,7 @@ func (x *FromLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromLeader.ProtoReflect.Descriptor instead.
 func (*FromLeader) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{14}
+	return file_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FromLeader) GetTerm() uint64 {
@@ -1312,7 +1373,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1385,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1398,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{15}
+	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Summary) GetPresentHosts() []byte {
@@ -1370,7 +1431,7 @@ type TrafficSums struct {
 
 func (x *TrafficSums) Reset() {
 	*x = TrafficSums{}
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1443,7 @@ func (x *TrafficSums) String() string {
 func (*TrafficSums) ProtoMessage() {}
 
 func (x *TrafficSums) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1456,7 @@ func (x *TrafficSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficSums.ProtoReflect.Descriptor instead.
 func (*TrafficSums) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{16}
+	return file_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TrafficSums) GetSums() []*TrafficSum {
@@ -1419,7 +1480,7 @@ type TrafficSum struct {
 
 func (x *TrafficSum) Reset() {
 	*x = TrafficSum{}
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1492,7 @@ func (x *TrafficSum) String() string {
 func (*TrafficSum) ProtoMessage() {}
 
 func (x *TrafficSum) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1505,7 @@ func (x *TrafficSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficSum.ProtoReflect.Descriptor instead.
 func (*TrafficSum) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{17}
+	return file_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrafficSum) GetRollout() string {
@@ -1495,7 +1556,7 @@ type TrafficArm struct {
 
 func (x *TrafficArm) Reset() {
 	*x = TrafficArm{}
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1568,7 @@ func (x *TrafficArm) String() string {
 func (*TrafficArm) ProtoMessage() {}
 
 func (x *TrafficArm) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1581,7 @@ func (x *TrafficArm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficArm.ProtoReflect.Descriptor instead.
 func (*TrafficArm) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{18}
+	return file_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TrafficArm) GetRequests() uint64 {
@@ -1585,7 +1646,7 @@ type Aggregate struct {
 
 func (x *Aggregate) Reset() {
 	*x = Aggregate{}
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1658,7 @@ func (x *Aggregate) String() string {
 func (*Aggregate) ProtoMessage() {}
 
 func (x *Aggregate) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1671,7 @@ func (x *Aggregate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aggregate.ProtoReflect.Descriptor instead.
 func (*Aggregate) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{19}
+	return file_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Aggregate) GetService() string {
@@ -1651,7 +1712,7 @@ type FactSet struct {
 
 func (x *FactSet) Reset() {
 	*x = FactSet{}
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1724,7 @@ func (x *FactSet) String() string {
 func (*FactSet) ProtoMessage() {}
 
 func (x *FactSet) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1737,7 @@ func (x *FactSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FactSet.ProtoReflect.Descriptor instead.
 func (*FactSet) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{20}
+	return file_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FactSet) GetFact() *Fact {
@@ -1703,7 +1764,7 @@ type AskBatch struct {
 
 func (x *AskBatch) Reset() {
 	*x = AskBatch{}
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1776,7 @@ func (x *AskBatch) String() string {
 func (*AskBatch) ProtoMessage() {}
 
 func (x *AskBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1789,7 @@ func (x *AskBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskBatch.ProtoReflect.Descriptor instead.
 func (*AskBatch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{21}
+	return file_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AskBatch) GetRoot() []byte {
@@ -1755,7 +1816,7 @@ type GrantReply struct {
 
 func (x *GrantReply) Reset() {
 	*x = GrantReply{}
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1828,7 @@ func (x *GrantReply) String() string {
 func (*GrantReply) ProtoMessage() {}
 
 func (x *GrantReply) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1841,7 @@ func (x *GrantReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantReply.ProtoReflect.Descriptor instead.
 func (*GrantReply) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{22}
+	return file_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GrantReply) GetRoot() []byte {
@@ -1809,7 +1870,7 @@ type ProofBatch struct {
 
 func (x *ProofBatch) Reset() {
 	*x = ProofBatch{}
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1882,7 @@ func (x *ProofBatch) String() string {
 func (*ProofBatch) ProtoMessage() {}
 
 func (x *ProofBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1895,7 @@ func (x *ProofBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofBatch.ProtoReflect.Descriptor instead.
 func (*ProofBatch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{23}
+	return file_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProofBatch) GetNonce() []byte {
@@ -1871,7 +1932,7 @@ type Catalogue struct {
 
 func (x *Catalogue) Reset() {
 	*x = Catalogue{}
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1944,7 @@ func (x *Catalogue) String() string {
 func (*Catalogue) ProtoMessage() {}
 
 func (x *Catalogue) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1957,7 @@ func (x *Catalogue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalogue.ProtoReflect.Descriptor instead.
 func (*Catalogue) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{24}
+	return file_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Catalogue) GetVersion() uint64 {
@@ -1934,7 +1995,7 @@ type CatalogueEntry struct {
 
 func (x *CatalogueEntry) Reset() {
 	*x = CatalogueEntry{}
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2007,7 @@ func (x *CatalogueEntry) String() string {
 func (*CatalogueEntry) ProtoMessage() {}
 
 func (x *CatalogueEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2020,7 @@ func (x *CatalogueEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogueEntry.ProtoReflect.Descriptor instead.
 func (*CatalogueEntry) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{25}
+	return file_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CatalogueEntry) GetService() string {
@@ -2006,7 +2067,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2079,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2092,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{26}
+	return file_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Inventory) GetBuilds() []string {
@@ -2142,13 +2203,17 @@ const file_link_proto_rawDesc = "" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\tR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bextended\x18\x04 \x01(\bR\bextended\"\xc4\x01\n" +
+	"\bextended\x18\x04 \x01(\bR\bextended\"\x81\x02\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x122\n" +
 	"\aallowed\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\aallowed\x12\x1a\n" +
 	"\bchanging\x18\x03 \x03(\tR\bchanging\x124\n" +
 	"\brevoking\x18\x04 \x03(\v2\x18.fleetwave.v1.ActivationR\brevoking\x12!\n" +
-	"\flast_healthy\x18\x05 \x03(\tR\vlastHealthy\"^\n" +
+	"\flast_healthy\x18\x05 \x03(\tR\vlastHealthy\x12;\n" +
+	"\vout_of_turn\x18\x06 \x03(\v2\x1b.fleetwave.v1.HostOfServiceR\toutOfTurn\"=\n" +
+	"\rHostOfService\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\rR\x04host\"^\n" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
@@ -2266,7 +2331,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_link_proto_goTypes = []any{
 	(Fact_Kind)(0),         // 0: fleetwave.v1.Fact.Kind
 	(*HostToRelay)(nil),    // 1: fleetwave.v1.HostToRelay
@@ -2278,88 +2343,90 @@ var file_link_proto_goTypes = []any{
 	(*Ask)(nil),            // 7: fleetwave.v1.Ask
 	(*Activation)(nil),     // 8: fleetwave.v1.Activation
 	(*Grant)(nil),          // 9: fleetwave.v1.Grant
-	(*Permit)(nil),         // 10: fleetwave.v1.Permit
-	(*Challenge)(nil),      // 11: fleetwave.v1.Challenge
-	(*Proof)(nil),          // 12: fleetwave.v1.Proof
-	(*ToLeader)(nil),       // 13: fleetwave.v1.ToLeader
-	(*Greeting)(nil),       // 14: fleetwave.v1.Greeting
-	(*FromLeader)(nil),     // 15: fleetwave.v1.FromLeader
-	(*Summary)(nil),        // 16: fleetwave.v1.Summary
-	(*TrafficSums)(nil),    // 17: fleetwave.v1.TrafficSums
-	(*TrafficSum)(nil),     // 18: fleetwave.v1.TrafficSum
-	(*TrafficArm)(nil),     // 19: fleetwave.v1.TrafficArm
-	(*Aggregate)(nil),      // 20: fleetwave.v1.Aggregate
-	(*FactSet)(nil),        // 21: fleetwave.v1.FactSet
-	(*AskBatch)(nil),       // 22: fleetwave.v1.AskBatch
-	(*GrantReply)(nil),     // 23: fleetwave.v1.GrantReply
-	(*ProofBatch)(nil),     // 24: fleetwave.v1.ProofBatch
-	(*Catalogue)(nil),      // 25: fleetwave.v1.Catalogue
-	(*CatalogueEntry)(nil), // 26: fleetwave.v1.CatalogueEntry
-	(*Inventory)(nil),      // 27: fleetwave.v1.Inventory
-	nil,                    // 28: fleetwave.v1.Aggregate.TroublesEntry
-	(*RequestCounts)(nil),  // 29: fleetwave.v1.RequestCounts
-	(*Signed)(nil),         // 30: fleetwave.v1.Signed
-	(*Neighbourhood)(nil),  // 31: fleetwave.v1.Neighbourhood
-	(*Flow)(nil),           // 32: fleetwave.v1.Flow
-	(*Node)(nil),           // 33: fleetwave.v1.Node
-	(*ServiceStatus)(nil),  // 34: fleetwave.v1.ServiceStatus
-	(*Stage)(nil),          // 35: fleetwave.v1.Stage
-	(*Build)(nil),          // 36: fleetwave.v1.Build
+	(*HostOfService)(nil),  // 10: fleetwave.v1.HostOfService
+	(*Permit)(nil),         // 11: fleetwave.v1.Permit
+	(*Challenge)(nil),      // 12: fleetwave.v1.Challenge
+	(*Proof)(nil),          // 13: fleetwave.v1.Proof
+	(*ToLeader)(nil),       // 14: fleetwave.v1.ToLeader
+	(*Greeting)(nil),       // 15: fleetwave.v1.Greeting
+	(*FromLeader)(nil),     // 16: fleetwave.v1.FromLeader
+	(*Summary)(nil),        // 17: fleetwave.v1.Summary
+	(*TrafficSums)(nil),    // 18: fleetwave.v1.TrafficSums
+	(*TrafficSum)(nil),     // 19: fleetwave.v1.TrafficSum
+	(*TrafficArm)(nil),     // 20: fleetwave.v1.TrafficArm
+	(*Aggregate)(nil),      // 21: fleetwave.v1.Aggregate
+	(*FactSet)(nil),        // 22: fleetwave.v1.FactSet
+	(*AskBatch)(nil),       // 23: fleetwave.v1.AskBatch
+	(*GrantReply)(nil),     // 24: fleetwave.v1.GrantReply
+	(*ProofBatch)(nil),     // 25: fleetwave.v1.ProofBatch
+	(*Catalogue)(nil),      // 26: fleetwave.v1.Catalogue
+	(*CatalogueEntry)(nil), // 27: fleetwave.v1.CatalogueEntry
+	(*Inventory)(nil),      // 28: fleetwave.v1.Inventory
+	nil,                    // 29: fleetwave.v1.Aggregate.TroublesEntry
+	(*RequestCounts)(nil),  // 30: fleetwave.v1.RequestCounts
+	(*Signed)(nil),         // 31: fleetwave.v1.Signed
+	(*Neighbourhood)(nil),  // 32: fleetwave.v1.Neighbourhood
+	(*Flow)(nil),           // 33: fleetwave.v1.Flow
+	(*Node)(nil),           // 34: fleetwave.v1.Node
+	(*ServiceStatus)(nil),  // 35: fleetwave.v1.ServiceStatus
+	(*Stage)(nil),          // 36: fleetwave.v1.Stage
+	(*Build)(nil),          // 37: fleetwave.v1.Build
 }
 var file_link_proto_depIdxs = []int32{
 	4,  // 0: fleetwave.v1.HostToRelay.report:type_name -> fleetwave.v1.Report
 	7,  // 1: fleetwave.v1.HostToRelay.ask:type_name -> fleetwave.v1.Ask
-	12, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
+	13, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
 	2,  // 3: fleetwave.v1.HostToRelay.traffic:type_name -> fleetwave.v1.HostTraffic
-	29, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	29, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
-	30, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
-	30, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
-	31, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
-	10, // 9: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
-	11, // 10: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
+	30, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	30, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
+	31, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
+	31, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
+	32, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
+	11, // 9: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
+	12, // 10: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
 	5,  // 11: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
 	6,  // 12: fleetwave.v1.Report.facts:type_name -> fleetwave.v1.Fact
 	6,  // 13: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
-	32, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
+	33, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
 	0,  // 15: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
 	8,  // 16: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
 	8,  // 17: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
 	8,  // 18: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
 	8,  // 19: fleetwave.v1.Grant.revoking:type_name -> fleetwave.v1.Activation
-	30, // 20: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
-	14, // 21: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
-	16, // 22: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
-	22, // 23: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
-	24, // 24: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
-	27, // 25: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	30, // 26: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
-	30, // 27: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	33, // 28: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	30, // 29: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	23, // 30: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	11, // 31: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	34, // 32: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	25, // 33: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	20, // 34: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	17, // 35: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
-	18, // 36: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
-	19, // 37: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
-	19, // 38: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
-	21, // 39: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	28, // 40: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	32, // 41: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	6,  // 42: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	8,  // 43: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	30, // 44: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	26, // 45: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	35, // 46: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	36, // 47: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	10, // 20: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
+	31, // 21: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	15, // 22: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
+	17, // 23: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
+	23, // 24: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
+	25, // 25: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
+	28, // 26: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
+	31, // 27: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
+	31, // 28: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	34, // 29: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	31, // 30: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	24, // 31: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	12, // 32: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	35, // 33: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	26, // 34: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	21, // 35: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	18, // 36: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	19, // 37: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	20, // 38: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	20, // 39: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	22, // 40: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	29, // 41: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	33, // 42: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 43: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 44: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	31, // 45: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	27, // 46: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	36, // 47: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	37, // 48: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2370,15 +2437,15 @@ func file_link_proto_init() {
 	file_fleet_proto_init()
 	file_control_proto_init()
 	file_swarm_proto_init()
-	file_link_proto_msgTypes[14].OneofWrappers = []any{}
 	file_link_proto_msgTypes[15].OneofWrappers = []any{}
+	file_link_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

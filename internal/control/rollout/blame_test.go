@@ -395,6 +395,22 @@ func TestPermitsSayWhenOnlyOneHostIsHealthy(t *testing.T) {
 	}
 }
 
+func TestPermitsGiveOneHostAnotherTurnIfAllHealthyHostsShareOne(t *testing.T) {
+	r := newRig(t, fleet.StopTurns+1, &api.Policy{})
+	v1 := r.ship("v1")
+	wantSuccess(t, r.ending(v1))
+	if named := r.ask(v1.Release, false).OutOfTurn; named != nil {
+		t.Errorf("the hosts have different turns, but the grant names %v", named)
+	}
+	for _, h := range r.hosts[1:fleet.StopTurns] {
+		h.dead = true
+	}
+	r.runFor(time.Minute)
+	if named := r.ask(v1.Release, false).OutOfTurn; len(named) != 1 || named[0].Host != r.hosts[0].Number {
+		t.Errorf("the two healthy hosts have the same turn, and the grant names %v", named)
+	}
+}
+
 func TestOneHostThatStoppedInVainSavesTheLastHealthyProgram(t *testing.T) {
 	for _, onStable := range []bool{false, true} {
 		r := newRig(t, 2, &api.Policy{})

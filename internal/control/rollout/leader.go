@@ -162,15 +162,28 @@ func (l *Leader) Resolved(p *Proposal, applied bool) {
 func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 	l.stamp = now
 	grant := &api.Grant{Root: asks.GetRoot()}
+	var services []string
 	for _, want := range asks.GetWanted() {
 		if svc, err := l.state.Service(want.Service); err == nil {
 			l.service(want.Service).permits.answer(grant, svc.Goal, want)
-			if !slices.Contains(grant.LastHealthy, want.Service) && !l.reports.holdsOfSeveral(want.Service, api.Fact_KIND_HEALTHY) {
-				grant.LastHealthy = append(grant.LastHealthy, want.Service)
+			if !slices.Contains(services, want.Service) {
+				services = append(services, want.Service)
+				l.protectLastHealthy(grant, want.Service)
 			}
 		}
 	}
 	return grant
+}
+
+// protectLastHealthy adds to a grant what keeps hosts from stopping all of a service's healthy programs at once.
+func (l *Leader) protectLastHealthy(grant *api.Grant, service string) {
+	switch healthy, oneTurn := l.reports.healthyInOneTurn(service); {
+	case !oneTurn:
+	case count(healthy) <= 1:
+		grant.LastHealthy = append(grant.LastHealthy, service)
+	default:
+		grant.OutOfTurn = append(grant.OutOfTurn, &api.HostOfService{Service: service, Host: healthy.Minimum()})
+	}
 }
 
 // Proofs takes hosts' answers to a challenge.

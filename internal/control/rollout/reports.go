@@ -234,20 +234,24 @@ func (r *reports) hostsWithAny(service string, kind api.Fact_Kind) *roaring.Bitm
 	return hosts
 }
 
-// holdsOfSeveral reports whether hostsWithAny has more than one host. It is quick even in a large service.
-func (r *reports) holdsOfSeveral(service string, kind api.Fact_Kind) bool {
-	hosts := roaring.New()
+// healthyInOneTurn returns a service's healthy hosts, unless two of them have different turns among fleet.StopTurns. It is quick even in
+// a large service.
+func (r *reports) healthyInOneTurn(service string) (hosts *roaring.Bitmap, oneTurn bool) {
+	hosts = roaring.New()
 	for _, report := range r.relays {
 		for f := range cmp.Or(report.aggregates[service], &aggregate{}).facts {
-			if f.kind != kind {
+			if f.kind != api.Fact_KIND_HEALTHY {
 				continue
 			}
-			if hosts.Or(report.hostsWith(service, f)); count(hosts) > 1 {
-				return true
+			for host := range roaring.Values(report.hostsWith(service, f)) {
+				if !hosts.IsEmpty() && host%fleet.StopTurns != hosts.Minimum()%fleet.StopTurns {
+					return nil, false
+				}
+				hosts.Add(host)
 			}
 		}
 	}
-	return false
+	return hosts, true
 }
 
 // CountHosts counts the present hosts by what they report about themselves, such as how many have each version of the

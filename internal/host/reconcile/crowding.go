@@ -17,10 +17,10 @@ import (
 // an outage, it stays for outagePatience.
 const sickPatience, outagePatience = 20 * time.Second, 5 * time.Minute
 
-// Hosts stop a healthy program at different times, in stopSlots steps. If the build that they are to go back to no longer starts anywhere,
-// the first few show that, the leader declares an incident, and the others keep what they have. Hosts with neighbouring numbers are
-// slotStride steps apart, which leaves time for that in a small service too.
-const stopSlots, slotStride = 16, 7
+// Hosts stop a healthy program at different times, in fleet.StopTurns turns. If the build that they are to go back to no longer starts
+// anywhere, the first few show that, the leader declares an incident, and the others keep what they have. Hosts with neighbouring numbers
+// are turnStride turns apart, which leaves time for that in a small service too.
+const turnStride = 7
 
 // crowding is what the host knows of one serving program.
 type crowding struct {
@@ -36,6 +36,8 @@ type crowding struct {
 	inVain         string
 	// isLast says that, by the latest permit, no other host of the service is healthy.
 	isLast bool
+	// outOfTurn says that the other healthy hosts all have this one's turn, and that it is to take its neighbour's.
+	outOfTurn bool
 }
 
 func sick(p *api.Program) bool { return faulty(p) && !p.Healthy }
@@ -51,6 +53,11 @@ func (m *Machine) reviewCrowding() {
 	}
 	if grant := m.permits.grant; grant != nil {
 		m.crowding.isLast = slices.Contains(grant.LastHealthy, m.goal.Service)
+		if !m.crowding.isLast {
+			m.crowding.outOfTurn = slices.ContainsFunc(grant.OutOfTurn, func(h *api.HostOfService) bool {
+				return h.Service == m.goal.Service && h.Host == m.Host.GetNumber()
+			})
+		}
 	}
 	if m.goal.Incident && !sick(old) {
 		m.crowding.successor = api.Program_FAULT_UNSPECIFIED // The incident explains it.
@@ -95,7 +102,7 @@ func (m *Machine) isInTheWay(old *api.Program) bool {
 	case c.successor == api.Program_FAULT_UNSPECIFIED:
 		return false
 	case !sick(old):
-		patience := m.rollbackDeadline()/2 + m.rollbackDeadline()/3*time.Duration(m.Host.GetNumber()*slotStride%stopSlots)/stopSlots
+		patience := m.rollbackDeadline()/2 + m.rollbackDeadline()/3*time.Duration(m.stopTurn())/fleet.StopTurns
 		return c.rolledBackAt != 0 && !m.goal.Incident && !m.keepsLast(old) && includes(m.good(), m.want) && m.reached(c.rolledBackAt+patience)
 	case !includes(m.good(), old.Release):
 		return true
@@ -103,6 +110,14 @@ func (m *Machine) isInTheWay(old *api.Program) bool {
 		return m.reached(max(m.startedAt, m.servedUntil) + outagePatience)
 	}
 	return m.reached(max(m.startedAt, m.servedUntil) + sickPatience)
+}
+
+func (m *Machine) stopTurn() uint32 {
+	number := m.Host.GetNumber()
+	if m.crowding.outOfTurn {
+		number++
+	}
+	return number * turnStride % fleet.StopTurns
 }
 
 // keepsLast reports whether a healthy program stays although its successor fails beside it. A stop cannot be undone, so the last

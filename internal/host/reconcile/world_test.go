@@ -134,7 +134,7 @@ func (w *world) do(words []string) {
 		w.set[verb] = args[0]
 	case "withdrawing": // RELEASE, which controllers that are revoking name too
 		w.set[verb] = args[0]
-	case "others": // down | healthy: the service's other hosts
+	case "others": // down | same-turn | healthy: the service's other hosts
 		w.set[verb] = args[0]
 	case "hoard":
 		w.program(args[0]).Hoards = "a lock"
@@ -390,6 +390,8 @@ func (w *world) grant(ask *api.Ask, how string) {
 	}
 	if w.set["others"] == "down" {
 		grant.LastHealthy = []string{ask.Activation.Service}
+	} else if w.set["others"] == "same-turn" {
+		grant.OutOfTurn = []*api.HostOfService{{Service: ask.Activation.Service, Host: w.m.Host.Number}}
 	}
 	if how == "holding" || how == "revoking" {
 		grant.Changing = []string{ask.Activation.Service}
