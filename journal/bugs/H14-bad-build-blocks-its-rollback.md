@@ -60,4 +60,6 @@ A second attack took down both hosts of two, on real processes, and had a host s
 `rollout.TestOneHostThatStoppedInVainSavesTheLastHealthyProgram`). Neighbouring hosts' turns are now further apart, so two waits in `crowding.txt` are 75 s longer. The changes to that
 transcript and to the excuse were read. The excuse counts its half deadline from the program's start, so only the transcript holds a host to the exact time.
 Somebody else then read the changes to `crowding.txt`, `unwritable-disk.txt` and the transcripts' world. They are as strict as before, except that the end of `fails_alone` was checked 75 s later. That is put back.
-Another reader saw `missed-goals.txt` fail without its mend, and reran the reproduction. By reading, two hosts whose numbers differ by a multiple of 16 still share a turn, even if they are a service's only hosts.
+Another reader saw `missed-goals.txt` fail without its mend, and reran the reproduction. Two hosts whose numbers differed by a multiple of 16 shared a turn, even if they were a service's only hosts, so both stopped their programs.
+Now, if all healthy hosts share one, each grant names the lowest in a new field, `out_of_turn`, and that host takes its neighbour's turn (`last-healthy.txt`,
+`rollout.TestPermitsGiveOneHostAnotherTurnIfAllHealthyHostsShareOne`). That was shown in those tests, and not on real processes.

@@ -24,3 +24,8 @@ By reasoning, a few milliseconds for each upgrade, and the pause. The record has
 ## Attacked
 
 Somebody else read the change and reran the reproduction. Nothing broke.
+
+A later reader noticed that a hand-over *back* to a confirmed agent has no pause. It needs none, since it does not return to the agent that left: that has taken itself out of
+the record, or on a full disk has removed its binary. If the permit runs out, the launcher starts the earlier agent all the same
+(`launcher.TestALateHandoverBackDoesNotReturnToTheAgentThatLeft`). By reading, the hand-over is repeated only where nothing in the folder can be changed and each permit runs out. Any of those
+tries may work, and a pause would keep a withdrawn agent running for longer.

@@ -21,3 +21,8 @@ By reasoning: none for a build that takes every host down. One that takes a sing
 ## Tests
 
 `rollout.TestAHostThatGoesDownTwiceAccusesABuildOnlyIfAnotherHasToo`. The transcript `reconcile/testdata/host-loss.txt` shows the new fact.
+Later changes made the seed play otherwise. So it was run on the commit that listed the bug, where it fails, and passes once this fix is applied.
+
+## Attacked
+
+Somebody else read the change, and ran that seed and H5's reproduction. Nothing broke.

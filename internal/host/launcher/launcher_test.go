@@ -111,6 +111,14 @@ func TestNoAgentStartsAfterItsPermit(t *testing.T) {
 	r.expect(late, "2.0.0", "permit ran out")
 }
 
+func TestALateHandoverBackDoesNotReturnToTheAgentThatLeft(t *testing.T) {
+	r := newRig(t)
+	r.agent("3.0.0", stops)
+	earlier := r.agent("2.0.0", stops)
+	r.must(r.folder.Write(Record{Confirmed: []Agent{earlier}})) // The agent that leaves has taken itself out.
+	r.expect(Handover{To: earlier, PermitEnds: clock.Boot()}, "2.0.0", "permit ran out")
+}
+
 func TestADamagedAgentNeverRuns(t *testing.T) {
 	r := newRig(t)
 	damaged, other := r.agent("3.0.0", stops), r.agent("2.0.0", stops)
