@@ -19,4 +19,5 @@ A first upgrade that was interrupted during the recording must be repeated with 
 
 ## Tests
 
-The scenario `first-upgrade-twice` in `check/fleet`, which CI now plays.
+`cli.TestRunsOfAFirstUpgradeWithOneKeyGiveTheSameOrders`, and the scenario `first-upgrade-twice` in `check/fleet`. CI does not play that: of ten runs at once on four busy cores, five
+failed, by time-outs, a lost majority and a stalled rollout.

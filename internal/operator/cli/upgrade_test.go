@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
 )
 
 func TestAnUpgradeNamesTheHostsThatNoBinaryIsFor(t *testing.T) {
@@ -74,5 +78,43 @@ func TestAFirstUpgradeIsRefusedBeforeItGivesAnyOrder(t *testing.T) {
 	a := &app{client: &client.Client{ControlClient: neverUpgraded{}}}
 	if err := a.recordInstalledAgents(t.Context(), "key", ""); !strings.Contains(fmt.Sprint(err), "1 host: gone") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// orderBook is a fleet that has never been upgraded. It notes each order, and starts no rollout.
+type orderBook struct {
+	neverUpgraded
+	orders []string
+}
+
+func (*orderBook) ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error) {
+	return new(api.ListHostsResponse), nil
+}
+
+func (*orderBook) RegisterBuild(context.Context, *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
+	return &api.RegisterBuildResponse{Stores: []*api.Node{{Name: "store"}}}, nil
+}
+
+func (*orderBook) GetBuild(context.Context, *api.GetBuildRequest) (*api.Build, error) {
+	return new(api.Build), nil
+}
+
+func (b *orderBook) ApplyService(_ context.Context, r *api.ApplyServiceRequest) (*api.ApplyServiceResponse, error) {
+	b.orders = append(b.orders, "apply "+r.Key)
+	return new(api.ApplyServiceResponse), nil
+}
+
+func (b *orderBook) StartRollout(_ context.Context, r *api.StartRolloutRequest) (*api.Rollout, error) {
+	b.orders = append(b.orders, fmt.Sprintf("start %s, if idle: %t", r.Key, r.IfIdle))
+	return nil, errors.New("not now")
+}
+
+func TestRunsOfAFirstUpgradeWithOneKeyGiveTheSameOrders(t *testing.T) {
+	book, id := new(orderBook), identitytest.NewFleet(t).Identity(&api.Node{Name: "admin", Role: api.Role_ROLE_ADMIN})
+	a := &app{client: client.New(id), id: id, stderr: io.Discard}
+	a.client.ControlClient = book
+	_ = a.recordInstalledAgents(t.Context(), "key", filepath.Join(t.TempDir(), "installed"))
+	if want := []string{"apply key-setup", "start key-first, if idle: true"}; !slices.Equal(book.orders, want) {
+		t.Errorf("got %q, want %q", book.orders, want)
 	}
 }
