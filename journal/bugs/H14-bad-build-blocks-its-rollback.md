@@ -62,4 +62,5 @@ transcript and to the excuse were read. The excuse counts its half deadline from
 Somebody else then read the changes to `crowding.txt`, `unwritable-disk.txt` and the transcripts' world. They are as strict as before, except that the end of `fails_alone` was checked 75 s later. That is put back.
 Another reader saw `missed-goals.txt` fail without its mend, and reran the reproduction. Two hosts whose numbers differed by a multiple of 16 shared a turn, even if they were a service's only hosts, so both stopped their programs.
 Now, if all healthy hosts share one, each grant names the lowest in a new field, `out_of_turn`, and that host takes its neighbour's turn (`last-healthy.txt`,
-`rollout.TestPermitsGiveOneHostAnotherTurnIfAllHealthyHostsShareOne`). That was shown in those tests, and not on real processes.
+`rollout.TestPermitsGiveOneHostAnotherTurnIfAllHealthyHostsShareOne`). On real processes it took a relay that was slowed by up to 0.4 s, since otherwise the leader
+heard of the first stop within milliseconds. Both hosts then went down in one run of two, and in neither of two with the mend.

@@ -48,7 +48,7 @@ A build that never gets ready costs one more `start_timeout`, and under stop-fir
 new facts. An agent or a relay of version 0.1.0 sends none, so there a host accuses a build only once it has given up on it.
 
 By reasoning, a bad stop-first build that crashes and then never starts again reaches a first wave twice before it is barred. One that gets ready again is barred as before.
-`SupervisorState` has a new field, `own_sockets`.
+With `inherit`, the watch delayed the rollback by 13 s in one run. `SupervisorState` has a new field, `own_sockets`.
 
 ## Tests
 
@@ -65,6 +65,7 @@ By reasoning, a bad stop-first build that crashes and then never starts again re
 A build that fails only under traffic stalled again and again, and is now barred the second time (`rollout.TestABuildThatFailsOnlyUnderTrafficStallsOnceAndIsThenBarred`).
 The changed tests and transcripts were read. `hostsDoNotFlip` let any number of starts, and the traffic, follow a second look. It now forbids both, with two more stories.
 The case under stop-first was left open at first. Its fix, above, came later than these attacks.
+On real processes, with stop-first and with `inherit`, one such outage barred the build before it. Now the rollout stalls, and a second such outage bars the build.
 On real processes, one outage then barred a sound build because an unrelated one had stalled before it. That is mended (`rollout.TestAStallUnderTrafficIsNoEvidenceAgainstAnUnrelatedBuild`).
 The new `hostsDoNotFlip` was read, and is stricter. An outage in each of two rollouts of the same build or commits still brings a bar.
 A later reader compared `check`'s `activation.go`, `faults.go` and `success.go`, and `explore`'s `checker.go`, `faults.go` and `repository.go`, with 0.1.0's. Each loosening is explained here, or in A4, H3 or H14.
