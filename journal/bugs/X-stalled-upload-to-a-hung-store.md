@@ -7,15 +7,16 @@ In the scenario `store-disks` of `check/fleet`, a rollout ran out of its 40 s wi
 ## Cause
 
 A publisher uploads to one store, which for an operator is the one that answers first. A store whose disk hangs still sends receipts, and the publisher put up with 90 s of
-those. So the scenario passed only if the hung store was not the quickest.
+those. The scenario passed if the hung store was not the quickest, or could still pass the chunks on to the others.
 
 ## Fix
 
-A store that lacks chunks and takes none for 15 s goes to the end of the publisher's list. At its next turn it has 90 s as before, and so has a fleet's only store, and one that has every chunk.
+A store that shows no progress for 15 s goes to the end of the publisher's list. At its next turn it has 90 s as before, and so has a fleet's only store.
+That holds even if it has every chunk: a first fix spared such a store, and the scenario failed again.
 
 ## Cost
 
-By reasoning: a publisher whose link needs over 15 s for a chunk loses 15 s at each store, once. A store that pauses for that long loses the upload to another, which may be further away.
+By reasoning: a publisher whose link needs over 15 s for a chunk loses 15 s at each store, once. So may one whose build takes longer than that to sync. A store that pauses for that long loses the upload to another, which may be further away.
 
 ## Tests
 

@@ -35,8 +35,8 @@ const (
 	maxReceiptBytes = 4 << 20
 	// stallTimeout is how long a store may keep sending receipts that show no progress, as one with a hung disk would.
 	stallTimeout = 90 * time.Second
-	// firstStallTimeout takes its place while the store lacks chunks, until it has once run out. Another store may well be quicker,
-	// but if the publisher's own link is slow then none is.
+	// firstStallTimeout takes its place until it has once run out for that store. Another store may well be quicker, but none is if
+	// the publisher's own link is slow, or the build takes long to sync.
 	firstStallTimeout = 15 * time.Second
 )
 
@@ -52,7 +52,7 @@ type attempt struct {
 	source *artifact.Source
 	base   *artifact.Source // may be nil
 	parts  int
-	// patience is how long the store may make no progress while it lacks chunks.
+	// patience is how long the store may make no progress.
 	patience time.Duration
 	sent     atomic.Int64
 }
@@ -103,8 +103,7 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 	// A failed send is not reported: the store's last receipt, or its silence, explains it better.
 	sending.Go(func() { u.conn.Send(offer) })
 	var done, rounds int64
-	patience := u.patience
-	for lastProgress := time.Now(); time.Since(lastProgress) < patience; {
+	for lastProgress := time.Now(); time.Since(lastProgress) < u.patience; {
 		receipt := new(api.Receipt)
 		u.conn.SetReadDeadline(time.Now().Add(fleet.LinkTimeout))
 		switch err := u.conn.Receive(receipt, maxReceiptBytes); {
@@ -124,9 +123,6 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 		if receipt.DoneBytes > done {
 			done, lastProgress = receipt.DoneBytes, time.Now()
 		}
-		if done >= u.source.Manifest.Size() {
-			patience = stallTimeout // It is syncing or checking the build, and other stores can fetch it meanwhile.
-		}
 		if len(receipt.Lacks) > 0 {
 			rounds++
 			if rounds > maxRounds {
@@ -139,7 +135,7 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 			})
 		}
 	}
-	return fmt.Errorf("%w for %v", errStalled, patience)
+	return fmt.Errorf("%w for %v", errStalled, u.patience)
 }
 
 // sendChunks sends these chunks. It does not report network errors, which run sees when it reads the next receipt.

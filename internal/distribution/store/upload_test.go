@@ -190,7 +190,7 @@ func TestAPublisherSoonLeavesAStoreWhoseDiskHangs(t *testing.T) {
 	uploads := server.Stream(wire.Upload)
 	go func() {
 		for conn, err := uploads.AcceptConn(); err == nil; conn, err = uploads.AcceptConn() {
-			for conn.Send(new(api.Receipt)) == nil {
+			for conn.Send(&api.Receipt{DoneBytes: b.source.Manifest.Size()}) == nil {
 				time.Sleep(receiptEvery)
 			}
 		}
