@@ -21,3 +21,6 @@ By reasoning: a publisher whose link needs over 15 s for a chunk loses 15 s at e
 ## Tests
 
 `store.TestAPublisherSoonLeavesAStoreWhoseDiskHangs`.
+
+With real processes, and the hung store made the first choice, 46 rollouts succeeded. In one of them the hung store had every chunk and passed none on, and the publisher's move to another store saved it.
+Why such a store sometimes stops seeding is not known.
