@@ -37,5 +37,5 @@ Three things were found in virtual time.
 - A leader held an election as soon as an excused store was back, although the spare controller was long dead. That did no good, and if the other store was down, the new term could show nothing.
   It also ended the first half of `TestAnExcusedStoreMakesNothingDurableWhileTheOthersMayVouchWithoutIt` before that had tested anything. The spare must now answer, and the test checks why the order waits.
 - A leader said that it waited for a store while the excused one was up. It now says why that one does not count.
-- `overrule` has one more cost. The order takes an excused store back without a spare, and a decision is then confirmed by that store alone. It is lost if that store and one controller go down, the other's disk goes back to before the order, and
-  the absent controller and the silent store return. Those three are then exactly as they were before the order, when they had to go on, so no rule can stop them. With an empty disk in place of the old one they waited. CONTROLLERS.md now says so.
+- `overrule` took an excused store back without a spare, and a decision that this store alone then confirmed could be lost, where version 0.1.0 would have waited.
+  That is mended: see [X-overrule](X-overrule-took-an-excused-store-back.md).

@@ -205,6 +205,9 @@ func (t *Term) keepMarked(ctx context.Context, node *api.Node, witnesses []strin
 		t.mu.Lock()
 		committed, changed := t.committed, (<-chan struct{})(t.changed)
 		excused, unmarked := t.excused, slices.Contains(t.unmarked, store)
+		if t.waived { // The leader relies on no mark now, but any may yet prevent a loss.
+			excused, unmarked = nil, false
+		}
 		t.mu.Unlock()
 		if committed > 0 && !ours { // Only now has the FSM applied the entries of earlier terms.
 			ours = !t.r.foreign(node)

@@ -17,6 +17,8 @@ import (
 //
 // Such a mark is believed only if it is of the same term as the newest log. So the store gets marks again once one controller
 // more than a majority has an entry of a later term. To overwrite the marks would not do: a store's old disk could bring one back.
+// Nor would an operator's word, of which the silent stores know nothing. A single controller never has one to spare, so it takes
+// every store back at once, and believes no excuse.
 
 const (
 	// excuseAfter is long, because a bare majority can decide nothing while only excused stores answer.
@@ -53,11 +55,8 @@ func (t *Term) keepExcuses() {
 		}
 		t.mu.Unlock()
 
-		// An operator who has vouched for the log may have no other store left. A single controller never has one to spare.
-		byOperator := waived || t.LostEntries && !t.ByStores && !settled
 		switch stillMarked := without(up, was); {
-		case len(was) > 0 && (byOperator || len(excused) == 0 && (spare || settled && len(voters) == 1)):
-			t.update(func() { t.excused = nil })
+		case len(was) > 0 && len(excused) == 0 && (spare || len(voters) == 1):
 			t.leaveUnmarked(nil)
 		case waived || !settled || len(voters) == 1 || time.Since(began) < notDurableAfter:
 		case len(stillMarked) < len(up) && spare && t.r.hearsASpare(voters) && time.Since(began) >= t.r.excuseAfter/5:
@@ -92,20 +91,14 @@ func (t *Term) leaveUnmarked(stores []string) bool {
 	return err == nil && t.MakeDurable(t.ctx, barrier.index) == nil
 }
 
-func (t *Term) excuse(stores []string) {
-	t.update(func() {
-		if !t.waived {
-			t.excused = stores
-		}
-	})
-}
+func (t *Term) excuse(stores []string) { t.update(func() { t.excused = stores }) }
 
 func (t *Term) noteHeard(store string) { t.update(func() { t.heardAt[store] = time.Now() }) }
 
 // excusedStores returns the stores that a booting controller need not hear from.
 func (e evidence) excusedStores() []string {
 	newest, _ := e.newest()
-	if mark := e.highestMark(); mark.GetTerm() == newest.GetLastTerm() {
+	if mark := e.highestMark(); mark.GetTerm() == newest.GetLastTerm() && len(newest.GetVoters()) > 1 {
 		return mark.GetExcused()
 	}
 	return nil

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 // afterALongOutage runs a fleet in which controller c and the second store have been down for a long time.
@@ -111,6 +113,97 @@ func TestAnOperatorCanGoOnWithOnlyAnExcusedStore(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		must(a.node.Restore(backup, 0))
 		w.mustMakeDurable("W")
+	})
+}
+
+// The stores that are silent know nothing of an overrule, and their marks still excuse the one that is up.
+func TestAnOverruleDoesNotMakeAnExcusedStoreAWitness(t *testing.T) {
+	t.Parallel()
+	for name, overrule := range map[string]func(w *world, a, b *box){
+		"of a wait": func(w *world, a, b *box) {
+			w.powerCut(b)
+			w.start(b)
+			time.Sleep(ample)
+			must(0, b.node.Overrule())
+		},
+		"of an earlier leader": func(w *world, a, b *box) {
+			<-a.order("V")
+			must(0, a.node.Overrule())
+			time.Sleep(ample)
+			term := w.mustTerm()
+			must(0, term.r.raiseTerm(w.within(ample), term.Number+1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			afterALongOutage(t, standard, func(w *world, a, b, c, marked, excused *box) {
+				w.powerCut(marked)
+				w.start(excused)
+				old := b.disk.read()
+				overrule(w, a, b)
+				time.Sleep(ample)
+				shown := <-w.mustLead().order("W")
+				why := w.mustLead().node.Status().NotDurable
+				w.powerCut(a, b, excused)
+				w.start(c, marked)
+				w.restartOn(b, old)
+				if w.mustHave("W", lost); shown {
+					w.t.Error("W was shown, and is lost")
+				} else if !strings.Contains(why, "s1 had long been silent") {
+					w.t.Errorf("a store was up, and the leader said: %s", why)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOverruledLeaderMarksAnExcusedStoreAllTheSame(t *testing.T) {
+	afterALongOutage(t, standard, func(w *world, a, b, c, marked, excused *box) {
+		w.powerCut(marked)
+		w.start(excused)
+		old := b.disk.read()
+		<-a.order("V")
+		must(0, a.node.Overrule())
+		time.Sleep(ample)
+		w.powerCut(a, b)
+		w.start(c, marked)
+		w.restartOn(b, old)
+		w.mustHave("V", stalled)
+	})
+}
+
+func TestAnOperatorCanReplaceTheLastStoreThatIsNotExcused(t *testing.T) {
+	afterALongOutage(t, standard, func(w *world, a, b, _, marked, excused *box) {
+		w.powerCut(marked)
+		w.start(excused)
+		<-a.order("V")
+		must(0, a.node.Overrule())
+		w.retire(marked)
+		w.start(w.enrol("s2", api.Role_ROLE_STORE))
+		time.Sleep(ample)
+		w.powerCut(a, b)
+		w.start(a, b)
+		w.mustMakeDurable("W")
+		w.mustHave("V", kept)
+	})
+}
+
+// It takes the stores back without a spare, since it never has one.
+func TestASingleControllerBelievesNoExcuse(t *testing.T) {
+	afterALongOutage(t, standard, func(w *world, a, b, c, marked, excused *box) {
+		for _, other := range []*box{c, b} {
+			must(0, w.mustTerm().RemoveVoter(w.within(ample), other.name))
+		}
+		w.mustMakeDurable("V")
+		old := a.disk.read()
+		w.powerCut(a, b, marked)
+		w.start(a, excused)
+		time.Sleep(ample)
+		must(0, a.node.Overrule())
+		w.mustMakeDurable("W")
+		w.powerCut(a, excused)
+		w.start(marked)
+		w.restartOn(a, old)
+		w.mustHave("W", stalled)
 	})
 }
 
