@@ -967,7 +967,9 @@ type Challenge struct {
 	NoFailureIn string `protobuf:"bytes,103,opt,name=no_failure_in,json=noFailureIn,proto3" json:"no_failure_in,omitempty"`
 	// With failed_in: hosts are to attest that its requests have gone worse than those of their past. With no_failure_in: that
 	// they have not.
-	ByTraffic     bool `protobuf:"varint,70,opt,name=by_traffic,json=byTraffic,proto3" json:"by_traffic,omitempty"`
+	ByTraffic bool `protobuf:"varint,70,opt,name=by_traffic,json=byTraffic,proto3" json:"by_traffic,omitempty"`
+	// With by_traffic: only failed requests count, and not slow ones. A host of version 0.1.0 answers as if it were not set.
+	IgnoreLatency bool `protobuf:"varint,104,opt,name=ignore_latency,json=ignoreLatency,proto3" json:"ignore_latency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1056,13 @@ func (x *Challenge) GetNoFailureIn() string {
 func (x *Challenge) GetByTraffic() bool {
 	if x != nil {
 		return x.ByTraffic
+	}
+	return false
+}
+
+func (x *Challenge) GetIgnoreLatency() bool {
+	if x != nil {
+		return x.IgnoreLatency
 	}
 	return false
 }
@@ -2217,7 +2226,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"\xf1\x01\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\x98\x02\n" +
 	"\tChallenge\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -2227,7 +2236,8 @@ const file_link_proto_rawDesc = "" +
 	"\x05hosts\x18e \x01(\fR\x05hosts\x12\"\n" +
 	"\rno_failure_in\x18g \x01(\tR\vnoFailureIn\x12\x1d\n" +
 	"\n" +
-	"by_traffic\x18F \x01(\bR\tbyTraffic\"/\n" +
+	"by_traffic\x18F \x01(\bR\tbyTraffic\x12%\n" +
+	"\x0eignore_latency\x18h \x01(\bR\rignoreLatency\"/\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"\x84\x02\n" +

@@ -23,6 +23,9 @@ func Prove(proofKey []byte, c *api.Challenge) []byte {
 	// It covers everything that is asked, so that a relay cannot pass off the answer to an easier challenge.
 	terms := binary.BigEndian.AppendUint64(nil, uint64(c.GetHealthyForMs()))
 	terms = strconv.AppendBool(terms, c.GetByTraffic())
+	if c.GetIgnoreLatency() {
+		terms = append(terms, 1)
+	}
 	return mac(proofKey, []byte(c.GetService()), []byte(c.GetRelease()), c.GetNonce(),
 		[]byte(c.GetFailedIn()), []byte(c.GetNoFailureIn()), terms)[:ProofBytes]
 }

@@ -1,6 +1,6 @@
 # X6. A slow moment on one canary spoils a trial
 
-Open.
+Fixed.
 
 ## How it showed
 
@@ -14,10 +14,20 @@ A trial has too few hosts for the relays' verdict, so each host's own view decid
 and about three in a short run are enough. The parent then fails by its latency, although the suspect has failed by its errors, and the trial is taken for an outage.
 Each time costs 25 to 45 s with a bake of 5 s. No wrong revert was seen.
 
+The same moment on the suspect's host failed the suspect. Two of those in a row would have convicted a sound commit.
+
 ## Fix
 
-None has been tried. A control could fail only by the measure by which its suspect failed, or a verdict on latency could need more requests.
+In a trial, failed requests count at once, as before. Slow ones fail a side only if a relay's score for one of its hosts also shows three bad reports (`StaysSlow`), and the host proves it.
+They count against the parent only once the suspect has failed, and by something other than crashes or errors. Otherwise the parent's hosts are asked to leave latency out of their proofs.
+A suspect still passes only if its hosts prove that it is no slower.
+
+## Cost
+
+A slow suspect fails about two reports later in each round. `Challenge` has a new field, `ignore_latency`, which the proof covers. A host of version 0.1.0 answers without it,
+and that answer is accepted, so the bug remains on such canaries. A stolen relay can bring it back by taking the field out, but cannot put it in.
 
 ## Tests
 
-`slow-moment-in-a-trial` in `check/trains` pauses the canaries' programs for 30 ms at a time during the trial. It has been run once, and showed the false incident.
+`TestSlowRequestsCountInATrialOnlyIfTheyLastAndAreWhatTheSuspectFailsBy`, and `traffic.txt` in `host/reconcile`. `slow-moment-in-a-trial` in `check/trains` pauses the canaries' programs for 30 ms at a time during the trial.
+It showed the false incident in both runs before the fix.

@@ -46,6 +46,8 @@ type canaryRun struct {
 	*bake
 	record *api.CanaryRun
 	hosts  *roaring.Bitmap
+	// suspect is the run that this one is the control of, or nil.
+	suspect *canaryRun
 	// live are the hosts that are reporting, and doubted are those whose failures are no evidence.
 	live, doubted *roaring.Bitmap
 
@@ -59,6 +61,7 @@ type canaryRun struct {
 	health       *proofs // that they were healthy for a whole bake
 	failure      *proofs // that the release failed
 	worseTraffic *proofs // that their requests went worse
+	moreErrors   *proofs // that more of their requests failed, in a trial
 	compared     *proofs // that they serve the release, once a comparison has found it bad
 	outlasting   *proofs // that they stayed healthy for longer than a suspect did
 	// failedAt is when the run was first known to have failed, and failedBecause says how. Both are zero until then.
@@ -80,7 +83,11 @@ func newCanaryRound(t *term, svc *state.Service, record *api.CanaryRound) *canar
 		}
 		r.failure = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id})
 		r.worseTraffic = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id, ByTraffic: true})
+		r.moreErrors = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id, ByTraffic: true, IgnoreLatency: true})
 		r.compared = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id})
+		if len(round.runs) > 0 {
+			r.suspect = round.runs[0]
+		}
 		round.runs = append(round.runs, r)
 	}
 	return round
@@ -259,14 +266,25 @@ func (r *canaryRun) decide(first *canaryRun) *ending {
 // provenFailures returns the hosts on which the release has failed, by any signal. None of them rests on a relay's word alone.
 func (r *canaryRun) provenFailures() *roaring.Bitmap {
 	r.failure.want(r.failed)
-	// A trial has too few hosts for the relays' verdict. There the other side is the control.
-	if r.traffic.whyBad() != "" || r.traffic.decides() && r.record.Round > 0 {
+	// A trial has too few hosts for the relays' verdict. There the other side is the control. Any host has a slow moment, so slowness must last.
+	if r.hostsJudgeTraffic() {
+		r.moreErrors.want(r.healthy)
+	}
+	if r.traffic.whyBad() != "" || r.hostsJudgeTraffic() && r.traffic.watch.StaysSlow && r.latencyCounts() {
 		r.worseTraffic.want(r.healthy)
 	}
 	if r.failedComparison() != "" {
 		r.compared.want(r.healthy)
 	}
-	return roaring.And(roaring.FastOr(r.failure.proven, r.worseTraffic.proven, r.compared.proven), r.hosts)
+	return roaring.And(roaring.FastOr(r.failure.proven, r.worseTraffic.proven, r.moreErrors.proven, r.compared.proven), r.hosts)
+}
+
+func (r *canaryRun) hostsJudgeTraffic() bool { return r.traffic.decides() && r.record.Round > 0 }
+
+// latencyCounts reports whether slow requests speak against the run. A slow control does not explain a suspect's crashes or errors.
+func (r *canaryRun) latencyCounts() bool {
+	s := r.suspect
+	return s == nil || s.failedAt != 0 && s.failure.proven.IsEmpty() && s.moreErrors.proven.IsEmpty()
 }
 
 func (r *canaryRun) describeFailure(failed *roaring.Bitmap) string {
@@ -290,7 +308,7 @@ func (r *canaryRun) lasted(hosts *roaring.Bitmap) (longest time.Duration) {
 func (r *canaryRun) askHealth(d time.Duration) *proofs {
 	return r.newProofs(&api.Challenge{
 		Service: r.service, Release: r.release.Id, HealthyForMs: d.Milliseconds(), NoFailureIn: r.record.Id,
-		ByTraffic: r.traffic.decides() && r.record.Round > 0,
+		ByTraffic: r.hostsJudgeTraffic(), IgnoreLatency: r.hostsJudgeTraffic() && !r.latencyCounts(),
 	})
 }
 
@@ -438,5 +456,5 @@ func (c *canaryRound) control(svc *state.Service) Cohort {
 }
 
 func (r *canaryRun) allProofs() []*proofs {
-	return []*proofs{r.health, r.failure, r.worseTraffic, r.compared, r.outlasting}
+	return []*proofs{r.health, r.failure, r.worseTraffic, r.moreErrors, r.compared, r.outlasting}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/hmac"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -74,10 +75,17 @@ func (p *proofs) take(t *term, batch *api.ProofBatch) {
 	if p == nil || !bytes.Equal(p.challenge.Nonce, batch.Nonce) || len(batch.Hosts) != len(batch.Macs) {
 		return
 	}
+	// A host of version 0.1.0 cannot leave latency out, and its answer has to do.
+	asked := []*api.Challenge{p.challenge}
+	if p.challenge.IgnoreLatency {
+		asked = append(asked, fleet.ShallowCopy(p.challenge))
+		asked[1].IgnoreLatency = false
+	}
 	for i, number := range batch.Hosts {
 		host := t.state.Host(number)
 		verifies := func(secret []byte) bool {
-			return hmac.Equal(batch.Macs[i], fleet.Prove(fleet.ProofKey(secret, host), p.challenge))
+			key := fleet.ProofKey(secret, host)
+			return slices.ContainsFunc(asked, func(c *api.Challenge) bool { return hmac.Equal(batch.Macs[i], fleet.Prove(key, c)) })
 		}
 		switch {
 		case host == nil || p.proven.Contains(number):

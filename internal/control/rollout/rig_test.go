@@ -60,6 +60,8 @@ type host struct {
 	failures   uint32 // of that release
 	rounds     int    // of those failures, the first and each that followed a sound start
 	worse      bool   // its requests have gone worse
+	lags       bool   // its requests have become slower, and none fail
+	released   bool   // it runs version 0.1.0
 	broken     bool   // the stable build keeps failing here
 }
 
@@ -277,8 +279,11 @@ func (r *rig) answer(c *api.Challenge) {
 		if h.mute {
 			continue
 		}
+		c := fleet.ShallowCopy(c)
+		c.IgnoreLatency = c.IgnoreLatency && !h.released
+		lags := c.ByTraffic && !c.IgnoreLatency && h.lags
 		if c.FailedIn != "" {
-			if !h.dead && (!c.ByTraffic && h.failed == c.FailedIn || c.ByTraffic && h.worse && h.serving.GetId() == c.Release) {
+			if !h.dead && (!c.ByTraffic && h.failed == c.FailedIn || (lags || c.ByTraffic && h.worse) && h.serving.GetId() == c.Release) {
 				batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, fleet.Prove(fleet.ProofKey(secret, h.Node), c))
 			}
 			continue
@@ -288,7 +293,7 @@ func (r *rig) answer(c *api.Challenge) {
 			prover = r.hosts[0]
 		}
 		var mac []byte
-		if r.Time-prover.since >= fleet.Millis(c.HealthyForMs) && (c.NoFailureIn == "" || prover.failed != c.NoFailureIn) {
+		if r.Time-prover.since >= fleet.Millis(c.HealthyForMs) && (c.NoFailureIn == "" || prover.failed != c.NoFailureIn) && !lags {
 			mac = fleet.Prove(fleet.ProofKey(secret, prover.Node), c)
 		}
 		batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, mac)

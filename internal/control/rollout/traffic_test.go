@@ -222,3 +222,51 @@ func TestNoBuildPassesItsCanariesWhileTheStableOneFailsItsRequestsToo(t *testing
 		t.Errorf("it has shipped without a pass: %v", runs[len(runs)-1])
 	}
 }
+
+func TestSlowRequestsCountInATrialOnlyIfTheyLastAndAreWhatTheSuspectFailsBy(t *testing.T) {
+	const slowOnce = neutral + 3
+	type side struct {
+		fails   bool
+		latency int // its score
+	}
+	for name, c := range map[string]struct {
+		suspect, parent           side
+		released, named, incident bool
+	}{
+		"errors beside a slow parent":         {suspect: side{true, highest}, parent: side{false, highest}, named: true},
+		"errors on hosts of version 0.1.0":    {suspect: side{fails: true}, released: true, named: true},
+		"errors on both sides":                {suspect: side{fails: true}, parent: side{fails: true}, incident: true},
+		"a slow suspect":                      {suspect: side{latency: highest}, named: true},
+		"slow on both sides":                  {suspect: side{latency: highest}, parent: side{latency: highest}, incident: true},
+		"a slow moment in each suspect's run": {suspect: side{latency: slowOnce}},
+		"only the parent is slow":             {parent: side{latency: highest}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newCanaryRig(t, 2, 2)
+			r.Svc().Spec.Policy.Traffic = &api.TrafficPolicy{WarmUpMs: 1000}
+			r.crashes = is("suspect")
+			r.land("suspect")
+			r.runUntil("a first failure", func() bool { return len(r.runsOf("suspect")) > 0 })
+			r.crashes = is()
+			r.afterStep = func() {
+				sums := &api.TrafficSums{}
+				for _, h := range r.hosts[:2] {
+					s, arm := c.parent, traffic.NewArm()
+					if h.serving.GetCommit() == "suspect" {
+						s = c.suspect
+					}
+					h.released, h.worse, h.lags = c.released, s.fails, s.latency > neutral
+					arm.HostsByFailureScore[neutral], arm.HostsByLatencyScore[s.latency] = 1, 1
+					sums.Sums = append(sums.Sums, &api.TrafficSum{Rollout: h.serving.GetRollout(), Region: h.Region, Candidate: arm})
+				}
+				if err := r.leader.Summary("relay", &api.Summary{Traffic: sums}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			r.runFor(time.Minute)
+			if named := len(r.Culprits()) > 0; named != c.named || len(r.Svc().Incidents) > 0 != c.incident {
+				t.Errorf("the culprits are %v, and the incidents %v", r.Culprits(), r.Svc().Incidents)
+			}
+		})
+	}
+}

@@ -19,6 +19,8 @@ const (
 	maxStep = 3
 	// worseScore is the score from which a host counts as having become worse.
 	worseScore = maxStep + 1
+	// lastingScore takes at least three bad reports.
+	lastingScore = 2*maxStep + 1
 )
 
 // A request is slow if it takes about 1.5 times as long as the slowest tenth of its host's past did at least, and over a

@@ -82,7 +82,9 @@ type Verdict struct {
 	ControlFails bool
 	// ControlIsWorse means that most of the control has become worse somewhere, whatever the candidate does.
 	ControlIsWorse bool
-	Evidence       string
+	// StaysSlow means that one of the candidate's hosts has been slow for several reports.
+	StaysSlow bool
+	Evidence  string
 }
 
 func (v Verdict) String() string { return string(v.Result) + ": " + v.Evidence }
@@ -185,6 +187,7 @@ func judge(sums []*api.TrafficSum) Verdict {
 	}
 	v := Verdict{Result: Good, Hosts: fleet.hostsThatCanDecide(), Requests: fleet.candidate.requests, ControlRequests: fleet.control.requests}
 	v.ControlIsWorse = slices.ContainsFunc(places, func(c *comparison) bool { return c.control.mostlyWorse(failed) || c.control.mostlyWorse(slow) })
+	v.StaysSlow = fleet.candidate.count(slow, lastingScore) > 0
 	for _, c := range places {
 		switch hosts := c.census(); {
 		case c.plainlyFails():

@@ -57,7 +57,7 @@ func (m *Machine) answer(c *api.Challenge) {
 // attestFailure reports whether the release has failed here as the challenge says, with a statement for the log.
 func (m *Machine) attestFailure(c *api.Challenge) (statement string, met bool) {
 	switch record := m.record(&api.Release{Rollout: c.FailedIn}); {
-	case c.ByTraffic && (m.trafficIsWorse(c.FailedIn) || m.trafficHasTurned(c.FailedIn)):
+	case c.ByTraffic && (m.trafficIsWorse(c.FailedIn, c.IgnoreLatency) || !c.IgnoreLatency && m.trafficHasTurned(c.FailedIn)):
 		return "the release's requests have gone worse here", true
 	case c.ByTraffic:
 		return "that release's requests have not gone worse here", false
@@ -80,7 +80,7 @@ func (m *Machine) attestHealth(c *api.Challenge) (statement string, met bool) {
 		return fmt.Sprintf("the release has been healthy for only %v", healthyFor.Round(time.Millisecond)), false
 	case c.NoFailureIn != "" && !m.neverFailed(p.Release, c.NoFailureIn):
 		return "the release has failed here, or has not run here in that canary run", false
-	case c.NoFailureIn != "" && c.ByTraffic && m.trafficIsWorse(c.NoFailureIn):
+	case c.NoFailureIn != "" && c.ByTraffic && m.trafficIsWorse(c.NoFailureIn, c.IgnoreLatency):
 		return "the release's requests have gone worse here", false
 	}
 	return name(p.Release) + " is healthy", true

@@ -97,13 +97,13 @@ func (m *Machine) trafficHasTurned(rollout string) bool {
 	return m.lateScore.rollout == rollout && m.lateScore.IsHighest()
 }
 
-func (m *Machine) trafficIsWorse(rollout string) bool {
+func (m *Machine) trafficIsWorse(rollout string, ignoreLatency bool) bool {
 	t := m.Traffic()
 	if t == nil || t.Rollout != rollout {
 		return false
 	}
 	var warm *api.RequestCounts
-	if m.warmUp.rollout == rollout {
+	if m.warmUp.rollout == rollout && !ignoreLatency {
 		warm = traffic.Since(m.warmUp.counters, t.Total)
 	}
 	return traffic.Worse(t.Past, t.Total, warm)

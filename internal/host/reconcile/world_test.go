@@ -185,8 +185,8 @@ func (w *world) do(words []string) {
 			Release: args[0], Nonce: []byte("n"), HealthyForMs: w.duration(args[1]).Milliseconds(), NoFailureIn: args[2],
 		})
 		return
-	case "challenge-traffic": // RELEASE worse | no-worse
-		c := &api.Challenge{Release: args[0], Nonce: []byte("n"), ByTraffic: true, NoFailureIn: args[0]}
+	case "challenge-traffic": // RELEASE worse | no-worse [by-errors]
+		c := &api.Challenge{Release: args[0], Nonce: []byte("n"), ByTraffic: true, IgnoreLatency: args[2] != "", NoFailureIn: args[0]}
 		if args[1] == "worse" {
 			c.FailedIn, c.NoFailureIn = args[0], ""
 		}
