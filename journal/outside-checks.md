@@ -73,3 +73,50 @@ other scenarios shared, so those cores were hardly ever idle.
 
 All four were among the README's known issues at that commit. No scenario needed a second try, and the judges caught all of their doctored records.
 The conflict is the same as before, in `withdrawn-cut-off`.
+
+## At cff42733
+
+Somebody who wrote none of the product ran both checks, whole and unchanged, with the seeds 9101 and 9102. They ran at the same time on four cores, which other
+scenarios and other work shared. The machine's load was 150 to 620, and for about 100 s the controllers of nearly every scenario that was running kept losing their leaders.
+
+    FAIL: 3 violations in 2 of 47 scenarios, 1 conflicts, 0 harness errors; 240 rollouts, 627 faults, 465 orders, 2063 starts, 85434 requests, 1025 s, seed 9101
+    FAIL: 6 of 73 scenarios failed, 6 violations, 0 harness errors; 437 commits, 29 reverts, 369 rollouts, 140 faults, 4779 starts, 168516 requests, 30555 answers of where, 1993 s, seed 9102
+
+| Check | Scenario | Bug | What happened |
+|---|---|---|---|
+| `check/fleet` | `rollback-without-stores` | F4 | The rollback was committed, but could not be confirmed. |
+| `check/trains` | `second-culprit-without-canaries` | T20 | The second culprit was never named. |
+| `check/trains` | `bad-build-in-a-traffic-outage` | [X6](bugs/X6-a-slow-moment-in-a-trial.md) | Two trials ended as incidents, so the revert was late. This record gave the cause. |
+| `check/trains` | `errors-on-canaries` | X6, in a new form | One trial did the same with no outage at all, and `status` showed an incident while nothing was down. |
+| `check/trains` | `three-culprits-in-a-row` | The cost of [T5](bugs/T5-reverted-after-its-fix.md)'s fix, as in N5 | All three were reverted, and the rest was live after 124 s of the 120 allowed. The first two reverts each waited over 40 s for builds and runs of later commits. |
+| `check/trains` | `outage-in-the-last-wave` | The cost of T11's fix | Nothing was barred or named. The second rollout succeeded after 62 s of the 60 allowed, since each wave waited 15 s for a verdict. |
+| `check/fleet` | `mixed` | Put down to the machine | In those 100 s no leader lasted, so a rollout with a deadline of 30 s ended after 99 s, and a controller did not answer in time. The stalls that the harness saw were under 1 s, so it counted both. |
+| `check/trains` | `random-day` | Put down to the machine, and N5 | Two culprits lay on top of each other after an outage. The first was reverted after 164 s. Then there was no leader for a minute, and the second was not reverted in time. |
+
+No ending changed, nothing confirmed was lost, and no sound commit was barred or reverted. The judges caught all of their doctored records, and the conflict is the usual one in `withdrawn-cut-off`.
+Both scenarios with a stranger passed for the first time.
+
+The further scenarios of both checks ran with the seed 9103, and with version 0.1.0 as the previous one. That includes its upgrade under load, with rollouts in progress.
+
+    FAIL: 2 violations in 1 of 16 scenarios, 0 conflicts, 0 harness errors; 229 rollouts, 466 faults, 654 orders, 1856 starts, 112999 requests, 803 s, seed 9103
+    PASS: 0 of 5 scenarios failed, 0 violations, 0 harness errors; 32 commits, 4 reverts, 30 rollouts, 73 faults, 352 starts, 7939 requests, 2925 answers of where, 142 s, seed 9103
+
+The failure is `first-upgrade-twice` (X-firstupgrade). At 12503901, which has the fix, it passed with the seed 9107.
+
+## Parts of them, at a40a71bb
+
+The load was now 75 to 220. These runs do not undo the failures above. They were made to tell the machine's share in those: `mixed` for four minutes, and
+`random-day`, `three-culprits-in-a-row` (72 s), `outage-in-the-last-wave` (31 s) and the two with a stranger.
+
+    PASS: 0 violations in 0 of 1 scenarios, 0 conflicts, 0 harness errors; 32 rollouts, 158 faults, 87 orders, 705 starts, 13808 requests, 268 s, seed 9105
+    PASS: 0 of 5 scenarios failed, 0 violations, 0 harness errors; 69 commits, 9 reverts, 56 rollouts, 25 faults, 1069 starts, 23666 requests, 6170 answers of where, 266 s, seed 9106
+
+Six scenarios are new: `roles`, `wiretap`, `stolen-host-key`, `comparisons`, `no-flipping` and `names-of-metrics`. While they were being written, the first two failed for mistakes of their own.
+
+    PASS: 0 violations in 0 of 6 scenarios, 0 conflicts, 0 harness errors; 23 rollouts, 11 faults, 42 orders, 108 starts, 5080 requests, 118 s, seed 9104
+
+The first reproductions of the bugs of version 0.1.0 were run too, but for those of F and T, which are scenarios of these checks. Of 101 bugs two show. H16 is a known issue: the host served after 44 s.
+The reproduction of [C11](bugs/C11-the-state-outgrows-its-limit.md) multiplies one service's size, and so cannot see the budget that all now share.
+
+**Still not checked from outside:** forged goals, permits and proofs (D70); 10 GB and 120,000 hosts (B1); the promised minutes at their full length; sign-in through a provider;
+pull requests, a forge's own webhooks, comparisons on canaries, two services in one repository, and images that builders make.
