@@ -1,6 +1,6 @@
 # N5. A round of a trial counted although the parent was started after the suspect's last failure
 
-Partly fixed: the unfair round is mended, but `fleetwave-lab incidents` still fails, because too many culprits are reverted late. [T5](T5-reverted-after-its-fix.md#cost) has the figures.
+Partly fixed: the unfair round is mended, but `fleetwave-lab incidents` still fails, because too many culprits are reverted late. See [late culprits](#late-culprits).
 
 ## How it showed
 
@@ -32,3 +32,18 @@ A canary that is always slow to start a program left every trial without a resul
 A third person read that change and the changed test and checker, which are as strict.
 The change to `incidents` was read too. It plays up to five minutes more only for a culprit that has no name yet. That loosens "never found" by so much at the end of a shift, but such a culprit
 still counts as missed, and the limit of 6% is as it was.
+
+## Late culprits
+
+Four waits have been taken out of the search. Nobody else has attacked these changes yet.
+
+- Commits are built without a second suspect too, so a third has its trial at once (`TestAThirdCulpritHasItsTrialBeforeTheFirstIsReverted`, `TestACommitThatOnlyNeedsASecondCulpritIsNotBlamedIfThatIsCleared`).
+- A trial is held again as soon as there is a pair, while the suspect's last build is made (`TestATrialIsHeldAgainAsSoonAsThereIsAPair`).
+- While there is a suspect, commits that are not urgent leave a quarter of the groups free (`TestSomeCanariesAreKeptFreeWhileThereIsASuspect`). That costs more builds, and those commits may wait for a bake.
+- A trial claims a group whose run is about to pass. That has no test of its own.
+
+In seeds 0 to 4 of `incidents` the misses fell from 9 of 82 to 6, and a sound commit's median time to success moved by 7 s at most. Seeds 0 to 6 have 10 of 122 (8.2%), with no wrong revert or bar.
+A seed takes about three core-minutes, and the 250 seeds of `--count 1000` were not run.
+
+Six of those ten were merged within five minutes of the start of an outage. An outage lasts up to five minutes, in which no trial can convict, so some such misses cannot be avoided. The other four lay on top of other culprits.
+A lone culprit that fails on hosts takes about 200 s, and culprits are reverted in turn, each after a try of the branch as it is. That try is what [T5](T5-reverted-after-its-fix.md) needs.

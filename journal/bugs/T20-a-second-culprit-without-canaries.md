@@ -17,7 +17,7 @@ The commits in between were built without the first culprit. Under `wait` the co
 
 ## What is left
 
-Take two histories which differ in which commit between the first culprit and its revert is bad. In both, every commit that is in the repository fails from the first culprit on. So only a build whose
+Take the branch `first, a, b, revert of first`. In one history the second culprit is `a`, and in the other it is `b`. In both, all four commits build, and all four crash on hosts. So only a build whose
 source is not in the repository can tell them apart, and SERVICE-FILE.md promises that such a build never ships. Canaries or `on_culprit: revert` give Fleetwave the means.
 
 ## Cost

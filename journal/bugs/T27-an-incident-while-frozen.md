@@ -25,3 +25,8 @@ The stable build is started again and again on the canaries, or on one borrowed 
 ## Attacked
 
 An incident of spoilt builds is the exception, as the first lines say.
+
+## What is left
+
+Take a frozen service whose builds are never the same twice. In one history the mirror is mended, and in the other it is not. In both, builders succeed and report bytes that have never run, and the stable build does well.
+Only a run of a new build tells the two apart, and a frozen service starts none. To end the incident at the freeze would be wrong in the second history instead.

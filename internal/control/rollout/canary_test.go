@@ -125,6 +125,17 @@ func TestTheSuspectGoesBeforeNewerCommits(t *testing.T) {
 	}
 }
 
+func TestSomeCanariesAreKeptFreeWhileThereIsASuspect(t *testing.T) {
+	r := newCanaryRig(t, 8, 2)
+	r.crashes, r.ownBuilder = is("bad"), true
+	r.land("bad")
+	r.runUntil("a trial that lacks its pair", func() bool { return r.Svc().Line().Head().AwaitsPair() })
+	r.land("a", "b", "c", "d", "e")
+	if r.runFor(canaryBake); len(r.Svc().CanaryRounds) != 3 {
+		t.Errorf("%d of the 4 groups are busy", len(r.Svc().CanaryRounds))
+	}
+}
+
 func TestIdenticalBytesAreTriedOnce(t *testing.T) {
 	r := newCanaryRig(t, 6, 3)
 	r.land("a")

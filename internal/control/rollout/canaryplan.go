@@ -52,13 +52,15 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 	}
 	var uploading []*state.Entry
 	first := svc.Floor()
+	searching := slices.ContainsFunc(svc.Line(), func(e *state.Entry) bool { return (e.Suspect || svc.RevertPending(e.Commit)) && !e.Fixed })
 	for _, e := range svc.Agenda() {
 		switch {
 		case len(available) == 0:
 			return placed
 		case e.Canaries.Running != nil || offLimits(svc, e, first) || svc.Build(cmp.Or(e.Build, e.Storing)) == nil:
-		case e.Urgency == state.Spare && 4*len(available) <= len(k.groups):
-			// Work that no commit is waiting for leaves a quarter of the groups free for work that comes later.
+		case (e.Urgency == state.Spare || searching && e.Urgency > state.Newest) && 4*len(available) <= len(k.groups):
+			// Work that no commit is waiting for leaves a quarter of the groups free for work that comes later. So does most other work
+			// until a culprit has been reverted, or each step towards that would have to wait for a bake to end.
 		case e.Outdated() || incident != nil && (e.Failing() || e.Seq <= svc.ShippedSeq):
 		case e.Status == state.Failed && e.Suspect && count(k.trusted()) > 1:
 			groups, start := k.trialOf(svc, e, available)
@@ -176,11 +178,13 @@ func (k *canaries) trialOf(svc *state.Service, e *state.Entry, available []*cana
 	if count(near) > 1 {
 		eligible = near
 	}
-	free := func(g *canaryGroup) bool { return g.free && slices.Contains(available, g) }
+	// A group whose run is about to pass is available, though not yet free. Unless the trial claims it, it goes straight on to another run.
+	offered := func(g *canaryGroup) bool { return slices.Contains(available, g) }
+	free := func(g *canaryGroup) bool { return g.free && offered(g) }
 	candidates := slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return !g.hosts.Intersects(eligible) })
 	slices.SortStableFunc(candidates, func(a, b *canaryGroup) int {
 		return cmp.Or(trueFirst(a.hosts.Intersects(near), b.hosts.Intersects(near)), trueFirst(free(a), free(b)),
-			trueFirst(a.hosts.Intersects(failed), b.hosts.Intersects(failed)))
+			trueFirst(offered(a), offered(b)), trueFirst(a.hosts.Intersects(failed), b.hosts.Intersects(failed)))
 	})
 	hosts := roaring.New()
 	for _, g := range candidates {

@@ -66,7 +66,12 @@ func (w *walk) controlFor(e *Entry, leftOutBefore []string) Control {
 
 // AwaitsPair reports whether a suspect has lost a trial that could not convict it, so that another would show nothing new.
 func (e *Entry) AwaitsPair() bool {
-	return e.Suspect && e.Status == Failed && !e.Control.Conclusive && e.Canaries.Last.Round == failuresToConvict && e.Canaries.lostTwice()
+	if !e.Suspect || e.Status != Failed || e.Control.Conclusive {
+		return false
+	}
+	last := e.Canaries.Last
+	pairedSince := e.Control.paired && e.Control.Pair.Ended.FleetMs > last.Ended.FleetMs
+	return last.Round == failuresToConvict && e.Canaries.lostTwice() && !pairedSince
 }
 
 // wantsPair reports whether a builder should make a suspect and its control together, or the suspect once more after that.
