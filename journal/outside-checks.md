@@ -120,3 +120,7 @@ The reproduction of [C11](bugs/C11-the-state-outgrows-its-limit.md) multiplies o
 
 **Still not checked from outside:** forged goals, permits and proofs (D70); 10 GB and 120,000 hosts (B1); the promised minutes at their full length; sign-in through a provider;
 pull requests, a forge's own webhooks, comparisons on canaries, two services in one repository, and images that builders make.
+
+At bfd1b84d, which has the fix of X6, `slow-moment-in-a-trial`, `errors-on-canaries`, `bad-build-in-a-traffic-outage` and `three-culprits-in-a-row` (51 s) were played once more:
+
+    PASS: 0 of 4 scenarios failed, 0 violations, 0 harness errors; 11 commits, 6 reverts, 9 rollouts, 1 faults, 182 starts, 26831 requests, 2190 answers of where, 113 s, seed 9108
