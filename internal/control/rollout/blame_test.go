@@ -1,6 +1,7 @@
 package rollout_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -308,6 +309,28 @@ func TestAHostThatGoesDownTwiceAccusesABuildOnlyIfAnotherHasToo(t *testing.T) {
 	}
 }
 
+func TestABuildThatTakesEveryHostDownIsBarredOnTheFirstTwo(t *testing.T) {
+	for _, hosts := range []int{1, 2, 3, 24} {
+		r, v2 := secondRollout(t, hosts, 20*time.Second)
+		r.afterStep = func() {
+			for _, h := range r.exposed(v2) {
+				if h.serving.GetId() == v2.Release.Id && r.Time >= h.since+5*time.Second {
+					h.fail(v2.Release)
+				}
+			}
+		}
+		r.lie = func(a *api.Aggregate) {
+			for _, set := range a.Facts {
+				if set.Fact.Kind == api.Fact_KIND_FAILED_TWICE {
+					a.Facts = append(a.Facts, &api.FactSet{Fact: &api.Fact{Kind: api.Fact_KIND_WENT_DOWN_TWICE, Subject: set.Fact.Subject}, Hosts: set.Hosts})
+				}
+			}
+		}
+		r.wantEnd(v2, api.Cause_CAUSE_VERDICT, time.Minute)
+		r.wantExposed(v2, min(hosts, 2))
+	}
+}
+
 // failOnlyUnderTraffic has every build that crashes do well in its second look.
 func (r *rig) failOnlyUnderTraffic() {
 	r.lie = func(aggregate *api.Aggregate) {
@@ -336,6 +359,19 @@ func TestAStallUnderTrafficIsNoEvidenceAgainstAnUnrelatedBuild(t *testing.T) {
 	r.failOnlyUnderTraffic()
 	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 10*time.Second)
 	r.wantEnd(r.ship("v3"), api.Cause_CAUSE_STALLED, 10*time.Second)
+}
+
+func TestAStallForOneHostsAccidentIsNoEvidenceAgainstTheBuild(t *testing.T) {
+	for hosts, cause := range map[int]api.Cause{1: api.Cause_CAUSE_VERDICT, 2: api.Cause_CAUSE_STALLED, 24: api.Cause_CAUSE_STALLED} {
+		r, v2 := secondRollout(t, hosts, 5*time.Second)
+		r.runUntil("a wave", func() bool { return len(v2.Waves) > 0 })
+		unlucky := r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return fleet.Assign(r.Svc().Goal, h.Node).Release.Id == v2.Release.Id })]
+		r.crashes = func(h *host, build string) bool { return h == unlucky && is("v2")(h, build) }
+		r.failOnlyUnderTraffic()
+		r.wantEnd(v2, api.Cause_CAUSE_STALLED, time.Minute)
+		r.crashes = is("v2") // One outage meets the next rollout.
+		r.wantEnd(r.ship("v2"), cause, time.Minute)
+	}
 }
 
 func TestAStallUnderTrafficCountsAgainstALaterBuildWithTheSameCommits(t *testing.T) {

@@ -90,6 +90,13 @@ func (p *progress) gatherEvidence() {
 	e.controlFailed = e.controlFailed || p.controlIsFailing(stableFailed)
 }
 
+// failedOnlyUnderTraffic reports whether there would be enough accusers, if those hosts were believed on which the release has failed
+// only under traffic. One of several hosts may have had an accident.
+func (p *progress) failedOnlyUnderTraffic() bool {
+	well := p.evidence.wellWithoutTraffic
+	return !well.IsEmpty() && count(roaring.Or(well, p.accusers())) >= min(2, int(p.HostCount))
+}
+
 // lastFailedOnlyUnderTraffic reports whether the stage's last rollout has stalled for that reason, with this build or with commits that
 // this one carries too.
 func (p *progress) lastFailedOnlyUnderTraffic() bool {

@@ -150,7 +150,7 @@ func (p *progress) checkForFailure(waitingFor string) {
 		p.failure.GetFail().WorseWithoutControl = true
 	} else if reason := p.whyStalled(); reason != "" {
 		p.fail(api.Cause_CAUSE_STALLED, reason)
-		p.failure.GetFail().FailedOnlyUnderTraffic = !p.evidence.wellWithoutTraffic.IsEmpty()
+		p.failure.GetFail().FailedOnlyUnderTraffic = p.failedOnlyUnderTraffic()
 	} else if p.buildIsLost() {
 		p.fail(api.Cause_CAUSE_OVERTAKEN, "every store has lost or damaged its build, and a later one is ready")
 	}
