@@ -29,3 +29,4 @@ By reading, in that state only the first process's group is signalled, and the d
 A third reader ran that case, and it lost data: a child in a group of its own was killed with no signal. Without cgroups the program also counted as gone while the child ran, and with them one that ignored its signal was not killed.
 A listing now knows whether it lacked a descriptor, and then shows nobody to be gone. The signal is tried again for the rest until the drain ends, and the first group is killed without a descriptor
 (`TestAProgramsChildrenGetTheirSignalAndTheirDrainOnceThereAreFileDescriptors`, `TestAProgramIsKilledByASupervisorThatLacksFileDescriptors`). If the lack lasts for the whole drain, the other groups still get only the kill.
+A fourth read that mend, saw its tests fail without it, ran them ten times under the race detector, and reran the reproduction. Nothing broke.

@@ -64,3 +64,4 @@ Another reader saw `missed-goals.txt` fail without its mend, and reran the repro
 Now, if all healthy hosts share one, each grant names the lowest in a new field, `out_of_turn`, and that host takes its neighbour's turn (`last-healthy.txt`,
 `rollout.TestPermitsGiveOneHostAnotherTurnIfAllHealthyHostsShareOne`). On real processes it took a relay that was slowed by up to 0.4 s, since otherwise the leader
 heard of the first stop within milliseconds. Both hosts then went down in one run of two, and in neither of two with the mend.
+A further reader saw both tests fail without that mend, reran the reproduction, and by reading found no fault with three hosts. A relay of version 0.1.0 passes the signed grant on whole. An agent of that version stops no healthy program.

@@ -71,3 +71,4 @@ Every search now takes a process's start time as it finds it. A number is still 
 The same person read the wait for a supervisor that is exiting, and saw its transcript fail without it.
 A fifth read that change and its test, and found nothing in it. But `TestAProcessThatLeavesItsCgroupIsStillStopped` failed about once in 75, and that was a bug. If the program died after the agent had spared it and before the
 next supervisor looked, nobody killed its other processes, so they could run beside a stop-first successor. That supervisor now sweeps them (`TestAProgramThatDiesJustBeforeItsAdoptionLeavesNothingBehind`). It waits up to 5 s for them to end.
+A sixth saw that test fail without the sweep, and had the same supervisor start another program afterwards, with each kind of cgroup and with none. Nothing broke.

@@ -38,3 +38,4 @@ and the second reaches the same state without freezing the supervisor. By readin
 A further reader broke that sparing: a supervisor whose fault is that a start or a drain never ends was spared for good, with nothing serving. It is now spared only until that is two minutes overdue
 (`TestASupervisorIsNotSparedForAStartOrADrainThatNeverEnds`, which plays such a supervisor's states).
 One more found that a supervisor which never switches to a ready program was still spared for good. That too now lasts for two minutes (`TestASupervisorIsNotSparedForASwitchThatNeverComes`).
+The next reader saw that test fail without the mend, and reran the reproduction. Nothing broke.

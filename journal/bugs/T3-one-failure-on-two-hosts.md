@@ -1,5 +1,7 @@
 # T3. One failure on each of two hosts barred a sound build
 
+Partly fixed: an outage in each of two rollouts in a row still bars a sound build.
+
 ## How it showed
 
 A database was away for a moment as a wave started its program, or the program was killed once on each of two hosts. The same build then ran
@@ -21,7 +23,7 @@ record, so a reboot changes nothing (`reconcile/secondlook.go`). All this comes 
 - A candidate that was restarted after one failure is on probation until it has run for as long again. Without that, a build that crashes just after each
   bake would have succeeded, which `TestASecondHostRunsTheBuildForAsLongAsTheFirstDid` showed.
 - That happens once in a row. If the stage's last rollout has stalled in the same way, as its ending records, such a host accuses the build, since a fault that only traffic brings out would
-  otherwise be shipped for ever. The two rollouts must have the same build, or the second must carry the first one's commits, as on a train.
+  otherwise be shipped for ever. The first must have failed on two hosts, or on the only one. The two rollouts must have the same build, or the second must carry the first one's commits, as on a train.
 - No wave opens, and no rollout succeeds, while second looks could still bring a verdict.
 - Where thousands of hosts share a relay, they spread the second looks at a stop-first build over 30 s, so that only the first few pay for it.
 
@@ -31,6 +33,13 @@ traffic again would tell them apart. At first the host accused it, which left th
 the rollout ends as stalled, and the next one is the second look.
 
 Canaries leave the second look to a trial, and agents get none.
+
+## What is left
+
+In each of two rollouts the new program crashes on two hosts and fails its restart, while the stable build runs elsewhere and then starts there. In one history those were two outages.
+In the other the build has a fault that only traffic brings out. Every report is the same in both, so the reproduction in `knownbugs` gives the leader what
+`rollout.TestABuildThatFailsOnlyUnderTrafficStallsOnceAndIsThenBarred` does, and demands the opposite. A third rollout would move the limit, and give a bad build clients once more.
+Never to bar would do that for ever.
 
 ## Cost
 
@@ -48,6 +57,7 @@ A build that never gets ready costs one more `start_timeout`, and under stop-fir
 new facts. An agent or a relay of version 0.1.0 sends none, so there a host accuses a build only once it has given up on it.
 
 By reasoning, a bad stop-first build that crashes and then never starts again reaches a first wave twice before it is barred. One that gets ready again is barred as before.
+Behind a relay of version 0.1.0, which drops the new facts, such a build is not barred at all: each of its rollouts stalls, after a minute and a `start_timeout`.
 With `inherit`, the watch delayed the rollback by 13 s in one run. `SupervisorState` has a new field, `own_sockets`.
 
 ## Tests
@@ -69,3 +79,6 @@ On real processes, with stop-first and with `inherit`, one such outage barred th
 On real processes, one outage then barred a sound build because an unrelated one had stalled before it. That is mended (`rollout.TestAStallUnderTrafficIsNoEvidenceAgainstAnUnrelatedBuild`).
 The new `hostsDoNotFlip` was read, and is stricter. An outage in each of two rollouts of the same build or commits still brings a bar.
 A later reader compared `check`'s `activation.go`, `faults.go` and `success.go`, and `explore`'s `checker.go`, `faults.go` and `repository.go`, with 0.1.0's. Each loosening is explained here, or in A4, H3 or H14.
+Another attacked the fix for stop-first, and broke it. One host's accident stalled a rollout although a second host ran the build well, and that stall counted, so a single outage in the next one brought a bar.
+It now takes two hosts (`rollout.TestAStallForOneHostsAccidentIsNoEvidenceAgainstTheBuild`). With simulated fleets of 1 to 1,000 hosts, with and without a new leader, a bad build still stalled once and was then barred, on two hosts at most.
+The changed expectation in `second-look.txt` was read. It had asserted the bug, the case after it keeps the accusation, and the transcript fails without the fix. The reproduction was run again.

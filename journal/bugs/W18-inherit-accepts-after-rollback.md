@@ -57,3 +57,12 @@ programs that shut their sockets down; 20 switches under a supervisor of 0.1.0. 
 
 By reading, the kernel is told of a switch a moment after the last look at the permit. A supervisor that is frozen just then finishes the switch when it wakes, as one behind a proxy then begins to pass clients on.
 The replaced tests were read, and are as strict.
+
+### Why the fix stays on hosts without root or Linux 5.14
+
+A further reader tried the one way to choose a socket that such a host has, a classic BPF program, with three sockets and as an ordinary user. When the serving socket was shut down, the client that waited in it was reset, and
+the next went to the socket that had not been switched to. That is H12 and W18 again. A filter on each unswitched socket might stop the second, but nothing there can move a waiting client. No more of it was built.
+
+So the choice is between this bug and the shared socket, and the shared socket was worse. With it a withdrawn build answered clients, and a program was killed half a second after its signal, in the middle of whatever it was writing.
+Both came unannounced, during a rollback, and no setting of the host prevented them. The lost address is met far more often, but it is the same at every start, the log and the changelog say so, and root with Linux 5.14,
+or the `tcp` front with `proxy_protocol`, brings it back. A program that admits clients by their addresses needs one of those before its host is upgraded.

@@ -39,3 +39,4 @@ Somebody else ran `explore` on 12 seeds with 200 hosts, of which one could fetch
 Both excuses were too wide. `explore` did not ask that the host lack a newer build, and the history checker allowed a build of any age, though a goal names only five. Both now do.
 
 "What is left" does not show that no fix is possible, but only that the host cannot decide alone. A service remembers every bar, so a leader that also remembered every success could commit a goal which names an older build for that host. That was not tried.
+Another read the change to both checkers. It only adds conditions to an excuse, and the history checker's test fails without it.

@@ -21,3 +21,7 @@ A first upgrade that was interrupted during the recording must be repeated with 
 
 `cli.TestRunsOfAFirstUpgradeWithOneKeyGiveTheSameOrders`, and the scenario `first-upgrade-twice` in `check/fleet`. CI does not play that: of ten runs at once on four busy cores, five
 failed, by time-outs, a lost majority and a stalled rollout.
+
+## Attacked
+
+Somebody else read the fix, and saw its test fail with another key. By reading, a run with a key of its own that is held up for a whole upgrade, just after it has read the service, still records the installed agents again before it upgrades them.

@@ -24,3 +24,4 @@ None.
 
 Somebody else found that the name was still looked up under the lock by a supervisor that adopts a program with no socket from the agent. The record now has the address that the name led to
 (`TestAProgramThatListensOnANameIsAdoptedWithoutANameServer`).
+Another read that mend, and saw its test fail without it. A record with no such address is treated as before.
