@@ -98,9 +98,21 @@ func leavesPart(change, edits, revert diff) bool {
 		place := edits.follow(h.new)
 		visited := slices.ContainsFunc(revert, func(r hunk) bool { return r.old.meets(place) })
 		edited := slices.ContainsFunc(edits, func(e hunk) bool { return e.old.overlaps(h.new) })
-		keptAnEdit := slices.ContainsFunc(edits, func(e hunk) bool {
-			return e.old.overlaps(h.new) && len(e.added) > 0 && !slices.ContainsFunc(revert, func(r hunk) bool { return r.old.overlaps(e.new) })
-		})
+		keptAnEdit := slices.ContainsFunc(edits, func(e hunk) bool { return e.old.overlaps(h.new) && keepsEdit(h, e, revert) })
 		return !visited || keptAnEdit || slices.ContainsFunc(h.added, kept) || !edited && slices.ContainsFunc(h.removed, missing)
 	})
+}
+
+// keepsEdit reports whether a revert has left some of what an edit made of a change's lines. It may leave what the edit itself took back,
+// and as many lines as the edit replaced beside the change.
+func keepsEdit(change, edit hunk, revert diff) bool {
+	left := 0
+	for i, line := range edit.added {
+		place := span{edit.new.from + i, edit.new.from + i + 1}
+		if !slices.Contains(change.removed, line) && !slices.ContainsFunc(revert, func(r hunk) bool { return r.old.overlaps(place) }) {
+			left++
+		}
+	}
+	beside := max(0, change.new.from-edit.old.from) + max(0, edit.old.to-change.new.to)
+	return left > beside || left > 0 && left == len(edit.added)
 }

@@ -403,17 +403,22 @@ func TestARevertOfPartOfAFileDoesNotCountAlthoughGitReportsAConflict(t *testing.
 		versions [4]string
 		counts   bool
 	}{
-		"whole, beside an edit":              {[4]string{"a 1 2 3 b next", "A 1 2 3 B next", "A 1 2 3 B edit", "a 1 2 3 b edit"}, true},
-		"half, beside an edit":               {[4]string{"a 1 2 3 b next", "A 1 2 3 B next", "A 1 2 3 B edit", "a 1 2 3 B edit"}, false},
-		"the half beside the edit":           {[4]string{"a 1 2 3 b next", "A 1 2 3 B next", "A 1 2 3 B edit", "A 1 2 3 b edit"}, false},
-		"half of one hunk":                   {[4]string{"a b next", "A B next", "A B edit", "a B edit"}, false},
-		"whole, of an edited line":           {[4]string{"a 1 2 3 b", "A 1 2 3 B", "x y A 1 2 3 B2", "x y a 1 2 3 b2"}, true},
-		"all but an edited line":             {[4]string{"a 1 2 3 b", "A 1 2 3 B", "x y A 1 2 3 B2", "x y a 1 2 3 B2"}, false},
-		"all but an edited line of one hunk": {[4]string{"1 2", "1 A B 2", "1 A B2 2", "1 B2 2"}, false},
-		"whole, of one hunk that was edited": {[4]string{"1 2", "1 A B 2", "x 1 A B2 2", "x 1 2"}, true},
-		"whole, of a removal":                {[4]string{"1 a b next", "1 next", "x 1 edit", "x 1 a b edit"}, true},
-		"half of a removal":                  {[4]string{"1 a b next", "1 next", "x 1 edit", "x 1 a edit"}, false},
-		"whole, of a line that is common":    {[4]string{"1 2 next", "1 2 A } next", "} 1 2 A } edit", "} 1 2 edit"}, true},
+		"whole, beside an edit":                   {[4]string{"a 1 2 3 b next", "A 1 2 3 B next", "A 1 2 3 B edit", "a 1 2 3 b edit"}, true},
+		"half, beside an edit":                    {[4]string{"a 1 2 3 b next", "A 1 2 3 B next", "A 1 2 3 B edit", "a 1 2 3 B edit"}, false},
+		"the half beside the edit":                {[4]string{"a 1 2 3 b next", "A 1 2 3 B next", "A 1 2 3 B edit", "A 1 2 3 b edit"}, false},
+		"half of one hunk":                        {[4]string{"a b next", "A B next", "A B edit", "a B edit"}, false},
+		"whole, of an edited line":                {[4]string{"a 1 2 3 b", "A 1 2 3 B", "x y A 1 2 3 B2", "x y a 1 2 3 b2"}, true},
+		"all but an edited line":                  {[4]string{"a 1 2 3 b", "A 1 2 3 B", "x y A 1 2 3 B2", "x y a 1 2 3 B2"}, false},
+		"all but an edited line of one hunk":      {[4]string{"1 2", "1 A B 2", "1 A B2 2", "1 B2 2"}, false},
+		"whole, of one hunk that was edited":      {[4]string{"1 2", "1 A B 2", "x 1 A B2 2", "x 1 2"}, true},
+		"all but one of two edited lines":         {[4]string{"1 2", "1 A B C 2", "1 A B2 C2 2", "1 C2 2"}, false},
+		"whole, of two edited lines":              {[4]string{"1 2", "1 A B C 2", "x 1 A B2 C2 2", "x 1 2"}, true},
+		"whole, around a new line":                {[4]string{"1 2", "1 A B 2", "1 A new B 2", "1 new 2"}, true},
+		"whole, of a line edited with the next":   {[4]string{"1 next", "1 A next", "1 A2 edit", "1 edit"}, true},
+		"the rest of what an edit has taken back": {[4]string{"1 a b next", "1 A B next", "1 A b edit", "1 a b edit"}, true},
+		"whole, of a removal":                     {[4]string{"1 a b next", "1 next", "x 1 edit", "x 1 a b edit"}, true},
+		"half of a removal":                       {[4]string{"1 a b next", "1 next", "x 1 edit", "x 1 a edit"}, false},
+		"whole, of a line that is common":         {[4]string{"1 2 next", "1 2 A } next", "} 1 2 A } edit", "} 1 2 edit"}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newRevertWorld(t)

@@ -32,3 +32,6 @@ The rule for lines has replaced that.
 A second attack broke that rule once. A commit added two lines, a later one edited the second, and a revert of the first line alone counted as whole, since it had changed that place.
 A revert must now change each edit of the commit's lines too. The test has both cases.
 A commit could also escape the check by copying the message of Fleetwave's own reverts: see X-mimic.
+
+A third broke it both ways. If one edit had changed two of the commit's lines, a revert that left one of them counted as whole. And a whole revert did not count if the edit had already taken one line back.
+The rule now goes line by line (`keepsEdit`), and the test has these cases and three more.
