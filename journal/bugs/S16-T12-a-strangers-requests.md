@@ -55,3 +55,6 @@ A bad build could hide behind the fix: if it redirected its customers to a new p
 
 These were found by reading, and are left. A new page that only a link or a script leads to can still fail unseen, and so can requests that the stable build answers with a 4xx. A host without a past counts odd requests
 that its control leaves out, so there a stranger need not even aim. The removed `T12-stranger.sh` only ran two scenarios of `check/trains`, which are unchanged.
+
+The rule for headers was then read by another. It can hide a bad build's failures if every request gets a new header just as that build starts, and those of a request that returns a tag in `If-Match` or `If-Range`
+for the first time. A stranger can switch it off with one served request that has 256 new headers, which is the teaching that is described above.

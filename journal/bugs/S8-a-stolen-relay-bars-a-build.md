@@ -41,6 +41,8 @@ A fault that begins late could not be proved even if it was large. When a leak m
 Such a build would stall one rollout after another. A host in a wave now also keeps the score that its relay does, and gives its proof once that has reached its limit, which takes about 10 s (`reconcile/testdata/traffic.txt`).
 A host without a past, or with an agent of version 0.1.0, still cannot.
 
-By reading: a build whose traffic fails on only one host of a wave of three or more now stalls every time, as one that crashes on only one host does.
+A build whose traffic fails in one region stalled every time, if a wave of three or more had only one host there. In its retry a second host of that region now joins the wave, and the verdict waits for its proof
+(`TestASecondHostTriesABuildWhoseTrafficIsWorseOnTheOnlyHostOfARegionInItsWave`). That delays the retry's rollback by up to the start timeout, the warm-up and 15 s. A build whose traffic fails on one host alone
+still stalls every time, as one that crashes on one host does, since that host's word must not bar it. The host's own score was read by another, with a restart of the supervisor in mind, and nothing was found.
 
 The changes to `explore` only take an excuse away. The changed tests assert what they did. `TestABuildThatKillsItsHostsGoesNoFurther` needs a second relay, which is the cost above, and the case of one relay has a test of its own.

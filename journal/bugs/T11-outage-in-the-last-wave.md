@@ -1,5 +1,7 @@
 # T11. An outage of the traffic in a last wave barred a sound build
 
+Partly fixed: see [what is left](#what-is-left).
+
 ## How it showed
 
 With `traffic: judge` and no canaries, every request failed for 15 s during the last wave. The build was barred with "there is no control", and its commit was named.
@@ -33,10 +35,20 @@ Three things broke in the leader's tests, the first also with real processes, an
 
 - A build that harms its control too, as by overloading a database, looked like an outage every time. It was never barred, and reached every host every five minutes. From the third rollout on,
   the first wave now opens without hosts, and the stable build is watched alone for the warm-up and 15 s. If it serves 50 requests and is no worse, the verdict bars
-  (`TestABuildThatHarmsItsControlTooIsBarredTheThirdTime`). A service with fewer requests than that, or whose deadline has no room for the wait, still repeats such a build.
+  (`TestABuildThatHarmsItsControlTooIsBarredTheThirdTime`). A service whose deadline has no room for the wait still repeats such a build.
 - If the deadline had no room for a control, one outage barred a sound build in its retry, 5 s later. There a verdict now bars only five minutes after the first
   (`TestAnOutageBarsNothingWhereTheDeadlineLeavesNoRoomForAControl`). A longer outage still can.
 - A bad build's first verdict was held against its fix, so one outage barred that. It no longer is once the bad build has been barred (`TestOneOutageDoesNotBarTheFixForABuildWhoseTrafficWasWorse`).
 
 The tests' relay now sends no sums before the first wave, like a real one, and counts requests. By reading: with one wave, each step of a bisection meets every host once without a control,
 and the culprit is named only after a pause of five minutes.
+
+A second attack showed that a service with rare requests never reached those 50. The watch now goes on until it has, for up to five minutes or half of the time that the deadline can spare
+(`TestABuildThatHarmsItsControlIsBarredAlthoughRequestsAreRare`). A change of leader during or after the watch was only read: it forgets the watch, which can spare a build and cannot bar one.
+The change to the tests' relay was read too. It shows the control later than before, which makes the tests of outages no easier.
+
+## What is left
+
+Where the bakes fill the deadline there is no time for a control, and relays compare nothing between two rollouts. So a long outage and a bad build look the same. Never to bar there would send a bad build to every host
+every five minutes, and a shorter bake would break P6. By reading, the outage bars only on hosts with under about 13 requests a second: a busier host's past is all outage after five minutes, so the build is no worse than that.
+With several waves and no time for the watch, a build that harms its control is never barred. `knownbugs` has both cases, in the leader's tests.

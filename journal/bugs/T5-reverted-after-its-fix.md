@@ -84,6 +84,7 @@ had no result without the culprit, which is this bug. They now give it one first
 
 That wait first broke the script `fetched-builds`. A build command that cannot leave a commit out makes the next commit a suspect whose control fails too, so the search never ended, and the revert
 waited for `source.timeout`. It now stops waiting after a whole trial without a control that builds (`TestARevertDoesNotWaitForASearchInWhichNothingBuildsWithoutTheCulprit`).
+Another has read that rule, and found only the outage of builds that is named below.
 
 In the simulator, `scenarios/faults/incidents.yaml` has its revert 18.7 s after the bad merge, where version 0.1.0 took 10.1 s. The conviction comes no later. Half of the difference goes to the four chances, and half to this search.
 

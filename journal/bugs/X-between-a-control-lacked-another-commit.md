@@ -20,3 +20,7 @@ Such a commit has no trial, as it never had on a branch with no other suspect. A
 ## Tests
 
 `TestACommitThatMendsABuildIsNotComparedWithTheOneBeforeThat`. The seed passes.
+
+## Attacked
+
+This was only read, with ignored and dropped commits, a commit and its revert, and a commit that conflicts, each between the two builds. Nothing was found.

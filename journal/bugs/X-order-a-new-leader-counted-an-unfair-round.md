@@ -23,3 +23,8 @@ By reasoning: a change of leader after a suspect's last failure in a round costs
 ## Tests
 
 `TestANewLeaderDoesNotCountARoundWhoseOrderItHasNotSeen` fails without the fix. `TestACulpritIsConvictedAlthoughTheLeaderChangesInEveryRound` shows that trials still end. Both seeds pass.
+
+## Attacked
+
+A suspect that had failed by its traffic still had its round counted, since a host's proof of that has no date. In a round that an earlier leader opened, such a failure now has none either
+(`TestANewLeaderDoesNotCountARoundWhoseSuspectHasFailedByItsTraffic`). By reading, a relay calls a host present only once it has that host's report, so an old failure cannot pass for a fresh one.

@@ -26,6 +26,9 @@ type accusation struct {
 	startedAt map[string]*roaring.Bitmap
 	// unprovenSince is when a verdict began to wait for proofs, or zero if none is waiting.
 	unprovenSince time.Duration
+	// unproven is that verdict's reason, and secondTry is how much longer it waits for a host that joins the wave to confirm it.
+	unproven  string
+	secondTry time.Duration
 }
 
 // seekProofs returns the challenges that are due.
@@ -95,12 +98,45 @@ func (p *progress) silenceHasTwoWitnesses() bool {
 // awaitsProofs reports whether the relays' reports call for a verdict. It stalls the rollout if that has gone unproven for too long.
 func (p *progress) awaitsProofs() bool {
 	a, reason := &p.accusation, p.whyBuildIsBad()
-	if reason == "" {
+	if reason == "" && a.secondTry == 0 {
 		a.unprovenSince = 0
 		return false
 	}
-	if a.unprovenSince = cmp.Or(a.unprovenSince, p.now()); p.now() >= a.unprovenSince+proofPatience {
-		p.fail(api.Cause_CAUSE_STALLED, "relays report that "+reason+", but there is no proof of it")
+	a.unproven, a.unprovenSince = cmp.Or(reason, a.unproven), cmp.Or(a.unprovenSince, p.now())
+	if p.now() >= a.givesUpAt() && !p.secondAccuser().IsEmpty() {
+		a.secondTry = p.startTimeout() + p.timeAlone()
+	}
+	if p.now() >= a.givesUpAt() {
+		p.fail(api.Cause_CAUSE_STALLED, "relays report that "+a.unproven+", but there is no proof of it")
 	}
 	return true
+}
+
+func (a *accusation) givesUpAt() time.Duration { return a.unprovenSince + proofPatience + a.secondTry }
+
+// secondAccuser returns a host to add to the wave, or none. A build whose traffic is bad in one region would stall for ever if the wave
+// had only one host there. The first time it is rolled back at once all the same.
+func (p *progress) secondAccuser() *roaring.Bitmap {
+	proven := p.accusation.worseTraffic.provenAmong(p.assigned)
+	if count(proven) != 1 || !p.mayChangeWave() || timeouts(p.svc)[p.Release.Build] == 0 {
+		return roaring.New()
+	}
+	for _, region := range p.state.Regions() {
+		if region.Hosts.Intersects(proven) && region.Hosts.AndCardinality(roaring.Or(p.assigned, p.waiting)) == 1 {
+			return p.spreadOverRacks(roaring.And(p.holding, region.Hosts), 1)
+		}
+	}
+	return roaring.New()
+}
+
+// waitForProofs returns the step of a rollout whose verdict has yet to be proved.
+func (p *progress) waitForProofs() decision {
+	if p.accusation.secondTry > 0 {
+		if host := p.secondAccuser(); !host.IsEmpty() {
+			return decision{command: p.openWaveCommand(len(p.Waves)-1, host)}
+		} else if d, waiting := p.nextTurn(); waiting {
+			return d
+		}
+	}
+	return decision{wait: waitf("hosts to prove what their relays report against the build").until(p.accusation.givesUpAt())}
 }

@@ -137,10 +137,17 @@ func (r *canaryRun) noteAttempts(wasLive *roaring.Bitmap) {
 	}
 }
 
+// failureIsUndated reports whether the run's last failure may be much older than this leader's knowledge of it. A proof of worse traffic
+// does not say since when.
+func (r *canaryRun) failureIsUndated() bool {
+	byTraffic := r.failures == 0 && !(r.moreErrors.proven.IsEmpty() && r.worseTraffic.proven.IsEmpty())
+	return r.lastFreshFailure < r.lastFailure || byTraffic && fleet.Millis(r.record.Opened.FleetMs) < r.began
+}
+
 // startedInTime reports whether a control is known to have been started on one of some hosts by the time of one of the suspect's failures.
 // A leader that has not seen the two happen knows their order only if the control was opened first.
 func (r *canaryRun) startedInTime(hosts *roaring.Bitmap, suspect *canaryRun) bool {
-	if suspect.lastFreshFailure < suspect.lastFailure && r.record.Opened.FleetMs < suspect.record.Opened.FleetMs {
+	if suspect.failureIsUndated() && r.record.Opened.FleetMs < suspect.record.Opened.FleetMs {
 		return true
 	}
 	return slices.ContainsFunc(hosts.ToArray(), func(host uint32) bool { return r.startedAt[host] <= suspect.lastFreshFailure })
@@ -330,7 +337,7 @@ func (r *canaryRun) outlast(suspect *canaryRun, failed *roaring.Bitmap) *ending 
 	candidates := r.healthyFor(life)
 	r.outlasting.want(candidates)
 	proven := roaring.And(candidates, r.outlasting.proven)
-	startedLate := (lasted == 0 || suspect.lastFreshFailure < suspect.lastFailure) && !r.startedInTime(proven, suspect)
+	startedLate := (lasted == 0 || suspect.failureIsUndated()) && !r.startedInTime(proven, suspect)
 	switch {
 	case !r.needNotWaitBeyond(proven, failed) || proven.IsEmpty():
 		return nil

@@ -64,7 +64,11 @@ func (p *progress) watchesStableAlone() bool {
 
 // fillFirstWave gives the first wave its hosts, once the stable release has been watched for long enough.
 func (p *progress) fillFirstWave() decision {
-	until := fleet.Millis(p.Waves[0].Opened.FleetMs) + p.timeAlone()
+	opened := fleet.Millis(p.Waves[0].Opened.FleetMs)
+	until := opened + p.timeAlone()
+	if !p.control.wasWellAlone && !p.control.wasWorse { // Requests are rare, so they get up to half of the time that can be spared.
+		until = max(until, opened+min(longStallPause, (p.nextWaveDue()-opened)/2))
+	}
 	if p.now() < until {
 		return decision{wait: waitf("the traffic of the stable build to show whether there is an outage").until(until)}
 	}

@@ -95,8 +95,10 @@ func (p *progress) decide(waitingFor string) decision {
 	if p.checkForFailure(waitingFor); p.failure != nil {
 		return decision{command: p.failure, challenges: challenges}
 	}
-	if since := p.accusation.unprovenSince; since != 0 {
-		return decision{wait: waitf("hosts to prove what their relays report against the build").until(since + proofPatience), challenges: challenges}
+	if p.accusation.unprovenSince != 0 {
+		d := p.waitForProofs()
+		d.challenges = append(d.challenges, challenges...)
+		return d
 	}
 	d := p.nextWaveStep()
 	d.challenges = append(d.challenges, challenges...)

@@ -41,6 +41,8 @@ type rig struct {
 	// switchTakes is how long a host has nothing serving when it switches.
 	switchTakes time.Duration
 	afterStep   func()
+	// requestsEvery, if it is set, is how rarely each host gets a request in serveTraffic.
+	requestsEvery time.Duration
 	// ownBuilder means that the test itself builds each suspect beside its control.
 	ownBuilder bool
 	// rejects, if it is set, may reject one of the leader's commands in place of the replicated state.

@@ -1,6 +1,7 @@
 package rollout_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -92,7 +93,11 @@ func (r *rig) serveTraffic(fails func(*host) bool) {
 			if h.worse = fails(h); h.worse {
 				score = highest
 			}
-			arm.Requests += traffic.MinPast
+			if r.requestsEvery == 0 {
+				arm.Requests += traffic.MinPast
+			} else {
+				arm.Requests += uint64((r.Time - fleet.Millis(running.Waves[0].Opened.FleetMs)) / r.requestsEvery)
+			}
 			arm.HostsByFailureScore[score]++
 			arm.HostsByLatencyScore[lowest]++
 		}
@@ -268,5 +273,79 @@ func TestSlowRequestsCountInATrialOnlyIfTheyLastAndAreWhatTheSuspectFailsBy(t *t
 				t.Errorf("the culprits are %v, and the incidents %v", r.Culprits(), r.Svc().Incidents)
 			}
 		})
+	}
+}
+
+func TestABuildThatHarmsItsControlIsBarredAlthoughRequestsAreRare(t *testing.T) {
+	r := newTrafficRig(t, 25, 100)
+	overloadsTheDatabase := func(h *host) bool { return h.serving.GetCommit() == "c2" }
+	r.serveTraffic(func(*host) bool { return slices.ContainsFunc(r.hosts, overloadsTheDatabase) })
+	r.requestsEvery = 10 * time.Second
+	r.mergeAndBuild("c2")
+	r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
+}
+
+func TestASecondHostTriesABuildWhoseTrafficIsWorseOnTheOnlyHostOfARegionInItsWave(t *testing.T) {
+	for _, inTheWholeRegion := range []bool{true, false} {
+		for _, limit := range []*api.Amount{nil, {Hosts: 3}} {
+			r := newRig(t, 12, &api.Policy{WavesPercent: []float64{25, 100}, BakeMs: 20_000, MaxUnavailable: limit})
+			r.Svc().Spec.Policy.Traffic = &api.TrafficPolicy{WarmUpMs: 1000}
+			var first *host
+			r.afterStep = func() {
+				running, sums := r.Svc().Running(), &api.TrafficSums{}
+				for _, h := range r.hosts {
+					sum := &api.TrafficSum{Rollout: running.GetId(), Region: h.Region, Candidate: traffic.NewArm(), Control: traffic.NewArm()}
+					arm, failedTwentieths := sum.Control, 0
+					if h.worse = false; h.serving.GetCommit() == "c2" {
+						arm, first = sum.Candidate, cmp.Or(first, h)
+						if h.worse = h == first || inTheWholeRegion && h.Region == first.Region; h.worse {
+							failedTwentieths = 19
+						}
+					}
+					arm.HostsByLeastFailing = append(make([]uint32, failedTwentieths), 1)
+					arm.HostsByMostFailing = arm.HostsByLeastFailing
+					sums.Sums = append(sums.Sums, sum)
+				}
+				if err := r.leader.Summary("relay", &api.Summary{Traffic: sums}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			r.mergeAndBuild("c1")
+			r.runUntil("c1 live", func() bool { return r.stageOf("c1") == "live" })
+			r.mergeAndBuild("c2")
+			r.runUntil("a second try", func() bool { return len(r.Svc().Rollouts) == 3 })
+			wantCause(t, r.Svc().Rollouts[1].Ending, api.Cause_CAUSE_STALLED)
+			retry, cause := r.Svc().Rollouts[2], api.Cause_CAUSE_STALLED
+			if inTheWholeRegion {
+				cause = api.Cause_CAUSE_VERDICT
+			}
+			if wantCause(t, r.ending(retry), cause); len(r.exposed(retry)) > 4 {
+				t.Errorf("it has reached %d hosts", len(r.exposed(retry)))
+			}
+		}
+	}
+}
+
+// A host that proves its traffic to be worse does not say since when.
+func TestANewLeaderDoesNotCountARoundWhoseSuspectHasFailedByItsTraffic(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.Svc().Spec.Policy.Traffic = &api.TrafficPolicy{WarmUpMs: 1000}
+	r.crashes = is("sound")
+	r.land("sound")
+	r.runUntil("a trial", func() bool { return r.Svc().Line().Head().Canaries.Running.GetRound() > 0 })
+	r.crashes = is()
+	r.delayControls()
+	delay := r.afterStep
+	r.afterStep = func() {
+		delay()
+		for _, h := range r.hosts {
+			h.worse = h.serving.GetCommit() == "sound"
+		}
+	}
+	r.runFor(6 * time.Second)
+	r.elect()
+	r.runUntil("the end of its round", func() bool { return r.Svc().Line().Head().Canaries.Last.GetRound() > 0 })
+	if r.Svc().Line().Head().Canaries.Last.Outlasted {
+		t.Errorf("the round has counted: %v", r.runsOf("sound"))
 	}
 }
