@@ -30,4 +30,4 @@ and that answer is accepted, so the bug remains on such canaries. A stolen relay
 ## Tests
 
 `TestSlowRequestsCountInATrialOnlyIfTheyLastAndAreWhatTheSuspectFailsBy`, and `traffic.txt` in `host/reconcile`. `slow-moment-in-a-trial` in `check/trains` pauses the canaries' programs for 30 ms at a time during the trial.
-It showed the false incident in both runs before the fix.
+It showed the false incident in both runs before the fix, and passed in three after it.
