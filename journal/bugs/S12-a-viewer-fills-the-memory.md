@@ -1,6 +1,6 @@
 # S12. Anybody with `view` could run a controller or a host out of memory
 
-Partly fixed: whoever has a token can enrol many names, and each has a quota.
+Partly fixed: whoever has a token can still enrol any number of names, and each is kept in the state.
 
 ## How it showed
 
@@ -16,18 +16,24 @@ Quotas are kept for each name. Only 16 of an operator's reads are answered at on
 controller that it called or at the leader behind that. Orders, and calls that follow a rollout, never wait in that line, and a few calls are kept for a name's other keys, since the shared dashboard reads with one key and orders with another.
 The log names a caller who is over the quota of calls.
 
+One token enrols many names: 20 viewers made the leader grow by 798 MB, and 198 hosts by 412 MB. So the HTTP connections of all viewers and deployers also share a pool of 128 MiB at each node, and those of hosts, relays and stores another.
+A pool counts connections, calls and answers that have not been taken. One quota for all would let a thief keep a rollback out, so a pool refuses nobody. When it is full it closes the heaviest connection or, if all are light, the oldest.
+A new connection with an order outlasts 500 later ones, and an order whose connection is closed is repeated with its key. The links of nodes are in no pool, nor are a host's first two connections while they are light.
+
 ## Cost
 
-CI jobs that sign in under one name share 1,024 connections to each node, and 16 reads at a time.
+CI jobs that sign in under one name share 1,024 connections to each node, and 16 reads at a time. By reasoning, about 1,600 jobs can follow rollouts through one controller, and any more make the oldest connect again.
+So do large answers that add up to over 128 MiB while they wait to be taken. An answer to a caller in a pool ends with one more HTTP/2 frame, and has no `Content-Length` over HTTP/2.
 
 ## Tests
 
-`breakin.TestAViewerWhoSignsInManyTimesHasOneQuota` and `breakin.TestAnswersThatNobodyReadsTakeLittleOfAHostsMemory`.
+`breakin.TestAViewerWhoSignsInManyTimesHasOneQuota` and `breakin.TestAnswersThatNobodyReadsTakeLittleOfAHostsMemory`. In `breakin.TestAStolenTokenForViewersCannotFillTheLeadersMemory`, 25 names make the leader grow by 184 MB.
+`breakin.TestARollbackGetsThroughWhileThievesTakeAllThatTheyCan` keeps every controller's pool full, and `wire/pool_test.go` has the rule. The pool of hosts is tested only there.
 
 ## What is left
 
-With one token for viewers, 20 names made the leader grow by 798 MB. With one for hosts, 198 names with 4 of their 64 connections each made it grow by 412 MB. A rollback took under a second in both cases.
-No fix has been tried. One quota for all names, or for all of a token's, would let the thief keep an honest rollback out. A number of names for each token would have to be very small, and would stop scripts that enrol each CI job.
+Each name is a record of up to 4 KB in the state, which is never removed, and each relay or store has a link to the leader outside the pools. Only a number of names for each token would bound those, and none has been tried.
+It would stop scripts that enrol each CI job, and for relays it would have to be very small.
 
 ## Attacked
 
@@ -38,3 +44,6 @@ Through a follower, unread streams of `WatchStatus` made it grow by 677 MB, sinc
 
 `TestStalledCallsCostLittleMemoryAndKeepNobodyOut` then failed twice, at 213 MB against its 210. Version 0.1.0 had been within 5 MB of that whenever the test's controller was a follower,
 which passed each unfinished call on to the leader. A call whose body has a bound is now read whole first, as a stranger's always was.
+
+A call whose answer was small, or a refusal, stopped counting when its handler returned, although it stayed in memory until the caller took that. So one name could hold 256,000 calls, by reasoning.
+Such calls now count in the pool: `wire.TestCallsWhoseSmallAnswersNobodyTakesFillThePool`.

@@ -21,6 +21,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -183,6 +184,30 @@ func TestAViewerWhoSignsInManyTimesHasOneQuota(t *testing.T) {
 		}
 	}
 	f.wantLittleGrowthSince(before)
+}
+
+func (f *target) enrolViewers(names int) (viewers []*identity.Identity) {
+	token := f.token(view, "")
+	for i := range names {
+		viewers = append(viewers, must(client.Enrol(f.t.Context(), "", token, &api.Node{Name: fmt.Sprint("viewer", i)}))(f.t))
+	}
+	return viewers
+}
+
+// Each of these names could hold 40 MB within its own quota. Together they may hold twice what one attacker can.
+func TestAStolenTokenForViewersCannotFillTheLeadersMemory(t *testing.T) {
+	f := newTarget(t)
+	viewers, leader, before := f.enrolViewers(25), f.leader(), f.residentBytes()
+	for _, id := range viewers {
+		for range 8 {
+			f.stallCalls(leader, id.Certificate(), apiconnect.MembershipEnrolProcedure, membersPadding)
+		}
+	}
+	growth := f.residentBytes() - before
+	if t.Logf("a controller has grown by %.0f MB", growth/1e6); growth > 2*maxGrowthBytes {
+		t.Fail()
+	}
+	f.ship("v1")
 }
 
 func TestAnswersThatNobodyReadsTakeLittleOfAHostsMemory(t *testing.T) {

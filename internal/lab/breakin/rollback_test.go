@@ -45,6 +45,18 @@ func TestARollbackGetsThroughWhileThievesTakeAllThatTheyCan(t *testing.T) {
 			f.stallCalls(n, viewer.Certificate(), apiconnect.ControlListHostsProcedure, 0)
 		}
 	}
+	// So do the many names of a stolen token, more than a controller has room for, and they keep coming back.
+	crowd := f.enrolViewers(10)
+	for _, n := range f.Of(controller) {
+		keepOn(func() {
+			for _, id := range crowd {
+				for range 2 {
+					f.stallCalls(n, id.Certificate(), apiconnect.ControlListHostsProcedure, 0)
+				}
+			}
+			wait.Sleep(t.Context(), time.Second)
+		})
+	}
 	for _, n := range f.Of(host) {
 		conn := must(tls.Dial("tcp", n.Address, &tls.Config{
 			InsecureSkipVerify: true, NextProtos: []string{"h2"}, Certificates: []tls.Certificate{*viewer.Certificate()},

@@ -33,6 +33,7 @@ type followersWriter struct {
 	http.ResponseWriter
 	usage  *usage
 	member *api.Node
+	share  *share
 	// status is held back until the first write, so that it can still become a refusal.
 	status         int
 	begun, refused bool
@@ -72,6 +73,9 @@ func (w *followersWriter) send(size int, write func()) bool {
 		}
 		w.usage.change(w.member, func(a *account) { a.unsentBytes, w.refused = a.unsentBytes+charge, a.unsentBytes >= maxUnreadBytes })
 		defer w.usage.change(w.member, func(a *account) { a.unsentBytes -= charge })
+		if !w.refused {
+			defer w.share.hold(charge)()
+		}
 	}
 	if w.refused {
 		w.usage.complaints.Do(func() { slog.Warn("a caller leaves its answers unread", "name", w.member.Name) })

@@ -153,7 +153,13 @@ type authHandler struct {
 }
 
 func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	member := Caller(r.Context())
+	member, share := Caller(r.Context()), socketOf(r.Context().Value(connKey{}).(*tls.Conn)).share
+	if share != nil {
+		defer share.hold(callBytes)()
+		if r.ProtoMajor > 1 {
+			defer http.NewResponseController(w).Flush() // Even a small answer, or a refusal, keeps its call in memory until it is taken.
+		}
+	}
 	ctx, err := g.authenticate(r)
 	if err != nil {
 		code := connect.CodeUnauthenticated
@@ -172,10 +178,12 @@ func (g *authHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		defer end()
-		if quotaOf(member).reads > 0 && isFollowing(r.URL.Path) {
-			bounded := &followersWriter{ResponseWriter: w, usage: g.usage, member: member}
+		if share != nil && isFollowing(r.URL.Path) {
+			bounded := &followersWriter{ResponseWriter: w, usage: g.usage, member: member, share: share}
 			defer bounded.begin()
 			w = bounded
+		} else if share != nil && isRead(r.URL.Path) {
+			w = readersWriter{w, share}
 		}
 	}
 	r = r.WithContext(ctx)

@@ -26,6 +26,9 @@ type quota struct {
 	// reads is how many of a name's reads are answered at once. The others wait, so answers that nobody takes cannot fill the
 	// memory, and hold up no order. Zero means no limit.
 	reads int
+	// sureConnections is how many of a name's connections are outside the pool while they are light. A whole fleet of hosts can call
+	// at once, and must not put each other out.
+	sureConnections int
 	// callsPerConnection is the number of concurrent HTTP/2 streams.
 	callsPerConnection int
 	// requestBytes bounds the body of a request as it is sent. Zero leaves that to the handler.
@@ -46,7 +49,7 @@ var (
 	// A browser needs a stream for each tab, and sends the cookies of its company's whole domain. Public has the other bounds.
 	publicQuota = &quota{callsPerConnection: 100, headerBytes: 16 << 10, receiveBufferBytes: 64 << 10, errorLevel: slog.LevelDebug}
 	// Hosts, relays and stores keep a few streams open, and seldom make a call.
-	nodeQuota = &quota{connections: 64, calls: 64, reads: 4, callsPerConnection: 16,
+	nodeQuota = &quota{connections: 64, calls: 64, reads: 4, sureConnections: 2, callsPerConnection: 16,
 		requestBytes: smallRequestBytes, headerBytes: 8 << 10, receiveBufferBytes: 64 << 10, errorLevel: slog.LevelWarn}
 	// One viewer's or deployer's key may stand behind a shared dashboard, or behind every job of a CI system.
 	operatorQuota = &quota{connections: 1024, calls: 2048, spareCalls: 256, reads: 16, callsPerConnection: 250,
@@ -75,6 +78,7 @@ func quotaOf(peer *api.Node) *quota {
 type usage struct {
 	mu       sync.Mutex
 	accounts map[accountKey]*account
+	pools    map[*quota]*pool
 	// complaints keeps the members that are over their quota from filling the log.
 	complaints rate.Sometimes
 }
@@ -97,7 +101,10 @@ type account struct {
 }
 
 func newUsage() *usage {
-	return &usage{accounts: map[accountKey]*account{}, complaints: rate.Sometimes{Interval: time.Second}}
+	return &usage{
+		accounts: map[accountKey]*account{}, pools: map[*quota]*pool{nodeQuota: newPool(), operatorQuota: newPool()},
+		complaints: rate.Sometimes{Interval: time.Second},
+	}
 }
 
 // change calls do with a member's account, under the lock. An account exists only while it has something open.
@@ -117,11 +124,15 @@ func (u *usage) change(member *api.Node, do func(*account)) {
 
 // addConnection counts a socket until it is closed. A member that is over its quota loses its oldest connection, so
 // that dead connections left by a crash never keep it out.
-func (u *usage) addConnection(sock *socket) {
+func (u *usage) addConnection(sock *socket, isHTTP bool) {
 	var surplus []*socket
+	q, freeBytes := quotaOf(sock.peer), 0
 	u.change(sock.peer, func(a *account) {
 		a.connections = append(a.connections, sock)
-		surplus = slices.Clone(a.connections[:max(0, len(a.connections)-quotaOf(sock.peer).connections)])
+		surplus = slices.Clone(a.connections[:max(0, len(a.connections)-q.connections)])
+		if len(a.connections) <= q.sureConnections {
+			freeBytes = lightBytes
+		}
 	})
 	sock.onClose(func() {
 		u.change(sock.peer, func(a *account) {
@@ -130,6 +141,10 @@ func (u *usage) addConnection(sock *socket) {
 	})
 	for _, oldest := range surplus {
 		oldest.Close()
+	}
+	if pool := u.pools[q]; pool != nil && isHTTP {
+		sock.share = pool.join(sock.peer.Name, freeBytes, func() { sock.Close() })
+		sock.onClose(sock.share.leave)
 	}
 }
 

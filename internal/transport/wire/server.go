@@ -235,7 +235,7 @@ func (s *Server) acceptHandshake(ctx context.Context, sock *socket, leaveAdmissi
 	sock.bytes = sock.TCPConn
 	if peer != nil {
 		sock.admit(s.id, peer)
-		s.usage.addConnection(sock)
+		s.usage.addConnection(sock, l.http)
 		if peer.Session != nil {
 			go sock.closeAfterSession(s.id, conn.ConnectionState().PeerCertificates[0])
 		}

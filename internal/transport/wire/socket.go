@@ -24,6 +24,7 @@ type socket struct {
 	*net.TCPConn
 	bytes io.ReadWriter // the TCP connection itself, except in a server's handshake and under Bulk
 	peer  *api.Node     // set once, by admit; nil if the caller has no valid certificate
+	share *share        // set once, before any call; nil unless the connection is in a pool
 	// answering counts a stranger's calls that have arrived whole, and whose answers the server has yet to begin.
 	answering atomic.Int32
 	// firstAnswer is when the first of those answers began, or nil.
