@@ -1354,7 +1354,7 @@ type Token struct {
 	MayLeave bool      `protobuf:"varint,160,opt,name=may_leave,json=mayLeave,proto3" json:"may_leave,omitempty"`
 	// The most hosts that it may have in the fleet at a time. Version 0.1.0 set none, and its tokens keep that version's rules.
 	MaxHosts uint32 `protobuf:"varint,8,opt,name=max_hosts,json=maxHosts,proto3" json:"max_hosts,omitempty"`
-	// Hosts that enrol before any service has a stable release do not count towards max_hosts.
+	// Hosts that enrol before the fleet's first success do not count towards max_hosts.
 	FoundingIsFree bool `protobuf:"varint,9,opt,name=founding_is_free,json=foundingIsFree,proto3" json:"founding_is_free,omitempty"`
 	// The set of hosts that count towards max_hosts unless they have been retired.
 	Hosts         []byte `protobuf:"bytes,10,opt,name=hosts,proto3" json:"hosts,omitempty"`
@@ -2464,9 +2464,11 @@ type Snapshot struct {
 	ExtendsPermits bool `protobuf:"varint,15,opt,name=extends_permits,json=extendsPermits,proto3" json:"extends_permits,omitempty"`
 	// Names the unbroken run of the log that this state belongs to. It is chosen anew when the fleet is founded, and whenever
 	// entries may have been lost. It is empty if neither has happened since version 0.1.0.
-	History       string      `protobuf:"bytes,30,opt,name=history,proto3" json:"history,omitempty"`
-	StoresAway    *StoresAway `protobuf:"bytes,410,opt,name=stores_away,json=storesAway,proto3" json:"stores_away,omitempty"`
-	KeyRecords    *KeyRecords `protobuf:"bytes,16,opt,name=key_records,json=keyRecords,proto3" json:"key_records,omitempty"`
+	History    string      `protobuf:"bytes,30,opt,name=history,proto3" json:"history,omitempty"`
+	StoresAway *StoresAway `protobuf:"bytes,410,opt,name=stores_away,json=storesAway,proto3" json:"stores_away,omitempty"`
+	KeyRecords *KeyRecords `protobuf:"bytes,16,opt,name=key_records,json=keyRecords,proto3" json:"key_records,omitempty"`
+	// Some release has succeeded, even if it has been withdrawn or its service deleted since. Version 0.1.0 did not set it.
+	HasSucceeded  bool `protobuf:"varint,42,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2660,6 +2662,13 @@ func (x *Snapshot) GetKeyRecords() *KeyRecords {
 		return x.KeyRecords
 	}
 	return nil
+}
+
+func (x *Snapshot) GetHasSucceeded() bool {
+	if x != nil {
+		return x.HasSucceeded
+	}
+	return false
 }
 
 type ServiceRecord struct {
@@ -4393,7 +4402,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\xdb\a\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\x80\b\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05rules\x18( \x01(\rR\x05rules\x12\x14\n" +
@@ -4421,7 +4430,8 @@ const file_log_proto_rawDesc = "" +
 	"\vstores_away\x18\x9a\x03 \x01(\v2\x18.fleetwave.v1.StoresAwayR\n" +
 	"storesAway\x129\n" +
 	"\vkey_records\x18\x10 \x01(\v2\x18.fleetwave.v1.KeyRecordsR\n" +
-	"keyRecords\"\xeb\r\n" +
+	"keyRecords\x12#\n" +
+	"\rhas_succeeded\x18* \x01(\bR\fhasSucceeded\"\xeb\r\n" +
 	"\rServiceRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +

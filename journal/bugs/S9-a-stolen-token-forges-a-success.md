@@ -22,7 +22,7 @@ a service file that later selects such a host gives it the secret. Making the al
 
 ## Cost
 
-To add more than 198 hosts to a working fleet with one token, give `--hosts`. A token with `--label` may have to name the region. Four new fields. Tokens of 0.1.0 keep that version's rules, for 30 days at most.
+To add more than 198 hosts to a working fleet with one token, give `--hosts`. A token with `--label` may have to name the region. Five new fields. Tokens of 0.1.0 keep that version's rules, for 30 days at most.
 
 ## Tests
 
@@ -43,4 +43,5 @@ The controllers see the same in both. `--hosts` is how an admin tells them apart
 A token that was stolen before the fleet's first success made up 210 hosts, which is enough to outvote a real one. Counting those too would stop every new fleet of over 198 hosts that is set up as 0.1.0's guide says.
 By reading, the lab's `swell` enrols its hosts before any success, and so needs no number. The testbed's larger number weakens no check.
 The two histories were read, and hold as long as scripts of 0.1.0 must work: any default number breaks the set-up of a larger fleet, and addresses prove nothing, since a thief chooses its own and honest hosts may share one.
-A third person read that the limit goes by whether any service has a stable release, so it also lapses once every success has been withdrawn or deleted. The documents now say so.
+A third person read that the limit goes by whether any service has a stable release, so it also lapsed once every success had been withdrawn or deleted. The state now records the first success for good:
+`state.TestAFleetIsNotNewAgainOnceItsServicesHaveBeenDeleted`. A state of version 0.1.0 has had one if any service has a stable release, or a success in its history, when a newer controller first leads.

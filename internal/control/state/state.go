@@ -352,6 +352,9 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 		}
 	}
 	s.listAdmins() // Version 0.1.0 listed none.
+	for _, svc := range s.Services() {
+		s.noteSuccess(svc) // Nor did it note any.
+	}
 	if !begin.GetLostEntries() {
 		return
 	}
