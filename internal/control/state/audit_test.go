@@ -48,3 +48,16 @@ func TestHostsThatComeAndGoPushNoOrderOutOfTheAuditRecord(t *testing.T) {
 		t.Error("the record no longer says who made the token")
 	}
 }
+
+func TestViewersWhoEnrolPushNoOrderOutOfTheAuditRecord(t *testing.T) {
+	l := New(t, 3, nil)
+	l.Must(&api.Command{By: "ann", Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "a holiday"}}})
+	var viewers []*api.Node
+	for i := range 10_000 {
+		viewers = append(viewers, &api.Node{Name: fmt.Sprint("job", i)})
+	}
+	l.Enrol(api.Role_ROLE_VIEW, viewers...)
+	if !slices.ContainsFunc(l.Audit(), func(r *api.AuditRecord) bool { return r.By == "ann" }) {
+		t.Error("the record no longer says who froze the service")
+	}
+}

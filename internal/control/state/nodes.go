@@ -187,9 +187,12 @@ func (s *State) enrol(n *api.Node) *api.Node {
 			})
 		}
 		s.recordRoutine(n.Name, "enrolled as host in %s", n.Region)
-	default:
+	case n.Role == api.Role_ROLE_ADMIN || n.Role == api.Role_ROLE_BUILDER:
 		n.KeySerial = s.nextKeySerial()
 		s.record(n.Name, "enrolled as %s", fleet.RoleName(n.Role))
+	default: // One token can enrol any number of these, and they are not trusted.
+		n.KeySerial = s.nextKeySerial()
+		s.recordRoutine(n.Name, "enrolled as %s", fleet.RoleName(n.Role))
 	}
 	s.putNode(n)
 	return n
