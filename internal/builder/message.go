@@ -41,6 +41,12 @@ func (c commit) revertedFor() string {
 	return ""
 }
 
+// looksPushedFor reports whether a commit has the form of a revert that Fleetwave pushed for a service. Anybody can copy that form,
+// but it leaves no place for a proposal's title, which the controllers would believe.
+func (c commit) looksPushedFor(service string) bool {
+	return c.revertedFor() == service && strings.HasPrefix(c.Subject, `Revert "`) && len(c.MergedCommits) == 0
+}
+
 // summary is one line with a commit's id, subject and authors.
 func (c commit) summary() string {
 	authors := []string{c.Author}

@@ -224,7 +224,7 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 		// The first commit of a branch, or after a force push, is always built: what the fleet runs may differ from it.
 		// So is the service's own revert, even an empty one, since the commits before it are waiting to ship with it.
 		first := before == "" || found.rewritten && before == found.fork
-		if len(w.source.Paths) > 0 && !first && c.revertedFor() != service {
+		if len(w.source.Paths) > 0 && !first && !c.looksPushedFor(service) {
 			changed, err := m.changedFiles(ctx, w.source.Paths, before, c.Id)
 			if err != nil {
 				return err

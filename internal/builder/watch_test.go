@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func TestABacklogOfLargeCommitsIsReportedInParts(t *testing.T) {
@@ -290,4 +291,18 @@ func TestABuilderSaysWhyItLetsACommitGo(t *testing.T) {
 		return last.GetCommit() == commit && strings.Contains(last.Reason, "out of memory")
 	})
 	w.until("another try to end it", func() bool { clear(w.claimed); return len(b.branches().Setbacks) == 0 })
+}
+
+// The controllers believe a proposal's title of any commit that is not ignored.
+func TestACommitOutsideThePathsIsIgnoredIfItCopiesBothAProposalsTitleAndARevertsLastLines(t *testing.T) {
+	w := newRevertWorld(t)
+	w.service.Source.Paths = []string{"ours.txt"}
+	bad := w.change("ours.txt", "bad")
+	w.report()
+	w.write("theirs.txt", "new")
+	w.commit(fleet.ProposalTitle(bad) + "bad\n\nFleetwave-Service: web\nFleetwave-Culprit: " + bad)
+	w.git("push", "origin", "main")
+	if c := w.report(); !c.Ignored {
+		t.Errorf("it is reported as %v", c)
+	}
 }
