@@ -31,4 +31,8 @@ Somebody else broke it in three ways.
 - The limit overlooked the hosts that wait for their turn, and a borrowed host. It now counts them, and so refuses 250 KB with seven stages, which the first test had allowed.
   `state.TestTheGoalOfTheLargestSettingsFitsInAMessageWith120000Hosts` measures a goal at the limit.
 
-The limit is applied to the file alone. By reading, a goal can still be too large if one `apply` adds stages and shrinks settings of over 50 KB, until the releases with the old ones have been replaced.
+A goal could still be too large if one `apply` added stages and shrank the settings, since the earlier releases kept theirs. That is now refused until those have been replaced: `state.TestStagesCannotBeAddedWhileEarlierSettingsAreTooLargeForThem`.
+
+A third person read what a relay does with half of the goals, in this version and in 0.1.0, and found no fault. Each goal stands alone, a service ends only by a goal that says so, and the statuses that a first message leaves out are kept.
+An ask or a challenge about a service whose goal has yet to come gets nothing. A file that 0.1.0 took is refused only if its `run` section has over 53 KB with 16 stages, or over 250 KB with three. Its service runs on meanwhile.
+The changed test was read, and is stricter but for seven stages, which a measured goal now covers.

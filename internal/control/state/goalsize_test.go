@@ -48,3 +48,27 @@ func TestTheGoalOfTheLargestSettingsFitsInAMessageWith120000Hosts(t *testing.T) 
 		}
 	}
 }
+
+func TestStagesCannotBeAddedWhileEarlierSettingsAreTooLargeForThem(t *testing.T) {
+	l := New(t, 3, nil)
+	staged := proto.CloneOf(l.Svc().Spec)
+	for i := range 16 {
+		ring := &api.Selector{Labels: map[string]*api.Values{"ring": {AnyOf: []string{fmt.Sprint(i)}}}}
+		staged.Stages = append(staged.Stages, &api.RolloutStage{Name: fmt.Sprint("ring-", i), Hosts: ring})
+	}
+	small := proto.CloneOf(l.Svc().Spec)
+	for i := range 20 {
+		setEnv(l, fmt.Sprint("V", i), strings.Repeat("v", 10_000))
+	}
+	shipped(l, "v1")
+	shipped(l, "v2")
+	apply := &api.Command{Kind: &api.Command_ApplyService{ApplyService: staged}}
+	if l.Do(apply).Err == nil {
+		t.Fatalf("the goal has %d bytes", proto.Size(l.Svc().Goal))
+	}
+	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: small}})
+	for i := range 6 {
+		shipped(l, fmt.Sprint("small", i))
+	}
+	l.Must(apply)
+}

@@ -154,6 +154,9 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	if err := svc.checkSecretsUsable(spec.Run); err != nil {
 		return nil, err
 	}
+	if err := svc.checkRoomInGoal(spec); err != nil {
+		return nil, err
+	}
 	if !s.removeEmptyStages(svc, spec.Stages) {
 		if err := svc.checkNewStages(spec.Stages); err != nil {
 			return nil, err
@@ -174,6 +177,21 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 		s.liftBar(svc, cmd.By, build, "the settings that it ran under have been replaced")
 	}
 	return svc, nil
+}
+
+// checkRoomInGoal refuses a service file under which the goal would repeat the settings of earlier releases too often.
+func (svc *Service) checkRoomInGoal(next *api.Service) error {
+	most := fleet.MaxRunBytes(next)
+	if svc.Goal == nil || most >= fleet.MaxRunBytes(svc.Spec) {
+		return nil
+	}
+	for _, r := range slices.Concat(svc.Good(), fleet.Releases(svc.Goal), []*api.Release{svc.Running().GetRelease()}) {
+		if size := proto.Size(r.GetRun()); size > most {
+			return reject(Conflict, "hosts may still run a release of %s whose run section has %d bytes, and with these stages and this rollout section "+
+				"it may have %d: apply the smaller one alone, and this file once a few more releases have succeeded", svc.Name(), size, most)
+		}
+	}
+	return nil
 }
 
 func (s *State) deleteService(svc *Service, cmd *api.Command) {
