@@ -24,3 +24,8 @@ By reasoning: a publisher whose link needs over 15 s for a chunk loses 15 s at e
 
 With real processes, and the hung store made the first choice, 46 rollouts succeeded. In one of them the hung store had every chunk and passed none on, and the publisher's move to another store saved it.
 Why such a store sometimes stops seeding is not known.
+
+## Attacked
+
+Somebody else broke it with ten stores and a slow link. The publisher gave each 15 s, and then gave up, since it had made no progress for two minutes. Once two stores have stalled, all now have 90 s, so a slow link or sync costs 30 s at most:
+`store.TestAPublisherWithASlowLinkFinishesAlthoughThereAreManyStores`. A third hung store costs 90 s, as before the fix.

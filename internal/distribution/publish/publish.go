@@ -125,7 +125,8 @@ func (p *Publication) Upload(ctx context.Context, progress func(Progress)) error
 	for {
 		for _, store := range slices.Clone(p.stores) {
 			u := &attempt{source: p.source, base: p.base, parts: partsFor(p.source.Manifest.Size()), patience: firstStallTimeout}
-			if len(p.stores) == 1 || slices.Contains(p.stalled, store) {
+			// If two stores have stalled, the publisher's link or the build is likelier to be slow than they are.
+			if len(p.stores) == 1 || len(p.stalled) >= 2 || slices.Contains(p.stalled, store) {
 				u.patience = stallTimeout
 			}
 			err := u.run(ctx, p.id, store, p.offer, func(done int64) {

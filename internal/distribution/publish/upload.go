@@ -35,7 +35,7 @@ const (
 	maxReceiptBytes = 4 << 20
 	// stallTimeout is how long a store may keep sending receipts that show no progress, as one with a hung disk would.
 	stallTimeout = 90 * time.Second
-	// firstStallTimeout takes its place until it has once run out for that store. Another store may well be quicker, but none is if
+	// firstStallTimeout takes its place until it has once run out for that store, or for two others. Another store may well be quicker, but none is if
 	// the publisher's own link is slow, or the build takes long to sync.
 	firstStallTimeout = 15 * time.Second
 )

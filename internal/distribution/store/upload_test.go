@@ -203,6 +203,30 @@ func TestAPublisherSoonLeavesAStoreWhoseDiskHangs(t *testing.T) {
 	must(t, publication.Upload(ctx, nil))
 }
 
+// Each of these stores takes 20 s to show any progress. To try each for 15 s would use up all of the publisher's patience.
+func TestAPublisherWithASlowLinkFinishesAlthoughThereAreManyStores(t *testing.T) {
+	t.Parallel()
+	r, b := newRig(t), newBuild(t, random(100))
+	registry := listing{rig: r}
+	for i := range 10 {
+		slow := r.member(fmt.Sprint("slow", i), api.Role_ROLE_STORE, "east")
+		server := listen(t, slow)
+		defer server.Close()
+		registry.stores = append(registry.stores, identitytest.At(slow, server.Addr().String()))
+		uploads := server.Stream(wire.Upload)
+		go func() {
+			for conn, err := uploads.AcceptConn(); err == nil; conn, err = uploads.AcceptConn() {
+				for began := time.Now(); conn.Send(&api.Receipt{Stored: time.Since(began) > 20*time.Second}) == nil; {
+					time.Sleep(receiptEvery)
+				}
+			}
+		}()
+	}
+	publication, err := publish.Register(t.Context(), registry, r.member("ci", api.Role_ROLE_BUILDER, "east"), "web", b.source)
+	must(t, err)
+	must(t, publication.Upload(t.Context(), nil))
+}
+
 // A listing is a registry that names other stores than the rig's.
 type listing struct {
 	*rig
