@@ -35,3 +35,11 @@ func TestTheStatusSaysWhyCommitsGoUnseen(t *testing.T) {
 	ask("b2", "")
 	expect("")
 }
+
+func TestWhereSaysWhyACommitMayNotHaveBeenSeen(t *testing.T) {
+	r := newRig(t, 3, nil)
+	r.leader.NoteBranches(r.Stamp(), "b1", &api.ClaimCommitRequest{Unreadable: map[string]string{service: "no such host"}})
+	if _, err := r.leader.WhereInAll(r.Stamp(), r.Services(), "abcdef12"); err == nil || !strings.Contains(err.Error(), "no such host") {
+		t.Errorf("it says: %v", err)
+	}
+}

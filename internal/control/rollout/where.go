@@ -31,6 +31,12 @@ func (s statusReader) WhereInAll(now *api.Stamp, services []*state.Service, pref
 		}
 	}
 	if len(all) == 0 {
+		for _, svc := range lacking {
+			if problem := s.builds.SourceProblem(s.now(), svc); problem != "" {
+				notFound.Message += fmt.Sprintf("\nFor %s, %s", svc.Name(), problem)
+				break
+			}
+		}
 		return nil, notFound
 	}
 

@@ -64,7 +64,7 @@ func (a *app) checkService(ctx context.Context, name string) error {
 func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	began, lastStage := time.Now(), "not seen yet"
+	began, lastStage, lastProblem := time.Now(), "not seen yet", ""
 	for ctx.Err() == nil {
 		found, err := a.client.GetCommit(ctx, request)
 		if code := connect.CodeOf(err); err != nil && code != connect.CodeNotFound && code != connect.CodeUnavailable {
@@ -76,6 +76,12 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, ti
 		case stage == "failed" || stage == "dropped" || stage == "reverted" || found.GetCommit().GetCulpritBecause() != "":
 			a.show(found, func() { a.printCommit(found) })
 			return &exitError{code: ExitRolledBack}
+		case connect.CodeOf(err) == connect.CodeNotFound:
+			// A second line says what may keep the builders from seeing the commit.
+			if _, problem, _ := strings.Cut(client.Message(err), "\n"); problem != "" && problem != lastProblem {
+				lastProblem = problem
+				a.notef("The commit has not been seen yet. %s", problem)
+			}
 		case err == nil && stage != lastStage:
 			lastStage = stage
 			if !a.json {
