@@ -41,9 +41,9 @@ Somebody who had written none of those fixes repeated the attacks on them, on lo
 | S3, S15 | Binding and connecting with plain, Multipath TCP and inherited sockets, by fast open, deferred and from a chosen address | All refused. The kernel had no SMC. |
 | S5 | Each call that changes anything, on a fleet | All are in the audit record. Sign-ins, a host's change of address and builders' reports are not, and are no orders. |
 | S5, S9, S11 | 10,000 hosts that come and go | They emptied the audit record. Fixed: [X-churn](bugs/X-churn-hosts-that-left-emptied-the-audit-record.md). |
-| S12 | Many names from one token | The leader grows by 40 MB for each viewer. **Open**: [S12](bugs/S12-a-viewer-fills-the-memory.md#what-is-left). |
+| S12 | Many names from one token | The leader grew by 40 MB for each viewer. **Partly fixed**: [S12](bugs/S12-a-viewer-fills-the-memory.md#what-is-left). |
 | S13, T17 | Another team's commit with the words of a revert | It was believed. Fixed: [X-mimic](bugs/X-mimic-another-teams-commit-passed-for-a-revert.md). |
-| S9 | A fleet that has lost all its successes, by reading only | A token without `--hosts` then has no limit again. The known issue says so now. |
+| S9 | A fleet that has lost all its successes, by reading only | A token without `--hosts` then had no limit again. Fixed. |
 
 No new variant was tried of S1, S2, S4, S6, S7, S8, S10, S14, S16 or A9. Their files in [bugs](bugs) have those that others tried. The four suspicions are in
 [bugs/README.md](bugs/README.md#suspicions-about-security).

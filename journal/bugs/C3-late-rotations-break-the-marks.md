@@ -25,3 +25,4 @@ None. Marks are smaller, and 0.1.0 reads them.
 
 `doctor` still called a store fine that could not save its mark. It now gives the store's reason (`mark-not-saved.txtar`), from the new field `DescribeResponse.refused_marks`.
 The test's mark named one store. It now names a hundred, with the longest names, and excuses all but one.
+Somebody else read that change: it is as strict, on a larger mark.

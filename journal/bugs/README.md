@@ -53,7 +53,7 @@ The checks also listed what they had only read, or seen once. Each was looked at
 | A deployer confirms a guess at another team's chunk | Reproduced and fixed: X-guess. |
 | One offer makes a store refuse all other builds | Reproduced and fixed: X-room. A deployer can still fill a store, as SECURITY.md says. |
 | A commit outside a service's `paths` marks its culprit as reverted | The fix of T17 had ruled out git's own message. Fleetwave's message, and a proposal's title, still did it. Reproduced and fixed: X-mimic. |
-| A stolen store makes a build ready with one true copy | Reproduced, and kept: SECURITY.md lists it. No challenge can rule it out, since a store's key may fetch every build. The thief can fetch each chunk that it is asked for, or the whole build, and then delete it. |
+| A stolen store makes a build ready with one true copy | Reproduced, and open: X7. |
 
 ## Suspicions about the deciding code
 

@@ -30,3 +30,7 @@ A token whose `--name` no node can have is still made.
 ## Tests
 
 The scripts `mistakes`, `labels` and `one-repository`. The two changes of wording have none.
+
+## Attacked
+
+Somebody else read it, and found no fault. No document, example or script waits with `where --service` before the service has been applied. Any failure of the extra call but "not found" is passed over, so an election does not end the wait.

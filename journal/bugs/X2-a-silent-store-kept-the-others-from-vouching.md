@@ -39,3 +39,5 @@ Three things were found in virtual time.
 - A leader said that it waited for a store while the excused one was up. It now says why that one does not count.
 - `overrule` took an excused store back without a spare, and a decision that this store alone then confirmed could be lost, where version 0.1.0 would have waited.
   That is mended: see [X-overrule](X-overrule-took-an-excused-store-back.md).
+
+Somebody else read the change to that test: it only adds a check.
