@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -48,12 +49,14 @@ func TestARollbackGetsThroughWhileThievesTakeAllThatTheyCan(t *testing.T) {
 	// So do the many names of a stolen token, more than a controller has room for, and they keep coming back.
 	crowd := f.enrolViewers(10)
 	for _, n := range f.Of(controller) {
-		keepOn(func() {
-			for _, id := range crowd {
-				for range 2 {
-					f.stallCalls(n, id.Certificate(), apiconnect.ControlListHostsProcedure, 0)
-				}
+		fill := func() {
+			for _, id := range slices.Repeat(crowd, 2) {
+				f.stallCalls(n, id.Certificate(), apiconnect.ControlListHostsProcedure, 0)
 			}
+		}
+		fill()
+		keepOn(func() {
+			fill()
 			wait.Sleep(t.Context(), time.Second)
 		})
 	}
