@@ -241,6 +241,8 @@ type Standing struct {
 	Running bool `protobuf:"varint,9,opt,name=running,proto3" json:"running,omitempty"`
 	// Its log ends with an open intent, so the stores cannot tell what the absent controllers have shown.
 	OpenIntent bool `protobuf:"varint,10,opt,name=open_intent,json=openIntent,proto3" json:"open_intent,omitempty"`
+	// Absent if it has heard of no leader's clock since its process started.
+	Clock *ClockBounds `protobuf:"bytes,11,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The relays and stores that are connected to it.
 	Links         []string `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -347,11 +349,79 @@ func (x *Standing) GetOpenIntent() bool {
 	return false
 }
 
+func (x *Standing) GetClock() *ClockBounds {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
 func (x *Standing) GetLinks() []string {
 	if x != nil {
 		return x.Links
 	}
 	return nil
+}
+
+// The least and the most that the clock of this term's leader would read now.
+type ClockBounds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	LeastNs       int64                  `protobuf:"varint,2,opt,name=least_ns,json=leastNs,proto3" json:"least_ns,omitempty"`
+	MostNs        int64                  `protobuf:"varint,3,opt,name=most_ns,json=mostNs,proto3" json:"most_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockBounds) Reset() {
+	*x = ClockBounds{}
+	mi := &file_guard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockBounds) ProtoMessage() {}
+
+func (x *ClockBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_guard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockBounds.ProtoReflect.Descriptor instead.
+func (*ClockBounds) Descriptor() ([]byte, []int) {
+	return file_guard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClockBounds) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ClockBounds) GetLeastNs() int64 {
+	if x != nil {
+		return x.LeastNs
+	}
+	return 0
+}
+
+func (x *ClockBounds) GetMostNs() int64 {
+	if x != nil {
+		return x.MostNs
+	}
+	return 0
 }
 
 // With an index: the leader of this term committed it. Without: a fence, which ends all earlier terms.
@@ -369,7 +439,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_guard_proto_msgTypes[3]
+	mi := &file_guard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +451,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_guard_proto_msgTypes[3]
+	mi := &file_guard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +464,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_guard_proto_rawDescGZIP(), []int{3}
+	return file_guard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Mark) GetTerm() uint64 {
@@ -440,7 +510,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_guard_proto_msgTypes[4]
+	mi := &file_guard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +522,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_guard_proto_msgTypes[4]
+	mi := &file_guard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +535,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_guard_proto_rawDescGZIP(), []int{4}
+	return file_guard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Testimony) GetMark() *Signed {
@@ -513,7 +583,7 @@ const file_guard_proto_rawDesc = "" +
 	"\ttestimony\x18\x05 \x01(\v2\x17.fleetwave.v1.TestimonyR\ttestimony\x12.\n" +
 	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\x125\n" +
 	"\vmember_list\x18\a \x01(\v2\x14.fleetwave.v1.SignedR\n" +
-	"memberList\"\x9d\x02\n" +
+	"memberList\"\xce\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -527,8 +597,13 @@ const file_guard_proto_rawDesc = "" +
 	"\arunning\x18\t \x01(\bR\arunning\x12\x1f\n" +
 	"\vopen_intent\x18\n" +
 	" \x01(\bR\n" +
-	"openIntent\x12\x14\n" +
-	"\x05links\x18\x14 \x03(\tR\x05links\"h\n" +
+	"openIntent\x12/\n" +
+	"\x05clock\x18\v \x01(\v2\x19.fleetwave.v1.ClockBoundsR\x05clock\x12\x14\n" +
+	"\x05links\x18\x14 \x03(\tR\x05links\"U\n" +
+	"\vClockBounds\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
+	"\bleast_ns\x18\x02 \x01(\x03R\aleastNs\x12\x17\n" +
+	"\amost_ns\x18\x03 \x01(\x03R\x06mostNs\"h\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +
@@ -551,28 +626,30 @@ func file_guard_proto_rawDescGZIP() []byte {
 	return file_guard_proto_rawDescData
 }
 
-var file_guard_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_guard_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_guard_proto_goTypes = []any{
-	(*GuardCall)(nil),  // 0: fleetwave.v1.GuardCall
-	(*GuardReply)(nil), // 1: fleetwave.v1.GuardReply
-	(*Standing)(nil),   // 2: fleetwave.v1.Standing
-	(*Mark)(nil),       // 3: fleetwave.v1.Mark
-	(*Testimony)(nil),  // 4: fleetwave.v1.Testimony
-	(*Signed)(nil),     // 5: fleetwave.v1.Signed
+	(*GuardCall)(nil),   // 0: fleetwave.v1.GuardCall
+	(*GuardReply)(nil),  // 1: fleetwave.v1.GuardReply
+	(*Standing)(nil),    // 2: fleetwave.v1.Standing
+	(*ClockBounds)(nil), // 3: fleetwave.v1.ClockBounds
+	(*Mark)(nil),        // 4: fleetwave.v1.Mark
+	(*Testimony)(nil),   // 5: fleetwave.v1.Testimony
+	(*Signed)(nil),      // 6: fleetwave.v1.Signed
 }
 var file_guard_proto_depIdxs = []int32{
-	5, // 0: fleetwave.v1.GuardCall.mark:type_name -> fleetwave.v1.Signed
-	5, // 1: fleetwave.v1.GuardCall.member_list:type_name -> fleetwave.v1.Signed
+	6, // 0: fleetwave.v1.GuardCall.mark:type_name -> fleetwave.v1.Signed
+	6, // 1: fleetwave.v1.GuardCall.member_list:type_name -> fleetwave.v1.Signed
 	2, // 2: fleetwave.v1.GuardReply.standing:type_name -> fleetwave.v1.Standing
-	4, // 3: fleetwave.v1.GuardReply.testimony:type_name -> fleetwave.v1.Testimony
-	5, // 4: fleetwave.v1.GuardReply.member_list:type_name -> fleetwave.v1.Signed
-	5, // 5: fleetwave.v1.Testimony.mark:type_name -> fleetwave.v1.Signed
-	5, // 6: fleetwave.v1.Testimony.fence:type_name -> fleetwave.v1.Signed
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 3: fleetwave.v1.GuardReply.testimony:type_name -> fleetwave.v1.Testimony
+	6, // 4: fleetwave.v1.GuardReply.member_list:type_name -> fleetwave.v1.Signed
+	3, // 5: fleetwave.v1.Standing.clock:type_name -> fleetwave.v1.ClockBounds
+	6, // 6: fleetwave.v1.Testimony.mark:type_name -> fleetwave.v1.Signed
+	6, // 7: fleetwave.v1.Testimony.fence:type_name -> fleetwave.v1.Signed
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_guard_proto_init() }
@@ -587,7 +664,7 @@ func file_guard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_guard_proto_rawDesc), len(file_guard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1174,7 +1174,9 @@ type BeginTerm struct {
 	// If lost_entries is set, the member list that the leader keeps with its credentials. After a restore it is the newer.
 	MemberList *MemberList `protobuf:"bytes,4,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
 	// With lost entries: the stores vouched for the log, and no operator did.
-	ByStores      bool `protobuf:"varint,5,opt,name=by_stores,json=byStores,proto3" json:"by_stores,omitempty"`
+	ByStores bool `protobuf:"varint,5,opt,name=by_stores,json=byStores,proto3" json:"by_stores,omitempty"`
+	// With lost entries: the most by which the fleet's clock is behind that of a lost leader. Absent if only the wall clock can tell.
+	BehindMs      *int64 `protobuf:"varint,6,opt,name=behind_ms,json=behindMs,proto3,oneof" json:"behind_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,6 +1244,13 @@ func (x *BeginTerm) GetByStores() bool {
 		return x.ByStores
 	}
 	return false
+}
+
+func (x *BeginTerm) GetBehindMs() int64 {
+	if x != nil && x.BehindMs != nil {
+		return *x.BehindMs
+	}
+	return 0
 }
 
 type Enrolments struct {
@@ -4274,7 +4283,7 @@ const file_log_proto_rawDesc = "" +
 	"\frestart_soak\x18\xad\x01 \x01(\rH\x00R\vrestartSoak\x126\n" +
 	"\vbranch_read\x18\xae\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\n" +
 	"branchReadB\x06\n" +
-	"\x04kind\"\xd5\x01\n" +
+	"\x04kind\"\x85\x02\n" +
 	"\tBeginTerm\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
 	"\n" +
@@ -4282,7 +4291,10 @@ const file_log_proto_rawDesc = "" +
 	"\bfounders\x18\x03 \x03(\v2\x12.fleetwave.v1.NodeR\bfounders\x129\n" +
 	"\vmember_list\x18\x04 \x01(\v2\x18.fleetwave.v1.MemberListR\n" +
 	"memberList\x12\x1b\n" +
-	"\tby_stores\x18\x05 \x01(\bR\bbyStores\"E\n" +
+	"\tby_stores\x18\x05 \x01(\bR\bbyStores\x12 \n" +
+	"\tbehind_ms\x18\x06 \x01(\x03H\x00R\bbehindMs\x88\x01\x01B\f\n" +
+	"\n" +
+	"_behind_ms\"E\n" +
 	"\n" +
 	"Enrolments\x127\n" +
 	"\n" +
@@ -4852,6 +4864,7 @@ func file_log_proto_init() {
 		(*Command_RestartSoak)(nil),
 		(*Command_BranchRead)(nil),
 	}
+	file_log_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -13,5 +13,6 @@ var (
 func TestLargerBounds(t *testing.T) {
 	holds(t, threeLonger)
 	holds(t, fiveLonger)
+	holds(t, []string{"deadline.pml", "LAST_TERM=4"})
 	refuted(t, fiveLonger, "PREVOTE_KEEPS_TERM")
 }

@@ -15,6 +15,8 @@ var (
 	permits   = []string{"permit.pml"}
 	flag      = []string{"permit.pml", "FLAG_CHANGES"}
 	cutOff    = []string{"cutoff.pml"}
+	deadline  = []string{"deadline.pml"}
+	fence     = []string{"deadline.pml", "FENCE", "NEVER_LATE"}
 	three     = []string{"guard.pml", "CAMPAIGNS=3", "WIPES=2"}
 	twoStores = []string{"guard.pml", "CAMPAIGNS=2", "STORES=2", "STORE_WIPES=1"}
 	five      = []string{"guard.pml", "N=5", "CAMPAIGNS=2", "CANDIDATES=2"}
@@ -46,6 +48,14 @@ var flaws = map[string][]string{
 	"TAKES_A_STORE_BACK_WITHOUT_A_SPARE":  excuses,
 	"TAKES_A_STORE_BACK_IN_THE_SAME_TERM": excuses,
 
+	"TRUSTS_ANY_CHARGE":                 deadline,
+	"TRUSTS_THE_CEILING":                deadline,
+	"CEILING_OF_ANY_TERM":               deadline,
+	"CEILING_COUNTS_FROM_ARRIVAL":       deadline,
+	"A_LATER_FENCE_REPLACES_THE_CHARGE": fence,
+	"THE_WINNER_HAS_NOT_READ_THE_FENCE": fence,
+	"NEVER_EARLY":                       fence,
+
 	"NO_CONFIRM":                   permits,
 	"CONFIRMS_BEFORE_THE_ASK":      permits,
 	"NO_DRAIN":                     permits,
@@ -75,7 +85,7 @@ var flaws = map[string][]string{
 
 func TestTheRulesHoldInEveryState(t *testing.T) {
 	t.Parallel()
-	for _, size := range [][]string{permits, flag, cutOff, three, twoStores, five, endings, excuses} {
+	for _, size := range [][]string{permits, flag, cutOff, deadline, fence, three, twoStores, five, endings, excuses} {
 		holds(t, size)
 	}
 }

@@ -625,3 +625,21 @@ def restore_from_a_backup(f):
     f.succeeds(again, "a build that was shipped after the backup", "D60")
     f.reboot("h2"), f.kill(f.the_leader())
     f.settle("last")
+
+
+@scenario(80, hosts=4)
+def clock_at_reboot(f):
+    """With one controller dead, one of the other two reboots in a rollout, and by then both clocks are an hour out."""
+    cold_boots(f)
+    f.apply()
+    f.settle("v1")
+    f.apply(bake=10, deadline=600)
+    f.kill("c1")
+    for n, (hours, leads) in enumerate([(1, True), (1, False), (-1, True)], 2):
+        for name in f.ip:
+            f.set_clock(name, 0)
+        f.opened(rollout := f.ship(f"v{n}"), "reached")
+        time.sleep(3)  # The follower asks for the leader's clock once a second.
+        rebooted = next(c for c in ["c2", "c3"] if (c == f.the_leader()) == leads)
+        scenarios.bare_restart(f, "c1", [rebooted], lambda: [f.power_off(rebooted)] + [f.set_clock(c, hours) for c in f.controllers])
+        f.ending(rollout)  # check.py objects to a deadline that comes early

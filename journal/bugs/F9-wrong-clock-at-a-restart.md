@@ -1,6 +1,6 @@
 # F9. A wrong wall clock ended a fresh rollout as out of time
 
-Partly fixed: it can still happen if a *machine* of a bare majority restarts, and the new leader's clock is wrong. See the last section.
+Partly fixed: it can still happen if a *machine* of a bare majority restarts, no controller stays up, and the new leader's clock is wrong. See "What is left".
 
 ## How it showed
 
@@ -19,17 +19,25 @@ lets a controller be upgraded or restarted while another controller and a store 
 
 The record is empty from a start at which it does not match until the controller has caught up. The lab erases it with a power cut.
 
+After a reboot, a controller that has stayed up says how much time has passed. Each follower asks the leader for its clock once a second, and keeps an upper and a lower
+bound on it, which rise with its own boot clock. A booting controller gets them with the answer to its probe. If they are of the term that wrote the log's last command,
+the new leader charges the rollout by the upper bound, and asks no wall clock. So a slow wall clock cannot change an ending then, either.
+
 ## Cost
 
 By reasoning: one read of the last entry and one write to memory for each write to the log. The systemd unit has a `RuntimeDirectory`.
 
+Each follower sends one more probe a second. The upper bound charges too much by a round trip, and by about 2.5% of the time since the leader was last heard.
+`Standing` and `BeginTerm` have one more field each. A controller of version 0.1.0 gives no bounds, and the wall clock is then asked as before. The stores are unchanged.
+
 ## Tests
 
-`consensus/bootrecord_test.go`.
+`consensus/bootrecord_test.go`, `consensus/bounds_test.go`, and `state.TestAnAmnesicTermThatKnowsHowFarItIsBehindAsksNoWallClock`. The scenario `clock-at-reboot` of `check/fleet` has real
+processes, and ended all three of its rollouts early without the bounds. `model/deadline.pml` holds in 10 million states with four terms, and refutes four flaws. In `explore`, every other term that has lost entries gets bounds.
 
 ## What is left
 
-After a reboot the new leader finds a running rollout, and a wall clock that is past its deadline.
+No controller has stayed up since it heard from the last leader, which takes until a second after that leader's first command is durable. The new leader finds a running rollout, and a wall clock that is past its deadline.
 
 1. The clock is right. Meanwhile the absent controller, and this one before its disk went back in time, have shown the rollback.
 2. The clock is wrong, and seconds have passed.
@@ -42,4 +50,8 @@ A process that was killed between a write and the update of its record could not
 (`TestAProcessThatIsKilledDuringAWriteCanVouchForItself`). It is no longer kept in `/dev/shm`, where another user could take its name first.
 The two histories were read. They prove that the rollout cannot safely go on. It could be left without an ending until the absent controller is back, but that breaks P1 instead.
 A later reader found that they prove less than the bug covers. They hold if every machine that can be asked has restarted. If a store or the other controller has stayed up since before the rollout, its steady clock could
-bound the time that has passed, and nothing asks it. That would narrow the bug and not end it, and needs a change to the guard's protocol. It has not been tried. `knownbugs/run F9` shows what is left.
+bound the time that has passed, and nothing asks it. That is now done for a controller, and nobody else has attacked it yet. It is not done for a store: a stolen one could
+understate the time, and so turn a rollback that was shown into a success. `knownbugs/run F9` shows what is left.
+
+The bounds assume that no later leader's clock is ahead of an earlier one's. By reading, there is one exception: a deposed leader that applies its successor's entries in the instant before it notices,
+and no entry after them, keeps its own clock. That is ahead by as long as an entry took to reach the successor. The model leaves this out.

@@ -37,6 +37,6 @@
 //
 // node.go is a controller's life cycle, and term.go a leader's interface. boot.go decides whether a controller may
 // start, and guard.go gathers the evidence. durability.go has the witnesses mark the log, and excuse.go leaves out
-// the silent ones. transport.go and receive.go filter what Raft sends and receives, over the connections of package
-// guardcall. disk.go and folder.go store the log.
+// the silent ones. bounds.go measures the time that is lost with entries. transport.go and receive.go filter what Raft sends
+// and receives, over the connections of package guardcall. disk.go and folder.go store the log.
 package consensus

@@ -129,6 +129,7 @@ func (n *Node) probe(ctx context.Context, fence *api.Signed, roles ...api.Role) 
 		reply *api.GuardReply
 	}
 	answers, asked := make(chan answer, len(e.memberList.GetServers())), 0
+	began := n.boot()
 	for _, server := range e.memberList.GetServers() {
 		if server.Name != n.name && slices.Contains(roles, server.Role) {
 			asked++
@@ -145,6 +146,7 @@ func (n *Node) probe(ctx context.Context, fence *api.Signed, roles ...api.Role) 
 		}
 		if s := a.reply.GetStanding(); s != nil && a.from.Role == api.Role_ROLE_CONTROLLER {
 			e.controllers[a.from.Name] = s
+			n.bounds.note(s.Clock, began)
 		} else if t, err := witness.Verify(n.id, a.reply.GetTestimony()); err == nil && a.from.Role == api.Role_ROLE_STORE {
 			e.stores[a.from.Name] = t
 			if markOf(e.marked).below(markOf(t.Mark)) {
@@ -182,6 +184,7 @@ func (n *Node) standing() *api.Standing {
 	last := n.disk.last()
 	s := &api.Standing{Term: n.disk.term.Load(), LastTerm: last.term, LastIndex: last.index,
 		Stuck: n.disk.writeError() != nil, OpenIntent: n.disk.openIntent()}
+	s.Clock, _ = n.bounds.read()
 	if n.connected != nil {
 		s.Links = n.connected()
 	}

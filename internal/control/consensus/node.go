@@ -12,6 +12,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/guardcall"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
@@ -72,7 +73,8 @@ type resources struct {
 	log  *slog.Logger
 	disk *disk
 	tuning
-	terms chan *Term
+	terms  chan *Term
+	bounds *bounds
 	// foreign is Config.Foreign.
 	foreign func(store *api.Node) bool
 	// These are Config.ToBackup and Config.FromBackup.
@@ -92,9 +94,11 @@ type tuning struct {
 	snapshotEvery, trailingLogs uint64
 	maxBackupBytes              int
 	excuseAfter                 time.Duration
+	boot                        func() time.Duration
 }
 
-var standard = tuning{decideBoot: decideBoot, snapshotEvery: 4096, trailingLogs: 2048, maxBackupBytes: MaxStateBytes, excuseAfter: excuseAfter}
+var standard = tuning{decideBoot: decideBoot, snapshotEvery: 4096, trailingLogs: 2048, maxBackupBytes: MaxStateBytes, excuseAfter: excuseAfter,
+	boot: clock.Boot}
 
 // Open starts a Node, and returns without waiting for its peers.
 func Open(cfg Config) (*Node, error) {
@@ -137,7 +141,7 @@ func newNode(cfg Config, d *disk, dial guardcall.Dialer, tune tuning) (*Node, er
 	n := &Node{dial: dial, fsm: m, connected: cfg.Links, overrides: make(chan override), lifecycle: wait.NewMutex()}
 	n.resources = &resources{name: cfg.Identity.Node().Name, id: cfg.Identity, log: cfg.Log, disk: d, tuning: tune,
 		terms: make(chan *Term), foreign: cfg.Foreign, toBackup: cfg.ToBackup, fromBackup: cfg.FromBackup,
-		links: map[linkKey]*guardcall.Client{}}
+		bounds: &bounds{boot: tune.boot}, links: map[linkKey]*guardcall.Client{}}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.configuration.Store(d.configuration())
 	n.waiting.Store(new("asking the other controllers what this one may have forgotten"))

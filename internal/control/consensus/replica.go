@@ -83,6 +83,7 @@ func (n *Node) startReplica(v bootDecision) (*replica, error) {
 		return nil, err
 	}
 	close(r.ready)
+	r.tasks.Go(r.keepBounds)
 	return r, nil
 }
 

@@ -194,7 +194,9 @@ func (b *box) boot() *life {
 	if b.record != nil {
 		checked.useRecord(b.record)
 	}
-	l.node = must(newNode(Config{Identity: b.id, FSM: l.fsm, Log: log}, checked, dial, w.tuning))
+	tune, booted := w.tuning, time.Now()
+	tune.boot = func() time.Duration { return time.Since(booted) }
+	l.node = must(newNode(Config{Identity: b.id, FSM: l.fsm, Log: log}, checked, dial, tune))
 	l.serve = l.node.serve
 	context.AfterFunc(running, l.node.stop)
 	go func() {

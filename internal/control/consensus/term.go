@@ -50,6 +50,8 @@ type Term struct {
 	// ByStores reports that it was the witnesses, and no operator, who vouched for the log that has LostEntries.
 	ByStores bool
 
+	lastCommandTerm uint64 // as of Start
+
 	r        *replica
 	ctx      context.Context
 	end      context.CancelCauseFunc
@@ -92,7 +94,8 @@ func (r *replica) lead(number uint64) {
 		if err != nil {
 			return
 		}
-		t.Start, t.LostEntries = barrier.index, era(number) > era(barrier.result.(uint64))
+		t.Start, t.lastCommandTerm = barrier.index, barrier.result.(uint64)
+		t.LostEntries = era(number) > era(t.lastCommandTerm)
 		t.ByStores = t.LostEntries && number%eraTerms < overrideOffset
 		r.log.Info("leading", "term", number, "index", t.Start, "lost_entries", t.LostEntries)
 		r.tasks.Go(t.keepExcuses)

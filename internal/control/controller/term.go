@@ -73,6 +73,10 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	if own := c.Identity.MemberList(); elected.LostEntries && fleet.Outranks(own, c.machine.current().MemberList()) {
 		begin.MemberList = own
 	}
+	least, most, known := elected.Behind(c.machine.clock.Read)
+	if known {
+		begin.BehindMs = new(most.Milliseconds() + 1)
+	}
 	t := &term{
 		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.current(),
 		step: make(chan struct{}, 1), enrolments: make(chan *enrolment), statuses: newStatuses(),
@@ -81,7 +85,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 		oversized:    rate.Sometimes{Interval: time.Minute},
 	}
 	t.driver = leaderdriver.New(environment{t}, elected.Number, t.state,
-		rollout.Config{Begin: begin, Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader})
+		rollout.Config{Begin: begin, SurelyBehind: least, Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader})
 	t.leader = t.driver.Leader
 	return t
 }
@@ -213,6 +217,9 @@ func (e environment) MakeDurable(index uint64, done func()) {
 			}
 		}
 		e.locked(func() {
+			if index > e.raft.Start {
+				e.raft.ShareClock(e.machine.clock.Read)
+			}
 			e.leader.SetSecrets(e.secrets())
 			done()
 			e.durableChanged.Fire()

@@ -117,10 +117,10 @@ func (d *durability) stuckPastDeadline(r *api.Rollout) bool {
 
 // outOfTime reports whether any later leader would take a rollout to be past its deadline.
 func (d *durability) outOfTime(r *api.Rollout) bool {
-	// Time that a wall clock has charged to the rollout counts only if the charge is durable, since the next leader's wall clock
-	// may disagree. It is made by a term's first command.
+	// A term's first command charges lost time to the rollout. Until that is durable, only the part that has surely passed counts,
+	// since the next leader may not charge the rest.
 	if d.durableIndex < d.state.JumpedAt() {
-		return d.now() >= state.GiveUpAt(r)+fleet.Millis(r.LostMs)
+		return d.now() >= state.GiveUpAt(r)+max(0, fleet.Millis(r.LostMs)-d.cfg.SurelyBehind)
 	}
 	return d.now() >= state.GiveUpAt(r)
 }

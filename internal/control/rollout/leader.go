@@ -42,6 +42,8 @@ type Effects struct {
 type Config struct {
 	// Begin is the term's first command.
 	Begin *api.BeginTerm
+	// SurelyBehind is the least time that the fleet's clock lacks because entries have been lost.
+	SurelyBehind time.Duration
 	// Secret is the fleet's secret, from which the hosts' proof keys derive.
 	Secret []byte
 	// FormerSecret is accepted too while hosts renew their keys after a rotation. It is nil at other times.

@@ -1,12 +1,14 @@
 package rollout_test
 
 import (
+	"crypto/rand"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 )
 
@@ -83,6 +85,22 @@ func TestTimeThatWasLostWithEntriesDoesNotDelayAnEnding(t *testing.T) {
 	r.runUntil("the ending shown", func() bool { return v1.Ending != nil && r.leader.MayShow(r.Svc()) })
 	if took := r.Time + r.WallOffset; took > 300*time.Second {
 		t.Errorf("the ending was shown after %v", took)
+	}
+}
+
+func TestTimeThatHasSurelyPassedCountsAlthoughItsChargeIsNotDurable(t *testing.T) {
+	const least, most = 100 * time.Second, 120 * time.Second
+	r := newRig(t, 3, &api.Policy{BakeMs: 200_000, DeadlineMs: 300_000, WavesPercent: []float64{100}})
+	v1 := r.ship("v1")
+	r.runFor(4 * time.Second)
+	due := state.GiveUpAt(v1) - least
+	r.cannotMakeDurable = true
+	r.leader = rollout.NewLeader(r.State, r.Stamp(), rollout.Config{
+		Begin: &api.BeginTerm{LostEntries: true, BehindMs: new(most.Milliseconds())}, SurelyBehind: least, Secret: secret, Entropy: rand.Reader,
+	})
+	r.runUntil("the ending shown", func() bool { return r.leader.Inevitable(v1) })
+	if r.Time < due || r.Time > due+time.Second {
+		t.Errorf("the ending was shown at %v, and was due at %v", r.Time, due)
 	}
 }
 

@@ -340,8 +340,7 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 // The rollback at a rollout's deadline is the only decision that is shown while it could still be lost. If it was among
 // the lost entries, operators have seen a rollback that this state lacks, and the rollout must not go on. The fleet's
 // time (see Clock) cannot rule that out, because the entries that advanced it may be lost too. So a running rollout is
-// rolled back if the wall clock says that its deadline has passed, or is too far behind the fleet's time to be trusted.
-// A provisional ending gives way by the same rule.
+// rolled back if its deadline may have passed. A provisional ending gives way by the same rule.
 func (s *State) beginTerm(begin *api.BeginTerm) {
 	if len(s.data.MemberList.Servers) == 0 || begin.GetLostEntries() {
 		s.data.History = fmt.Sprintf("%d-%d", s.data.Now.WallUnixMs, s.data.Serial)
@@ -368,12 +367,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	s.reissueMemberList(func(r *api.MemberList) { r.HostNumberLimit = s.data.SpentHostNumbers })
 	for _, svc := range s.Services() {
 		for _, r := range svc.Unsettled() {
-			byWall := fleet.Millis(s.data.Now.WallUnixMs - r.Accepted.WallUnixMs)
-			byFleet := fleet.Millis(s.data.Now.FleetMs - r.Accepted.FleetMs)
-			// If time was charged to the rollout before, the lost leader gave up that much sooner, even if it was charged in error.
-			outOfTime := s.now()+max(0, byWall-byFleet) >= GiveUpAt(r)
-			r.LostMs = max(r.LostMs, (byWall - byFleet).Milliseconds())
-			if outOfTime || byWall < byFleet-wallSlack {
+			if s.chargeLostTime(r, begin) {
 				if r.Ending == nil {
 					s.endRolledBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE, "")
 				}
@@ -387,6 +381,21 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 		svc.Goal = nil
 		s.refresh(svc)
 	}
+}
+
+// chargeLostTime counts the time that was lost with entries against a rollout, and reports whether a lost leader may have given it up.
+// If no controller has stayed up, only the wall clock can tell. One that is too far behind the fleet's time is not trusted.
+func (s *State) chargeLostTime(r *api.Rollout, begin *api.BeginTerm) (outOfTime bool) {
+	if begin.BehindMs != nil {
+		r.LostMs += begin.GetBehindMs()
+		return s.now() >= GiveUpAt(r)
+	}
+	byWall := fleet.Millis(s.data.Now.WallUnixMs - r.Accepted.WallUnixMs)
+	byFleet := fleet.Millis(s.data.Now.FleetMs - r.Accepted.FleetMs)
+	// If time was charged to the rollout before, the lost leader gave up that much sooner, even if it was charged in error.
+	outOfTime = s.now()+max(0, byWall-byFleet) >= GiveUpAt(r)
+	r.LostMs = max(r.LostMs, (byWall - byFleet).Milliseconds())
+	return outOfTime || byWall < byFleet-wallSlack
 }
 
 // newest returns the last n entries of a list.

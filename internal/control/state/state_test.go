@@ -242,6 +242,20 @@ func TestAnAmnesicTermTrustsNoClockAlone(t *testing.T) {
 	}
 }
 
+func TestAnAmnesicTermThatKnowsHowFarItIsBehindAsksNoWallClock(t *testing.T) {
+	for _, wallOffset := range []time.Duration{0, time.Hour, -3 * time.Hour} {
+		l := New(t, 3, &api.Policy{DeadlineMs: 300_000})
+		opened(l, "v1")
+		l.WallOffset = wallOffset
+		for _, survives := range []bool{true, true, false} { // It is given up after 270 s.
+			l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true, BehindMs: new(int64(100_000))}}})
+			if running := l.Svc().Running() != nil; running != survives {
+				t.Errorf("with the wall clock %v off and %d ms lost, running is %v", wallOffset, l.Svc().Latest().LostMs, running)
+			}
+		}
+	}
+}
+
 func TestANameHasOneKeyAndOneNumber(t *testing.T) {
 	l := New(t, 3, nil)
 	enrol := func(token, name, key string) state.Enrolled {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -40,6 +41,15 @@ type Log struct {
 	intent *Term
 	// stranded is the end of a deposed leader's log that reached nobody else. It can come back until a later entry is durable.
 	stranded *tail
+	shared   sharedClock
+}
+
+// A sharedClock is what a controller that stays up knows of a leader's clock.
+type sharedClock struct {
+	by          *Term
+	reading, at time.Duration
+	// entries is how many of the log's entries are from that term or before, once it is over.
+	entries int
 }
 
 // A tail is what one controller alone has, after the first entries of the log.
@@ -190,6 +200,9 @@ func (l *Log) elect(c *Controller) {
 		}
 	}
 	c.Term.End()
+	if l.shared.by == l.Current {
+		l.shared.entries = len(l.entries)
+	}
 
 	lost := 0
 	if unsafe := len(l.entries) - int(l.Durable); unsafe > 0 && l.storesMayVouch(c) && random.IntN(2) == 0 {
@@ -207,8 +220,19 @@ func (l *Log) elect(c *Controller) {
 		number += termLeap
 	}
 	c.catchUp(l.entries)
-	l.Current, l.electAt = newTerm(c, number, l.lostEntries), 0
+	l.Current, l.electAt = newTerm(c, number, l.configure(c, number)), 0
 	l.w.Observer.Elected(l.Current, lost)
+}
+
+// configure tells a new leader what the boot guard would. In every other term, no controller has stayed up to bound the lost time.
+func (l *Log) configure(c *Controller, term uint64) rollout.Config {
+	cfg := rollout.Config{Begin: &api.BeginTerm{LostEntries: l.lostEntries}, Secret: fleetSecret, Entropy: entropy{c.Random}}
+	if l.lostEntries && term%2 == 0 && l.shared.by != nil && len(l.entries) <= l.shared.entries {
+		elapsed := l.w.Clock.Now() - l.shared.at
+		behind := l.shared.reading + elapsed - c.fleetClock.Read(c.boot())
+		cfg.SurelyBehind, cfg.Begin.BehindMs = max(0, behind-elapsed/40), new(max(0, behind+elapsed/40).Milliseconds()+1)
+	}
+	return cfg
 }
 
 // storesMayVouch reports whether the boot guard would let a controller start on the word of the stores. All must answer.
@@ -221,6 +245,7 @@ func (l *Log) storesMayVouch(c *Controller) bool {
 // the stores.
 func (l *Log) truncate(keep int) {
 	l.entries, l.lostEntries, l.stranded = l.entries[:keep:keep], true, nil
+	l.shared.entries = min(l.shared.entries, keep)
 	l.Truth = state.New()
 	for i, cmd := range l.entries {
 		l.Truth.Apply(uint64(i+1), proto.CloneOf(cmd))

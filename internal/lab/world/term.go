@@ -47,12 +47,10 @@ type answer struct {
 	give  func()
 }
 
-func newTerm(c *Controller, number uint64, lostEntries bool) *Term {
+func newTerm(c *Controller, number uint64, cfg rollout.Config) *Term {
 	t := &Term{Controller: c, Number: number, state: c.state}
 	c.Term = t
-	t.driver = leaderdriver.New(environment{t}, number, t.state, rollout.Config{
-		Begin: &api.BeginTerm{LostEntries: lostEntries}, Secret: fleetSecret, Entropy: entropy{c.Random},
-	})
+	t.driver = leaderdriver.New(environment{t}, number, t.state, cfg)
 	t.While(t.World.StepEvery, func() bool {
 		t.commitDue()
 		t.step()
@@ -214,6 +212,9 @@ func (e environment) MakeDurable(index uint64, done func()) {
 			return
 		}
 		log.Durable = max(log.Durable, index)
+		if e.Term == log.Current && e.driver.Leader.Begun() {
+			log.shared = sharedClock{by: e.Term, reading: e.fleetClock.Read(e.boot()), at: e.World.Clock.Now()}
+		}
 		if log.intent != e.Term {
 			log.intent = nil // A leader closes an earlier one's intent once an entry of its own is durable.
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
+// No controller has stayed up, so only the wall clock says how much time has passed.
 func TestBugN1AnEndingIsLateIfTheStoresAreLostJustAfterVouching(t *testing.T) {
 	const deadline, outage = 5 * time.Minute, 2 * time.Minute
 	r := newRig(t, 3, &api.Policy{BakeMs: 200_000, DeadlineMs: deadline.Milliseconds(), WavesPercent: []float64{100}})

@@ -8,6 +8,7 @@ import (
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
 
+// No controller has stayed up, so the first command does not say how far the fleet's clock is behind.
 func TestBugF9AWrongClockAfterARebootEndsAFreshRollout(t *testing.T) {
 	l := New(t, 3, nil)
 	opened(l, "v1")

@@ -1,0 +1,99 @@
+package consensus
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+// A leader that has lost entries must know how much time has gone with them. So each controller keeps bounds on the leader's
+// clock, in memory, and gives them to any other that asks. One that stays up thereby tells those that reboot.
+//
+// An answer may have taken any time. So the upper bound rises from when it was asked for, and the lower one from when it came.
+// model/deadline.pml checks these rules.
+
+const (
+	askForBoundsEvery = time.Second
+	// Each bound strays from the boot clock by one part in driftParts, since another machine's may differ by 2%.
+	driftParts = 40
+)
+
+// A Clock gives the time that a leader stamps on its commands, for a reading of this machine's boot clock.
+type Clock func(boot time.Duration) time.Duration
+
+// bounds are the least and the most that the clock of one term's leader would read, had it run on. No later leader that has gone
+// on from its entries is ahead of that clock.
+type bounds struct {
+	boot func() time.Duration
+
+	mu          sync.Mutex
+	term        uint64 // zero if none are known
+	least, most time.Duration
+	at          time.Duration // by the boot clock
+}
+
+// advance needs the lock.
+func (b *bounds) advance() {
+	elapsed := b.boot() - b.at
+	b.least, b.most, b.at = b.least+elapsed-elapsed/driftParts, b.most+elapsed+elapsed/driftParts, b.at+elapsed
+}
+
+// note takes bounds that held at some moment since asked. It keeps those of the later term, or else the tighter.
+func (b *bounds) note(told *api.ClockBounds, asked time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.advance()
+	waited := b.at - asked
+	least, most := time.Duration(told.GetLeastNs()), time.Duration(told.GetMostNs())+waited+waited/driftParts
+	if told.GetTerm() > b.term {
+		b.term, b.least, b.most = told.GetTerm(), least, most
+	} else if told.GetTerm() == b.term {
+		b.least, b.most = max(b.least, least), min(b.most, most)
+	}
+}
+
+// read returns the bounds, or nil if none are known, and the reading of the boot clock at which they hold.
+func (b *bounds) read() (*api.ClockBounds, time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.advance(); b.term == 0 {
+		return nil, b.at
+	}
+	return &api.ClockBounds{Term: b.term, LeastNs: int64(b.least), MostNs: int64(b.most)}, b.at
+}
+
+// keepBounds asks the leader for its bounds.
+func (r *replica) keepBounds() {
+	for wait.Sleep(r.ctx, askForBoundsEvery) {
+		if leader := r.leader(); leader != "" && leader != r.name {
+			ctx, cancel := context.WithTimeout(r.ctx, probeTimeout)
+			asked := r.boot()
+			reply, _ := r.link(leader, wire.Guard).Call(ctx, &api.GuardCall{Probe: true})
+			r.bounds.note(reply.GetStanding().GetClock(), asked)
+			cancel()
+		}
+	}
+}
+
+// ShareClock tells the other controllers what this leader's clock reads. A command of this term must be durable, so that every
+// later leader goes on from it.
+func (t *Term) ShareClock(clock Clock) {
+	now := t.r.boot()
+	if reading := int64(clock(now)); t.ctx.Err() == nil {
+		t.r.bounds.note(&api.ClockBounds{Term: t.Number, LeastNs: reading, MostNs: reading}, now)
+	}
+}
+
+// Behind returns the least and the most time that this leader's clock lacks because entries have been lost. That is known only
+// if the stores have vouched, and a controller has stayed up since it heard from the leader that wrote the last command.
+func (t *Term) Behind(clock Clock) (least, most time.Duration, known bool) {
+	b, now := t.r.bounds.read()
+	if !t.ByStores || b == nil || b.Term != t.lastCommandTerm {
+		return 0, 0, false
+	}
+	return max(0, time.Duration(b.LeastNs)-clock(now)), max(0, time.Duration(b.MostNs)-clock(now)), true
+}
