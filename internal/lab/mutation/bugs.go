@@ -185,7 +185,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "believe-the-relay", Promise: "P11", What: "a canary run fails on a relay's word, without the hosts' proofs",
-		Edits: []Edit{{"internal/control/rollout/canaryrun.go", "roaring.FastOr(r.failure.proven, r.worseTraffic.proven, r.compared.proven)", "r.failed"}},
+		Edits: []Edit{{"internal/control/rollout/canaryrun.go", "roaring.FastOr(r.failure.proven, r.worseTraffic.proven, r.moreErrors.proven, r.compared.proven)", "r.failed"}},
 		Check: []string{"explore", "--with", "canaries", "--seeds", "20"},
 	},
 	{
