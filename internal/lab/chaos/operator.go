@@ -235,6 +235,11 @@ func (o *operator) finish(ctx context.Context) error {
 		if !nothingMayGoAhead {
 			o.unbarInnocentHead(ctx)
 		}
+		if !o.HasSource() {
+			if ship := o.shipments[len(o.shipments)-1].State(); ship.Rollout == "" {
+				return fmt.Errorf("its ship has no rollout: %+v", ship)
+			}
+		}
 		last := o.Rollouts(0)[len(o.Rollouts(0))-1]
 		isOurs := o.endsJourney(last.Rollout)
 		if !isOurs || testbed.Outcome(last.Rollout) != scenario.Succeeded {
