@@ -33,6 +33,8 @@ func (m *Machine) advance() {
 		m.noteServing(m.want, p)
 		if m.needsSpare() {
 			m.start()
+		} else if spare := m.program(m.checksFallback); runs(spare, m.want) {
+			m.renewPermit(spare)
 		}
 	}
 }
