@@ -21,6 +21,7 @@ By reasoning: with `inherit` and `health.http`, a wave waits until the old progr
 
 ## Tests
 
+`TestAProgramThatInheritsIsCheckedBesideItsPredecessor` and `TestAProgramThatInheritsCanMoveToAnOverlappingAddress`. They have replaced the one under "Attacked", and these:
 `TestAProgramProvesNothingWhileItsPredecessorMayAnswerForIt`, `TestAProgramIsCheckedOnceItsPredecessorHasClosedTheSocket`, `TestASecondProgramOfAReleaseThatServesWellIsChecked`.
 
 ## Attacked

@@ -1,5 +1,7 @@
 # S15. Builds answered each other on loopback, and programs reached each other's `$PORT`
 
+Partly fixed: builds still share the network on a builder without `pasta`. `knownbugs/run S15` shows that.
+
 ## How it showed
 
 One service's build listened where another's looked for a compiler's cache, and put its bytes into that build. A program connected to another service's `$PORT` with a false PROXY header, and passed for any client.

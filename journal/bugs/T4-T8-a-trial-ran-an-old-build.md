@@ -1,5 +1,7 @@
 # T4 and T8. A trial on hosts compared a new build with an old one
 
+Partly fixed: with builds from your own CI, nobody can be asked to build the parent again, so a spoilt build still gets its sound commit reverted. `knownbugs/run T4` shows that.
+
 ## How it showed
 
 T4: for 40 s a mirror served a package that kept every new build from starting. A sound commit was reverted, its revert was named, no incident was

@@ -1,5 +1,7 @@
 # W15. A connected host could start a build whose withdrawal was pending
 
+Fixed, but a host that holds no other good build can now be down for longer than P8 allows. `knownbugs/run W15` shows that.
+
 ## How it showed
 
 The documents admitted it. Leaders that failed one after another could hold permits back for a withdrawal for over 18 s. A host with nothing healthy then

@@ -1,5 +1,7 @@
 # X-purge. Purging the package deleted programs' own files
 
+Partly fixed: see [X10](X10-purge-deletes-data-in-a-roles-folder.md).
+
 ## How it showed
 
 Found by reading. A purge deleted programs' home folders, and an absolute `run.data` such as `/var/lib/fleetwave/db`.

@@ -1,5 +1,7 @@
 # X5. A host that went down twice, for reasons of its own, helped to bar a sound build
 
+Partly fixed: two power cuts on each of two hosts still bar a sound build. `knownbugs/run X5` shows that.
+
 ## How it showed
 
 In seed 61200022 of `explore`, one host lost its power twice during a service's first rollout, and a regional outage failed the build on another. The two were taken for accusers.

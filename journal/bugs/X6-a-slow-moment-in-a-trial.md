@@ -1,7 +1,5 @@
 # X6. A slow moment on one canary spoils a trial
 
-Fixed.
-
 ## How it showed
 
 On a very busy machine, `bad-build-in-a-traffic-outage` in `check/trains` reverted its culprit about 90 s late, and `errors-on-canaries` showed an incident while nothing was down.
