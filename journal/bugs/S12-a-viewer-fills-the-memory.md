@@ -17,8 +17,8 @@ controller that it called or at the leader behind that. Orders, and calls that f
 The log names a caller who is over the quota of calls.
 
 One token enrols many names: 20 viewers made the leader grow by 798 MB, and 198 hosts by 412 MB. So the HTTP connections of all viewers and deployers also share a pool of 128 MiB at each node, and those of hosts, relays and stores another.
-A pool counts connections, calls and answers that have not been taken. One quota for all would let a thief keep a rollback out, so a pool refuses nobody. When it is full it closes the heaviest connection or, if all are light, the oldest.
-A new connection with an order outlasts 500 later ones, and an order whose connection is closed is repeated with its key. The links of nodes are in no pool, nor are a host's first two connections while they are light.
+A pool counts connections, calls and answers that have not been taken. One quota for all would let a thief keep a rollback out, so a pool refuses nobody. When it is full it closes a heavy connection, by weight and age, or, if those hold no more than a quarter of it, the oldest light one.
+A new connection with an order outlasts 380 later ones, and an order whose connection is closed is repeated with its key. The links of nodes are in no pool, nor are a host's first two connections while they are light.
 
 ## Cost
 
@@ -47,3 +47,8 @@ which passed each unfinished call on to the leader. A call whose body has a boun
 
 A call whose answer was small, or a refusal, stopped counting when its handler returned, although it stayed in memory until the caller took that. So one name could hold 256,000 calls, by reasoning.
 Such calls now count in the pool: `wire.TestCallsWhoseSmallAnswersNobodyTakesFillThePool`.
+
+Another person broke the pool, which first closed the heaviest connection whatever the others held. Three names with 2,850 idle connections made every answer of over 4 KB the heaviest, so that 0 of 20 reads got through at a real leader.
+Heavy connections now keep a quarter of the pool, and among them age counts too. Then 20 of 20 did: `wire.TestThievesWhoFillAPoolAndWaitKeepNoAnswerOut`. By reasoning, an answer of over 32 MiB can still be kept out.
+They read the accounting for leaks and deadlocks, and found none. Uploads, and the calls of builders and admins, are in no pool.
+They also read the test that replaced the reproduction. It allows twice as much growth for 25 names as that did for 10, which is less for each name, and a controller without the pool fails it.

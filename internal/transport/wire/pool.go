@@ -16,19 +16,23 @@ const (
 	connectionBytes, callBytes = 48 << 10, 32 << 10
 	// A connection with no more than lightBytes has a few calls open, such as an order.
 	lightBytes = 256 << 10
+	// Heavy connections keep heavyRoomBytes even of a full pool. Otherwise idle connections could keep every large answer out.
+	heavyRoomBytes = poolBytes / 4
 	// A read's large answer counts as minReadBytes at least. A controller that passes it on writes it in pieces, and holds the rest.
 	minReadBytes = 1 << 20
 )
 
 // A pool bounds the memory of many names, since one token can enrol any number, and each has a quota. It refuses nobody. When it is
-// full it closes the heaviest connection or, if all are light, the oldest. So a new caller with an order always gets in, and
-// keeps its place until hundreds more have come.
+// full it closes the heavy connection with the greatest burden or, if those are within their room, the oldest light one. So a new
+// caller with an order always gets in, and keeps its place until hundreds more have come.
 type pool struct {
 	mu    sync.Mutex
 	bytes int
 	// counted has the shares that hold more than is free.
-	counted    map[*share]struct{}
-	joined     uint64
+	counted map[*share]struct{}
+	joined  uint64
+	// grown is how often a connection has become heavy.
+	grown      int
 	complaints rate.Sometimes
 }
 
@@ -39,6 +43,8 @@ type share struct {
 	hangUp func()
 	// number is the order of joining.
 	number uint64
+	// heavySince is the pool's grown from just before the connection last became heavy.
+	heavySince int
 	// bytes is below zero while the connection holds less than is free.
 	bytes int
 	left  bool
@@ -86,11 +92,15 @@ func (s *share) hold(bytes int) (release func()) {
 	}
 }
 
-// The pool's lock is held for add, remove and nextToClose.
+// The pool's lock is held for add, remove, burden and nextToClose.
 
 func (s *share) add(bytes int) {
 	if s.left {
 		return
+	}
+	if s.bytes <= lightBytes && s.bytes+bytes > lightBytes {
+		s.heavySince = s.pool.grown
+		s.pool.grown++
 	}
 	s.pool.bytes += max(0, s.bytes+bytes) - max(0, s.bytes)
 	if s.bytes += bytes; s.bytes > 0 {
@@ -105,27 +115,34 @@ func (s *share) remove() {
 	s.left = true
 }
 
+// burden grows with a heavy connection's weight, and with how many others have become heavy since. So an answer that has just begun
+// outlasts smaller ones that nobody takes.
+func (s *share) burden() int { return s.bytes * (s.pool.grown - s.heavySince) }
+
 // nextToClose returns nil if the pool has room. One connection may be of any weight, so that even the largest answer gets through.
 func (p *pool) nextToClose() *share {
 	if p.bytes <= poolBytes {
 		return nil
 	}
-	var heaviest, oldest *share
+	var worstHeavy, oldestLight *share
+	var heaviestBytes, heavyBytes int
 	for s := range p.counted {
-		if heaviest == nil || s.bytes > heaviest.bytes {
-			heaviest = s
-		}
-		if oldest == nil || s.number < oldest.number {
-			oldest = s
+		heaviestBytes = max(heaviestBytes, s.bytes)
+		if s.bytes > lightBytes {
+			if heavyBytes += s.bytes; worstHeavy == nil || s.burden() > worstHeavy.burden() {
+				worstHeavy = s
+			}
+		} else if oldestLight == nil || s.number < oldestLight.number {
+			oldestLight = s
 		}
 	}
 	switch {
-	case p.bytes-heaviest.bytes <= poolBytes:
+	case p.bytes-heaviestBytes <= poolBytes:
 		return nil
-	case heaviest.bytes > lightBytes:
-		return heaviest
+	case heavyBytes > heavyRoomBytes:
+		return worstHeavy
 	}
-	return oldest
+	return oldestLight
 }
 
 // A readersWriter counts a read's answer while it waits to be taken.

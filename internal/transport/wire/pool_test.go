@@ -76,3 +76,27 @@ func TestCallsWhoseSmallAnswersNobodyTakesFillThePool(t *testing.T) {
 		t.Error("every connection is still open")
 	}
 }
+
+func TestThievesWhoFillAPoolAndWaitKeepNoAnswerOut(t *testing.T) {
+	for _, thiefsBytes := range []int{0, lightBytes - connectionBytes, lightBytes, minReadBytes, 8 << 20} {
+		p := newPool()
+		for range 3000 {
+			p.join("a thief", 0, func() {}).hold(thiefsBytes)
+		}
+		p.join("a thief", 0, func() {}).hold(lightBytes - connectionBytes)
+		for _, answerBytes := range []int{minChargeBytes, minReadBytes, 8 << 20} {
+			reader := p.join("a reader", 0, func() {})
+			reader.hold(callBytes)
+			if reader.hold(answerBytes); reader.left {
+				t.Errorf("connections with %d bytes each have kept out an answer of %d", thiefsBytes, answerBytes)
+			}
+			reader.leave()
+		}
+		for s := range p.counted {
+			s.leave()
+		}
+		if p.bytes != 0 {
+			t.Errorf("an empty pool holds %d bytes", p.bytes)
+		}
+	}
+}
