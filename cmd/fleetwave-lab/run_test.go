@@ -114,9 +114,9 @@ func TestCulpritsAreRevertedOnRealProcesses(t *testing.T) {
 	}
 }
 
+// The revert must come before the scenario's fix, which would rightly cancel it. So no other run shares the machine.
 func TestACulpritIsRevertedAmongBuildsThatCIPublishesOutOfOrder(t *testing.T) {
 	needRoot(t)
-	t.Parallel()
 	r := runLab(t, buildLab(t), "run", "../../scenarios/faults/ci-out-of-order.yaml")
 	if !r.OK {
 		t.Fatal("want an ok run")

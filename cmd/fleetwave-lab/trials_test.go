@@ -5,9 +5,9 @@ import (
 	"testing"
 )
 
+// The fix waits only so long for the revert, which it would rightly cancel. So no other run shares the machine.
 func TestOnlyTheBadCommitIsBlamedAmidIncidents(t *testing.T) {
 	needRoot(t)
-	t.Parallel()
 	r := runLab(t, buildLab(t), "run", "../../scenarios/faults/incidents.yaml")
 	if !r.OK {
 		t.Error("want an ok run")

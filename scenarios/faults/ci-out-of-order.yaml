@@ -21,7 +21,6 @@ steps:
       content: {kind: relink, percent: 0.5}
       gaps_s: [1, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5, 40, 0.5]
       fixed_after: 5
-      fix_waits_s: 240
       bad: {4: {kind: crash_on_start}}
 faults:
   - {when: {step: 1, after_s: 3}, do: kill, target: {leader: true}, for_s: 5}
