@@ -35,15 +35,23 @@ still counts as missed, and the limit of 6% is as it was.
 
 ## Late culprits
 
-Four waits have been taken out of the search. Nobody else has attacked these changes yet.
+Three waits have been taken out of the search. A fourth change was [undone](#a-change-that-was-undone).
 
-- Commits are built without a second suspect too, so a third has its trial at once (`TestAThirdCulpritHasItsTrialBeforeTheFirstIsReverted`, `TestACommitThatOnlyNeedsASecondCulpritIsNotBlamedIfThatIsCleared`).
 - A trial is held again as soon as there is a pair, while the suspect's last build is made (`TestATrialIsHeldAgainAsSoonAsThereIsAPair`).
 - While there is a suspect, commits that are not urgent leave a quarter of the groups free (`TestSomeCanariesAreKeptFreeWhileThereIsASuspect`). That costs more builds, and those commits may wait for a bake.
-- A trial claims a group whose run is about to pass. That has no test of its own.
+- A trial claims a group whose run is about to pass (`TestATrialTakesTheFirstGroupWhoseRunPasses`).
 
-In seeds 0 to 4 of `incidents` the misses fell from 9 of 82 to 6, and a sound commit's median time to success moved by 7 s at most. Seeds 0 to 6 have 10 of 122 (8.2%), with no wrong revert or bar.
+With all four, in seeds 0 to 4 of `incidents` the misses fell from 9 of 82 to 6, and a sound commit's median time to success moved by 7 s at most. Seeds 0 to 6 have 10 of 122 (8.2%), with no wrong revert or bar.
 A seed takes about three core-minutes, and the 250 seeds of `--count 1000` were not run.
 
 Six of those ten were merged within five minutes of the start of an outage. An outage lasts up to five minutes, in which no trial can convict, so some such misses cannot be avoided. The other four lay on top of other culprits.
 A lone culprit that fails on hosts takes about 200 s, and culprits are reverted in turn, each after a try of the branch as it is. That try is what [T5](T5-reverted-after-its-fix.md) needs.
+
+## A change that was undone
+
+Commits were built without a second suspect too, so that a third had its trial at once. An attack showed that this reverted sound commits. On the branch `bad, bad2, needs, fix`, the commit `needs` builds only
+with `bad`, which `fix` mends. If `needs` was convicted before `bad2`, the search for a hidden fix stopped, and all four were reverted where only `bad2` should have been. That happened in 11 of 60 orders in which
+five builders can finish, and in none without the change. It could happen without `needs` too, and on `bad, needs, bad2, fix` the search sometimes ended with nothing reverted and nothing to ship.
+
+`TestASecondBadCommitDoesNotGetAFixedCulpritReverted` now plays each branch in 20 orders, and fails with the change. The figures above have not been measured again: before all four changes about 9% were late.
+The other three were read by the same attacker. They change when a trial is held, and not what convicts.

@@ -136,6 +136,25 @@ func TestSomeCanariesAreKeptFreeWhileThereIsASuspect(t *testing.T) {
 	}
 }
 
+func TestATrialTakesTheFirstGroupWhoseRunPasses(t *testing.T) {
+	r := newCanaryRig(t, 4, 2)
+	r.crashes, r.ownBuilder = is("bad"), true
+	r.Merge("a", "b", "c", "d")
+	r.land("parent", "bad")
+	bad := func() *state.Entry { return r.Svc().Line().Head() }
+	r.runUntil("a trial that lacks its pair", func() bool { return bad().AwaitsPair() })
+	for _, id := range []string{"a", "b"} {
+		r.Built(id)
+		r.runFor(canaryBake / 3)
+	}
+	r.Built("c", "d")
+	r.Reproduce()
+	r.runUntil("another trial", func() bool { return bad().Canaries.Running != nil })
+	if r.Svc().CommitByID("d").Canary != nil {
+		t.Error("a group went on to another commit while the trial was waiting")
+	}
+}
+
 func TestIdenticalBytesAreTriedOnce(t *testing.T) {
 	r := newCanaryRig(t, 6, 3)
 	r.land("a")

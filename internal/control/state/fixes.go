@@ -106,7 +106,7 @@ func (svc *Service) fixMayBeHidden(culprit *Entry) bool {
 		case e.Seq <= culprit.Seq:
 		case e.probe && e.awaitsResult():
 			return true
-		case e.Ahead && !e.probe && !e.pastAheadFault && e.fixes(culprit):
+		case e.Ahead && !e.probe && e.fixes(culprit):
 			searching, found = false, false // Without the culprit, all is well up to here.
 		case e.Seq < newest:
 			searching, found = searching || e.Suspect && !svc.trialIsInVain(e) || e.awaitsResult(), found || e.Convicted

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -11,9 +12,10 @@ import (
 )
 
 // revertsOf merges some commits at once, and plays the builders until they have nothing left to do. It returns the commits that they
-// have reverted. A commit whose name begins with "bad" breaks the build, and "fix" mends "bad" and does not build without it.
-func revertsOf(t *testing.T, branch string, possibleFixes ...string) (reverted []string) {
-	l, ids := reverting(t, 10), strings.Fields(branch)
+// have reverted. A commit whose name begins with "bad" breaks the build, and "fix" mends "bad". Neither "fix" nor "needs" builds without "bad".
+// With any seed but zero there are five builders, and the seed says which of them finishes next.
+func revertsOf(t *testing.T, seed uint64, branch string, possibleFixes ...string) (reverted []string) {
+	l, ids, random := reverting(t, 10), strings.Fields(branch), rand.New(rand.NewPCG(seed, 1))
 	l.Merge(ids...)
 	builds := func(e *state.Entry) bool {
 		has := func(id string) bool {
@@ -21,29 +23,32 @@ func revertsOf(t *testing.T, branch string, possibleFixes ...string) (reverted [
 			undone := c.GetRevertedBy() != "" && l.Svc().CommitByID(c.RevertedBy).Seq <= e.Seq
 			return c != nil && c.Seq <= e.Seq && !undone && !slices.Contains(e.Without, id)
 		}
-		return has("bad") == has("fix") && !has("bad2")
+		return has("bad") == has("fix") && !has("bad2") && (has("bad") || !has("needs"))
 	}
 	for range 1000 {
 		l.Time += 10 * time.Millisecond
 		svc := l.Svc()
 		i := slices.IndexFunc(svc.Commits, func(c *api.Commit) bool { return svc.RevertPending(c) && !svc.MayBeFixed(l.Time, c, nil) })
-		next := slices.IndexFunc(svc.Agenda(), func(e *state.Entry) bool { return e.Status == state.Unbuilt || e.Suspect })
+		work := slices.DeleteFunc(slices.Clone(svc.Agenda()), func(e *state.Entry) bool { return e.Status != state.Unbuilt && !e.Suspect })
+		if seed > 0 && len(work) > 0 {
+			work = work[random.IntN(min(len(work), 5)):]
+		}
 		switch {
 		case i >= 0 && svc.Commits[i].Id == "bad" && !slices.Equal(svc.Commits[i].PossibleFixes, possibleFixes):
 			l.Must(&api.Command{Kind: &api.Command_FinishRevert{FinishRevert: &api.FinishRevertRequest{Culprit: "bad", PossibleFixes: possibleFixes}}})
 		case i >= 0:
 			reverted = append(reverted, svc.Commits[i].Id)
 			observe(l, &api.Commit{Id: "revert-" + svc.Commits[i].Id, Reverts: []string{svc.Commits[i].Id}})
-		case next < 0:
+		case len(work) == 0:
 			if head := svc.Line().Head(); !svc.Shippable(head.Commit) {
 				t.Errorf("after the reverts of %v, the newest commit is %v", reverted, head.Commit)
 			}
 			return reverted
-		case builds(svc.Agenda()[next]):
-			e := svc.Agenda()[next]
+		case builds(work[0]):
+			e := work[0]
 			l.Finish("builder-a", &api.FinishCommitRequest{Commit: e.Id, Build: l.Publish(e.Id + strings.Join(e.Without, "-")), BuiltFrom: "ref"})
 		default:
-			l.FailedOn("builder-a", svc.Agenda()[next].Id)
+			l.FailedOn("builder-a", work[0].Id)
 		}
 	}
 	t.Fatal("the builders' work does not end")
@@ -58,12 +63,16 @@ func TestASecondBadCommitDoesNotGetAFixedCulpritReverted(t *testing.T) {
 		{"bad next fix bad2" + busy, "fix", "bad2"},
 		{"bad next bad2 fix" + busy, "fix", "bad2"},
 		{"bad next bad2 fix" + busy, "next fix j", "bad2"},
+		{"bad bad2 needs fix", "", "bad2"},
+		{"bad bad2 needs fix" + busy, "fix", "bad2"},
 		{"bad bad2 a", "", "bad bad2"},
 		{"bad next bad2" + busy, "c", "bad bad2"},
 		{"bad next" + busy, "c", "bad"},
 	} {
-		if got := revertsOf(t, c.branch, strings.Fields(c.possibleFixes)...); strings.Join(got, " ") != c.want {
-			t.Errorf("of %q, with the possible fixes %q, %v were reverted", c.branch, c.possibleFixes, got)
+		for seed := range uint64(20) {
+			if got := revertsOf(t, seed, c.branch, strings.Fields(c.possibleFixes)...); strings.Join(got, " ") != c.want {
+				t.Errorf("of %q, with the possible fixes %q and seed %d, %v were reverted", c.branch, c.possibleFixes, seed, got)
+			}
 		}
 	}
 }

@@ -89,9 +89,6 @@ type Entry struct {
 	mayBeTheFix bool
 	// probe means that it is a possible fix which is built with the culprit, and without later ones. It counts as Ahead.
 	probe bool
-	// aheadFault means that it is Ahead, and on trial or convicted there, so that later commits are built without it too. For each of those,
-	// pastAheadFault is set.
-	aheadFault, pastAheadFault bool
 	// skipped means that it is built ahead without having been tried as it is.
 	skipped  bool
 	without  []string
@@ -170,8 +167,6 @@ type walk struct {
 	leftOutBefore []string
 	// faults are the entries in which a failure began that no later one has fixed.
 	faults []*Entry
-	// aheadFaults are the commits that are on trial or convicted without those, and that no later one has been seen to fix.
-	aheadFaults []*api.Commit
 	// culprits are the entries that have been convicted since the first of those, with or without it.
 	culprits []*Entry
 	// recurred means that a later commit has failed on top of them, and conflicting are those that a revert would take with them.
@@ -219,7 +214,7 @@ func (w *walk) along() (line Line) {
 				w.culprits = append(w.culprits, e)
 			}
 			switch line = append(line, e); {
-			case slices.Contains(w.faults, e) || slices.Contains(w.conflicting, c) || e.aheadFault:
+			case slices.Contains(w.faults, e) || slices.Contains(w.conflicting, c):
 			case e.Ahead && !e.probe || e.Fault == nil:
 				w.aheadParent = e
 			default:
@@ -265,7 +260,7 @@ func (w *walk) next(c *api.Commit) *Entry {
 		return e.fixes(f) || f.Fixed && c.Seq > w.svc.ShippedSeq
 	})
 	if len(w.faults) == 0 {
-		w.recurred, w.conflicting, w.culprits, w.aheadFaults = false, nil, nil, nil
+		w.recurred, w.conflicting, w.culprits = false, nil, nil
 	}
 	e.Parent, e.Fault, w.parent = w.parent, at(w.faults, len(w.faults)-1), e
 	if w.svc.BuildsElsewhere() {
@@ -390,7 +385,6 @@ func (w *walk) ahead(e *Entry) *Entry {
 		e.mayBeTheFix = slices.ContainsFunc(w.faults, func(f *Entry) bool { return e.Seq <= f.lastChance })
 		return e
 	}
-	ahead = w.furtherAhead(ahead, accused)
 	ahead.Ahead, ahead.Fault, ahead.skipped = true, e.Fault, !e.Failing()
 	if w.addsOnlyItself(ahead, w.aheadParent) {
 		ahead.Parent = w.aheadParent
@@ -398,9 +392,6 @@ func (w *walk) ahead(e *Entry) *Entry {
 	// A second culprit would be reverted late if its trial had to wait for the revert of the first.
 	if ahead.Suspect = !ahead.Convicted && ahead.failedWhereItsParentDidNot(); ahead.Suspect && ahead.Status == Failed {
 		ahead.Control = w.controlFor(ahead, ahead.without)
-	}
-	if ahead.aheadFault = ahead.Suspect || ahead.Convicted; ahead.aheadFault {
-		w.aheadFaults = append(w.aheadFaults, e.Commit)
 	}
 	return ahead
 }
@@ -418,20 +409,6 @@ func (w *walk) addsOnlyItself(e, earlier *Entry) bool {
 		}
 	}
 	return slices.Equal(lacks, e.without)
-}
-
-// furtherAhead takes an entry that leaves out some accused commits, and leaves out the faults that have been found without those as well. So a
-// third culprit need not wait for the first to be reverted.
-func (w *walk) furtherAhead(ahead *Entry, accused []*api.Commit) *Entry {
-	if len(w.aheadFaults) == 0 || ahead.Status == Passed {
-		w.aheadFaults = nil
-		return ahead
-	}
-	further := w.examine(ahead.Commit, w.leftOut(slices.Concat(accused, w.aheadFaults)...))
-	if further.pastAheadFault = true; further.Status == Conflicting {
-		return ahead
-	}
-	return further
 }
 
 // likelyToBeReverted is true of a fault even before it is a suspect, while its parent has yet to finish the same test.
@@ -486,7 +463,7 @@ func (l Line) order(shippedSeq uint64, reverts bool) []*Entry {
 	for _, e := range slices.Backward(l) {
 		carried, variant := passed || e.Seq <= shippedSeq, len(e.without) > 0
 		switch {
-		case variant && (carried || passedAhead && e.Ahead && !e.aheadFault):
+		case variant && (carried || passedAhead && e.Ahead):
 			e.Urgency = Needless
 		case carried:
 			e.Urgency = Spare
@@ -511,13 +488,8 @@ func (l Line) order(shippedSeq uint64, reverts bool) []*Entry {
 			blocking = append(blocking, e)
 		}
 	}
-	for _, e := range l {
-		if !e.Ahead || !e.Failing() || e.Urgency == Needless {
-			continue
-		}
-		if blocking = append(blocking, e.suspicion(shippedSeq)...); !e.aheadFault {
-			break // The later ones have probably failed for the same reason.
-		}
+	if i := slices.IndexFunc(l, func(e *Entry) bool { return e.Ahead && e.Failing() }); i >= 0 && l[i].Urgency != Needless {
+		blocking = append(blocking, l[i].suspicion(shippedSeq)...)
 	}
 	// A parent that is being built ahead cannot be tried as it is.
 	blocking = slices.DeleteFunc(blocking, func(e *Entry) bool { return l.Entry(e.Commit) != e })

@@ -695,31 +695,6 @@ func TestASecondCulpritHasItsTrialBeforeTheFirstIsReverted(t *testing.T) {
 	}
 }
 
-func TestAThirdCulpritHasItsTrialBeforeTheFirstIsReverted(t *testing.T) {
-	l := aheadOfItsRevert(t)
-	l.Merge("third", "head")
-	if l.Broke("third", "third"); l.Culprits() != nil {
-		t.Fatalf("before any revert, the culprits are %v", l.Culprits())
-	}
-	l.Broke("first")
-	if observe(l, &api.Commit{Id: "revert-first", Reverts: []string{"first"}}); pending(l, "third") {
-		t.Fatal("it is to be reverted, although it has failed only without a commit that is still on the branch")
-	}
-	if observe(l, &api.Commit{Id: "revert-second", Reverts: []string{"second"}}); !pending(l, "third") {
-		t.Errorf("after both reverts, the third culprit is %v", l.Svc().CommitByID("third"))
-	}
-}
-
-func TestACommitThatOnlyNeedsASecondCulpritIsNotBlamedIfThatIsCleared(t *testing.T) {
-	l := aheadOfItsRevert(t)
-	l.Merge("third", "head")
-	l.Broke("third", "third")
-	l.Built("first", "between", "second", "third")
-	if l.Culprits() != nil || !l.Svc().Shippable(l.Svc().CommitByID("third")) {
-		t.Errorf("the commits are %v", l.Svc().Commits)
-	}
-}
-
 func TestATrialIsHeldAgainAsSoonAsThereIsAPair(t *testing.T) {
 	l := suspected(t)
 	if trialBeside(l, "suspect", "sound", fails, outlasts, fails, outlasts); !l.Svc().Line().Head().AwaitsPair() {
