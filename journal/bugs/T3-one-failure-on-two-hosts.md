@@ -82,3 +82,5 @@ A later reader compared `check`'s `activation.go`, `faults.go` and `success.go`,
 Another attacked the fix for stop-first, and broke it. One host's accident stalled a rollout although a second host ran the build well, and that stall counted, so a single outage in the next one brought a bar.
 It now takes two hosts (`rollout.TestAStallForOneHostsAccidentIsNoEvidenceAgainstTheBuild`). With simulated fleets of 1 to 1,000 hosts, with and without a new leader, a bad build still stalled once and was then barred, on two hosts at most.
 The changed expectation in `second-look.txt` was read. It had asserted the bug, the case after it keeps the accusation, and the transcript fails without the fix. The reproduction was run again.
+A third broke that mend, which wanted two hosts to have finished their second looks. If one had less traffic, and had failed only once when the other gave up, no stall counted and a bad build was never barred.
+It is now enough that a second host has failed (`rollout.TestABuildThatFailsUnderUnevenTrafficIsBarredTheSecondTime`). This was shown in the leader's tests only.

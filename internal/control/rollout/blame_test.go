@@ -353,6 +353,21 @@ func TestABuildThatFailsOnlyUnderTrafficStallsOnceAndIsThenBarred(t *testing.T) 
 	r.wantEnd(r.ship("v2"), api.Cause_CAUSE_VERDICT, 10*time.Second)
 }
 
+// The second host has less traffic, so it has failed only once when the first gives up.
+func TestABuildThatFailsUnderUnevenTrafficIsBarredTheSecondTime(t *testing.T) {
+	r, v2 := secondRollout(t, 2, time.Minute)
+	r.failOnlyUnderTraffic()
+	r.afterStep = func() {
+		for i, h := range r.hosts {
+			if lasts := []time.Duration{5 * time.Second, 9 * time.Second}[i]; is("v2")(h, h.serving.GetBuild()) && r.Time >= h.since+lasts {
+				h.fail(h.serving)
+			}
+		}
+	}
+	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 2*time.Minute)
+	r.wantEnd(r.ship("v2"), api.Cause_CAUSE_VERDICT, 2*time.Minute)
+}
+
 func TestAStallUnderTrafficIsNoEvidenceAgainstAnUnrelatedBuild(t *testing.T) {
 	r, v2 := secondRollout(t, 24, 5*time.Second)
 	r.crashes = is("v2", "v3")

@@ -90,11 +90,10 @@ func (p *progress) gatherEvidence() {
 	e.controlFailed = e.controlFailed || p.controlIsFailing(stableFailed)
 }
 
-// failedOnlyUnderTraffic reports whether there would be enough accusers, if those hosts were believed on which the release has failed
-// only under traffic. One of several hosts may have had an accident.
+// failedOnlyUnderTraffic reports whether a host has seen that, and it was not that one host's accident. Another need not have got as far
+// as its second look, since it may have less traffic.
 func (p *progress) failedOnlyUnderTraffic() bool {
-	well := p.evidence.wellWithoutTraffic
-	return !well.IsEmpty() && count(roaring.Or(well, p.accusers())) >= min(2, int(p.HostCount))
+	return !p.evidence.wellWithoutTraffic.IsEmpty() && count(p.failed) >= min(2, int(p.HostCount))
 }
 
 // lastFailedOnlyUnderTraffic reports whether the stage's last rollout has stalled for that reason, with this build or with commits that
