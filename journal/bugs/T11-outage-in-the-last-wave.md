@@ -47,6 +47,9 @@ A second attack showed that a service with rare requests never reached those 50.
 (`TestABuildThatHarmsItsControlIsBarredAlthoughRequestsAreRare`). A change of leader during or after the watch was only read: it forgets the watch, which can spare a build and cannot bar one.
 The change to the tests' relay was read too. It shows the control later than before, which makes the tests of outages no easier.
 
+A third attack barred a sound build in one long outage of a service with rare requests. No host of the control had had enough of them for its score to rise, so the control counted as well although every request failed.
+A control that fails most of its requests, taken together, now counts as worse (`TestAnOutageBarsNothingAlthoughRequestsAreRare`). By reading, a milder outage can still go unseen there.
+
 ## What is left
 
 Where the bakes fill the deadline there is no time for a control, and relays compare nothing between two rollouts. So a long outage and a bad build look the same. Never to bar there would send a bad build to every host

@@ -80,7 +80,7 @@ type Verdict struct {
 	Controlled bool
 	// ControlFails means that the candidate fails many requests somewhere, and the control too many for that to count against it.
 	ControlFails bool
-	// ControlIsWorse means that most of the control has become worse somewhere, whatever the candidate does.
+	// ControlIsWorse means that most of the control has become worse somewhere, or that it fails most of its requests, whatever the candidate does.
 	ControlIsWorse bool
 	// StaysSlow means that one of the candidate's hosts has been slow for several reports.
 	StaysSlow bool
@@ -187,6 +187,8 @@ func judge(sums []*api.TrafficSum) Verdict {
 	}
 	v := Verdict{Result: Good, Hosts: fleet.hostsThatCanDecide(), Requests: fleet.candidate.requests, ControlRequests: fleet.control.requests}
 	v.ControlIsWorse = slices.ContainsFunc(places, func(c *comparison) bool { return c.control.mostlyWorse(failed) || c.control.mostlyWorse(slow) })
+	// Where requests are rare, no host has had enough of them for its score to show an outage.
+	v.ControlIsWorse = v.ControlIsWorse || v.ControlRequests >= minControlRequests && 2*fleet.control.bad[failed] > v.ControlRequests
 	v.StaysSlow = fleet.candidate.count(slow, lastingScore) > 0
 	for _, c := range places {
 		switch hosts := c.census(); {
