@@ -4,7 +4,7 @@ import "testing"
 
 // The branch is busy, git knows of nothing that links the fix to the culprit, and a second bad commit lies between the two.
 func TestBugT5AFixInAnotherFileThatFollowsASecondBadCommitIsMissed(t *testing.T) {
-	if reverted := revertsOf(t, "bad next bad2 fix a b c d e f g h i j"); len(reverted) != 1 {
+	if reverted := revertsOf(t, 0, "bad next bad2 fix a b c d e f g h i j"); len(reverted) != 1 {
 		t.Errorf("%v were reverted, although only the second bad commit had to be", reverted)
 	}
 }
