@@ -32,3 +32,4 @@ A third person found that a full queue still refused a force push, and the commi
 A further reader ran `explore` on 100 new seeds after that mend, with no violation.
 Such a queue has no limit at all, since any limit could keep the fix out. LIMITS.md now says so.
 `where` still gave no reason for a commit that no service had seen. It now adds the trouble with a source, with `--wait` too: `rollout.TestWhereSaysWhyACommitMayNotHaveBeenSeen`.
+Another person read the last mend, and found no fault. Its test fails without it.

@@ -45,3 +45,5 @@ By reading, the lab's `swell` enrols its hosts before any success, and so needs 
 The two histories were read, and hold as long as scripts of 0.1.0 must work: any default number breaks the set-up of a larger fleet, and addresses prove nothing, since a thief chooses its own and honest hosts may share one.
 A third person read that the limit goes by whether any service has a stable release, so it also lapsed once every success had been withdrawn or deleted. The state now records the first success for good:
 `state.TestAFleetIsNotNewAgainOnceItsServicesHaveBeenDeleted`. A state of version 0.1.0 has had one if any service has a stable release, or a success in its history, when a newer controller first leads.
+A fourth read that the record is made only while an entry is applied, and is in every snapshot, so that all controllers agree whenever each was restored. Entries of 0.1.0 never make it.
+The test fails without the fix, and `explore` found no violation on 150 new seeds.

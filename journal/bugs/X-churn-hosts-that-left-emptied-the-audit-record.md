@@ -25,3 +25,4 @@ Hosts that come and go now push routine entries, such as `publish`, out twice as
 
 Somebody else did the same with a token for viewers, since their enrolments counted as orders. Only those of admins and builders do now: `state.TestViewersWhoEnrolPushNoOrderOutOfTheAuditRecord`.
 By reading, a host has no other way to add an entry among the orders, but with a token for its name, once.
+Another person read the last mend, and found no fault. Its test fails without it.

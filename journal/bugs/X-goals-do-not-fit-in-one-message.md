@@ -36,3 +36,4 @@ A goal could still be too large if one `apply` added stages and shrank the setti
 A third person read what a relay does with half of the goals, in this version and in 0.1.0, and found no fault. Each goal stands alone, a service ends only by a goal that says so, and the statuses that a first message leaves out are kept.
 An ask or a challenge about a service whose goal has yet to come gets nothing. A file that 0.1.0 took is refused only if its `run` section has over 53 KB with 16 stages, or over 250 KB with three. Its service runs on meanwhile.
 The changed test was read, and is stricter but for seven stages, which a measured goal now covers.
+Another person read the last mend, and found no fault. Its test fails without it.

@@ -27,3 +27,4 @@ One more git command for each of Fleetwave's reverts. A proposal that changes no
 Somebody else broke it by combining the two. A commit with Fleetwave's last two lines was never called ignored, so that an empty revert is built, and the controllers believe the title of a commit that is not ignored.
 The exception now also needs the subject of a revert that is pushed, which no proposal has: `builder.TestACommitOutsideThePathsIsIgnoredIfItCopiesBothAProposalsTitleAndARevertsLastLines`.
 By reading, the controllers still build a merged proposal that changes nothing, and another team can still have its commit built for the service, which ships nothing of its own.
+Another person read the last mend, and found no fault. Its test fails without it.

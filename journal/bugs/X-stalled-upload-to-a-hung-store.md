@@ -23,9 +23,11 @@ By reasoning: a publisher whose link needs over 15 s for a chunk loses 15 s at e
 `store.TestAPublisherSoonLeavesAStoreWhoseDiskHangs`.
 
 With real processes, and the hung store made the first choice, 46 rollouts succeeded. In one of them the hung store had every chunk and passed none on, and the publisher's move to another store saved it.
-Why such a store sometimes stops seeding is not known.
+By reading, that is a race: `transfer.Node.open` offers a copy to peers only once `Cache.Begin` has returned, and that waits for the sync if every chunk has already come.
+It holds up only that build, for the publisher's 15 s, so it is left as it is.
 
 ## Attacked
 
 Somebody else broke it with ten stores and a slow link. The publisher gave each 15 s, and then gave up, since it had made no progress for two minutes. Once two stores have stalled, all now have 90 s, so a slow link or sync costs 30 s at most:
 `store.TestAPublisherWithASlowLinkFinishesAlthoughThereAreManyStores`. A third hung store costs 90 s, as before the fix.
+A third person read that mend, and found no fault. The scenario `store-disks` then passed seven times, with six seeds.
