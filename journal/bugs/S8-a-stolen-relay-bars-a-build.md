@@ -46,3 +46,6 @@ A build whose traffic fails in one region stalled every time, if a wave of three
 still stalls every time, as one that crashes on one host does, since that host's word must not bar it. The host's own score was read by another, with a restart of the supervisor in mind, and nothing was found.
 
 The changes to `explore` only take an excuse away. The changed tests assert what they did. `TestABuildThatKillsItsHostsGoesNoFurther` needs a second relay, which is the cost above, and the case of one relay has a test of its own.
+
+On real processes, with nine hosts in three regions and a build that fails in one, the first rollout stalled. In the second a host of that region joined the wave, and the build was barred.
+In two other runs, on a busy machine, it was barred at once with one failing host. Probably a slow moment on a sound host served as the second proof, which a stolen relay could wait for too.

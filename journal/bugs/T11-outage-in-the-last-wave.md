@@ -46,6 +46,7 @@ and the culprit is named only after a pause of five minutes.
 A second attack showed that a service with rare requests never reached those 50. The watch now goes on until it has, for up to five minutes or half of the time that the deadline can spare
 (`TestABuildThatHarmsItsControlIsBarredAlthoughRequestsAreRare`). A change of leader during or after the watch was only read: it forgets the watch, which can spare a build and cannot bar one.
 The change to the tests' relay was read too. It shows the control later than before, which makes the tests of outages no easier.
+On real processes, with a request every 4 s on each of four hosts, the watch went on until it had enough, and the third rollout barred the build. `requestsEvery` alters nothing for the older tests.
 
 A third attack barred a sound build in one long outage of a service with rare requests. No host of the control had had enough of them for its score to rise, so the control counted as well although every request failed.
 A control that fails most of its requests, taken together, now counts as worse (`TestAnOutageBarsNothingAlthoughRequestsAreRare`). By reading, a milder outage can still go unseen there.

@@ -35,3 +35,4 @@ A commit could also escape the check by copying the message of Fleetwave's own r
 
 A third broke it both ways. If one edit had changed two of the commit's lines, a revert that left one of them counted as whole. And a whole revert did not count if the edit had already taken one line back.
 The rule now goes line by line (`keepsEdit`), and the test has these cases and three more.
+By reading, and left: if one edit changes a line of the commit and adds its own beside it, a whole revert that keeps the added line does not count. That errs on the safe side.

@@ -21,4 +21,7 @@ None.
 ## Tests
 
 The last part of `reconcile/testdata/slow-host.txt`, which fails without the fix. The rerun is in [the record of the fault tests](../fault-tests-after-the-fixes.md).
-Nobody else has tried to break the fix yet.
+
+## Attacked
+
+The transcript fails without the fix. The rest was only read: the further permit is for the wanted release alone, stop-first starts no second program, and nothing switches to one. Nothing was found.
