@@ -33,7 +33,7 @@ It showed the false incident in both runs before the fix, and passed in three af
 ## Attacked
 
 The scenario passed once more. On real processes, a build that adds 40 ms to each request was convicted on a group of four canaries, and reverted. With two canaries it passed them without a trial, and was barred in its last wave.
-By reading, that is older than this fix: outside a trial a verdict on latency takes two hosts in one run.
+Both canaries were slow on every request, but on that busy machine the relays' verdict stayed undecided, and an undecided run passes. The fix does not touch runs outside a trial.
 
 By reading, and left: a host that cannot leave latency out, or whose relay takes the field out, makes a slow suspect seem to fail by errors. If that is so for the suspect's side alone in both rounds, an outage that slows
 every build could convict a sound commit. The hosts are swapped between the rounds, so that takes a stolen relay. The changes to the tests' `answer` and `challenge-traffic` alter nothing for the older tests.
