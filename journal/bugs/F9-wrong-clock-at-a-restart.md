@@ -37,7 +37,7 @@ processes, and ended all three of its rollouts early without the bounds. `model/
 
 ## What is left
 
-No controller has stayed up since it heard from the last leader, which takes until a second after that leader's first command is durable. The new leader finds a running rollout, and a wall clock that is past its deadline.
+No controller has stayed up since it heard from the last leader, which takes until a second after that leader's first command is durable, or it last heard over 45 minutes ago. The new leader finds a running rollout, and a wall clock that is past its deadline.
 
 1. The clock is right. Meanwhile the absent controller, and this one before its disk went back in time, have shown the rollback.
 2. The clock is wrong, and seconds have passed.
@@ -50,8 +50,18 @@ A process that was killed between a write and the update of its record could not
 (`TestAProcessThatIsKilledDuringAWriteCanVouchForItself`). It is no longer kept in `/dev/shm`, where another user could take its name first.
 The two histories were read. They prove that the rollout cannot safely go on. It could be left without an ending until the absent controller is back, but that breaks P1 instead.
 A later reader found that they prove less than the bug covers. They hold if every machine that can be asked has restarted. If a store or the other controller has stayed up since before the rollout, its steady clock could
-bound the time that has passed, and nothing asks it. That is now done for a controller, and nobody else has attacked it yet. It is not done for a store: a stolen one could
+bound the time that has passed, and nothing asks it. That is now done for a controller. It is not done for a store: a stolen one could
 understate the time, and so turn a rollback that was shown into a success. `knownbugs/run F9` shows what is left.
 
-The bounds assume that no later leader's clock is ahead of an earlier one's. By reading, there is one exception: a deposed leader that applies its successor's entries in the instant before it notices,
-and no entry after them, keeps its own clock. That is ahead by as long as an entry took to reach the successor. The model leaves this out.
+A third reader attacked the bounds, and mended three things. Each has a test in `consensus/bounds_test.go` that failed before.
+
+- The bounds assume that no later leader's clock is ahead of an earlier one's. But a deposed leader that applied its successor's entries in the instant before it noticed kept its own clock, which is
+  ahead by a whole outage if the successor has rebooted. If it led again, it could show a rollback that a leader who went by the bounds would not repeat. That history was read, and not staged. A term now ends before
+  its controller applies a later term's entry or a snapshot.
+- A leader that had been overruled shared its clock, although none of its commands was truly durable. It no longer does.
+- A controller that had been cut off from the leader for ten hours charged 15 minutes too much, with every clock right. Bounds that are over 45 minutes old are now not used, and the wall clock is asked as before.
+  Younger ones can still charge 68 s too much, or about twice that if this controller's boot clock is 2% fast.
+
+No changed ending was found by reading in chains of leaders, charges that add up, five controllers, a restore, or a suspended machine. A controller of version 0.1.0 stops at a newer leader's first command, so it cannot follow one that has shared its clock.
+A successor whose boot clock is 2% faster can be ahead of the upper bound by 2% of the gap between two entries, or 1.2 s. The 3 s before the stores vouch, and the drain of permits after that, cover it.
+A virtual machine that is paused without its boot clock going on breaks the bounds, as it breaks the permits. `controller/term_test.go` checks with real processes that a leader gets the bounds.

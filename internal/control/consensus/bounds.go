@@ -20,6 +20,8 @@ const (
 	askForBoundsEvery = time.Second
 	// Each bound strays from the boot clock by one part in driftParts, since another machine's may differ by 2%.
 	driftParts = 40
+	// Bounds that have gone unrenewed for longer than this are too far apart to be used. They would end rollouts minutes early.
+	boundsLast = 45 * time.Minute
 )
 
 // A Clock gives the time that a leader stamps on its commands, for a reading of this machine's boot clock.
@@ -80,19 +82,22 @@ func (r *replica) keepBounds() {
 }
 
 // ShareClock tells the other controllers what this leader's clock reads. A command of this term must be durable, so that every
-// later leader goes on from it.
+// later leader goes on from it. An operator's word does not make sure of that.
 func (t *Term) ShareClock(clock Clock) {
+	t.mu.Lock()
+	waived := t.waived
+	t.mu.Unlock()
 	now := t.r.boot()
-	if reading := int64(clock(now)); t.ctx.Err() == nil {
+	if reading := int64(clock(now)); t.ctx.Err() == nil && !waived {
 		t.r.bounds.note(&api.ClockBounds{Term: t.Number, LeastNs: reading, MostNs: reading}, now)
 	}
 }
 
 // Behind returns the least and the most time that this leader's clock lacks because entries have been lost. That is known only
-// if the stores have vouched, and a controller has stayed up since it heard from the leader that wrote the last command.
+// if the stores have vouched, and a controller has stayed up since it heard, within boundsLast, from the leader that wrote the last command.
 func (t *Term) Behind(clock Clock) (least, most time.Duration, known bool) {
 	b, now := t.r.bounds.read()
-	if !t.ByStores || b == nil || b.Term != t.lastCommandTerm {
+	if !t.ByStores || b == nil || b.Term != t.lastCommandTerm || time.Duration(b.MostNs-b.LeastNs) > 2*boundsLast/driftParts {
 		return 0, 0, false
 	}
 	return max(0, time.Duration(b.LeastNs)-clock(now)), max(0, time.Duration(b.MostNs)-clock(now)), true

@@ -1,8 +1,14 @@
 package consensus
 
 import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
 	"testing"
 	"time"
+
+	"github.com/hashicorp/raft"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -66,6 +72,13 @@ func TestWhenTheTimeThatIsLostIsNotKnown(t *testing.T) {
 			w.powerCut(b)
 			w.start(b)
 		},
+		"the one that stays up last heard of the clock long ago": func(w *world, a, b *box) {
+			w.powerCut(a)
+			b.node.bounds.mu.Lock()
+			b.node.bounds.at -= 10 * time.Hour
+			b.node.bounds.mu.Unlock()
+			w.start(a)
+		},
 		"an operator has vouched": func(w *world, a, b *box) {
 			w.powerCut(b, w.stores[0])
 			w.start(b)
@@ -106,4 +119,40 @@ func TestTheBoundsOfTheLaterTermAreKeptOrElseTheTighter(t *testing.T) {
 	if got, _ := b.read(); got.Term != 3 || got.LeastNs != 4 || got.MostNs != 7 {
 		t.Errorf("it kept %v", got)
 	}
+}
+
+// A leader keeps its own clock for as long as its term lasts, and that may be far ahead of its successor's.
+func TestATermIsOverBeforeItsControllerAppliesALaterOnesEntries(t *testing.T) {
+	t.Parallel()
+	for name, apply := range map[string]func(m *fsmAdapter){
+		"an entry": func(m *fsmAdapter) {
+			extensions := must(binary.Append(nil, binary.BigEndian, tag{Term: 3}))
+			m.Apply(&raft.Log{Term: 3, Extensions: extensions})
+		},
+		"a snapshot": func(m *fsmAdapter) { must(0, m.Restore(io.NopCloser(bytes.NewReader(m.blank)))) },
+	} {
+		m, deposed := must(newFSMAdapter(new(words))), &Term{Number: 2}
+		deposed.ctx, deposed.end = context.WithCancelCause(t.Context())
+		m.replica = new(replica)
+		m.replica.term.Store(deposed)
+		if apply(m); deposed.ctx.Err() == nil {
+			t.Errorf("the term has outlasted %s of a later one", name)
+		}
+	}
+}
+
+func TestAnOverruledLeaderSharesNoClock(t *testing.T) {
+	withASharedClock(t, func(w *world, a, b *box, _ time.Time) {
+		w.powerCut(b, w.stores[0])
+		w.start(b)
+		time.Sleep(ample)
+		must(0, b.node.Overrule())
+		leader := w.mustLead()
+		<-leader.order("W")
+		must(0, leader.node.Overrule())
+		term := w.mustTerm()
+		if term.ShareClock(stopped); leader.node.standing().Clock.GetTerm() == term.Number {
+			w.t.Error("it has, although a later leader may lack all of its commands")
+		}
+	})
 }

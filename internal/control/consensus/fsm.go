@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/hashicorp/raft"
 
@@ -64,6 +65,7 @@ func (m *fsmAdapter) reset(r *replica) error {
 }
 
 func (m *fsmAdapter) Apply(entry *raft.Log) any {
+	m.endTermBefore(entry.Term)
 	var proposed tag
 	// Skip an entry that was appended in another term than it was proposed in. A proposal can wait in Raft's queue
 	// while leadership is lost and won again, and is then based on stale state.
@@ -81,6 +83,17 @@ func (m *fsmAdapter) Apply(entry *raft.Log) any {
 		t.noteApplied(proposed.Serial, outcome{result, entry.Index}, m.unmarked)
 	}
 	return nil
+}
+
+// endTermBefore ends this node's Term if it is an earlier one, since watch may not have noticed yet. A leader goes by its own
+// clock, and must take up its successor's with the first of that one's entries (see bounds.go).
+func (m *fsmAdapter) endTermBefore(term uint64) {
+	if m.replica == nil {
+		return
+	}
+	if t := m.replica.term.Load(); t != nil && t.Number < term {
+		t.end(ErrDeposed)
+	}
 }
 
 // StoreConfiguration exists so that Raft counts a configuration entry as applied. Otherwise it refuses to take a
@@ -125,6 +138,7 @@ func (m *fsmAdapter) Restore(state io.ReadCloser) error {
 	if err != nil {
 		return err
 	}
+	m.endTermBefore(math.MaxUint64) // Only a follower is sent a snapshot.
 	m.used, m.lastCommandTerm, m.unmarked = true, header.LastCommandTerm, unmarked
 	return m.fsm.Restore(state)
 }
