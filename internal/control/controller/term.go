@@ -73,9 +73,10 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	if own := c.Identity.MemberList(); elected.LostEntries && fleet.Outranks(own, c.machine.current().MemberList()) {
 		begin.MemberList = own
 	}
-	least, most, known := elected.Behind(c.machine.clock.Read)
-	if known {
-		begin.BehindMs = new(most.Milliseconds() + 1)
+	cfg := rollout.Config{Begin: begin, Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader}
+	if least, most, known := elected.Behind(c.machine.clock.Read); known {
+		cfg.SurelyBehind, begin.BehindMs = least, new(most.Milliseconds()+1)
+		c.Log.Info("a controller that has stayed up says how much time was lost", "least_ms", cfg.SurelyBehind.Milliseconds(), "most_ms", begin.GetBehindMs())
 	}
 	t := &term{
 		controller: c, raft: elected, ctx: elected.Context(), state: c.machine.current(),
@@ -84,8 +85,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 		buildersLack: map[string]string{},
 		oversized:    rate.Sometimes{Interval: time.Minute},
 	}
-	t.driver = leaderdriver.New(environment{t}, elected.Number, t.state,
-		rollout.Config{Begin: begin, SurelyBehind: least, Secret: c.Identity.Authority().Secret(), Entropy: rand.Reader})
+	t.driver = leaderdriver.New(environment{t}, elected.Number, t.state, cfg)
 	t.leader = t.driver.Leader
 	return t
 }
