@@ -19,7 +19,7 @@ at once, and in return believes no excuse when it boots. A leader that has been 
 ## Cost
 
 After an `overrule` of a wait, a bare majority that has only excused stores is as in [F4](F4-no-rollback-without-stores.md), and says why. That lasts until a controller or another store is back.
-If none will be, the operator must also overrule the leader, and add a store or a controller during its term. What that term confirms has no witness that a booting
+If none will be, the operator must also overrule the leader, and add a store or remove the absent controller during its term. What that term confirms has no witness that a booting
 controller must ask, and can be lost, as in version 0.1.0. But in that version the excused store would have made this second order needless.
 
 A fleet that has shrunk to one controller while a store was excused waits for that store at a reboot, as it did in version 0.1.0.
@@ -29,3 +29,9 @@ After a `restore` the controllers that were left out must stay down until they h
 
 In `consensus/excuse_test.go`, `TestAnOverruleDoesNotMakeAnExcusedStoreAWitness` and `TestASingleControllerBelievesNoExcuse` lose a decision without the fix.
 `TestAnOperatorCanReplaceTheLastStoreThatIsNotExcused` has the way out.
+
+## Attacked
+
+A decision can still be lost if the overruled log lacks the excuse: see [X11](X11-an-overrule-loses-an-excuse.md). No fleet was found that has no way forward, but one that the documents gave failed in virtual time.
+To promote a new controller in the overruled term ends that term, since the newcomer must fence the others. It works if the absent controller is removed first, and CONTROLLERS.md now says so
+(`TestAnOperatorCanReplaceTheAbsentControllerWhileOnlyAnExcusedStoreIsUp`). A restore, a fleet that shrinks to one or two controllers, and the marks of an overruled leader were only read.

@@ -187,6 +187,27 @@ func TestAnOperatorCanReplaceTheLastStoreThatIsNotExcused(t *testing.T) {
 	})
 }
 
+// The absent one must go first. While it is a member, the newcomer's start forces an election, which ends the overruled term.
+func TestAnOperatorCanReplaceTheAbsentControllerWhileOnlyAnExcusedStoreIsUp(t *testing.T) {
+	afterALongOutage(t, standard, func(w *world, a, _, c, marked, excused *box) {
+		w.powerCut(marked)
+		w.start(excused)
+		<-a.order("V")
+		must(0, a.node.Overrule())
+		must(0, w.mustTerm().RemoveVoter(w.within(ample), c.name))
+		w.retire(c)
+		time.Sleep(ample)
+		d := w.enrol("c3", api.Role_ROLE_CONTROLLER)
+		w.controllers = append(w.controllers, d)
+		w.start(d)
+		must(0, w.mustTerm().AddVoter(w.within(ample), d.name))
+		w.powerCut(a)
+		w.start(a)
+		w.mustMakeDurable("W")
+		w.mustHave("V", kept)
+	})
+}
+
 // It takes the stores back without a spare, since it never has one.
 func TestASingleControllerBelievesNoExcuse(t *testing.T) {
 	afterALongOutage(t, standard, func(w *world, a, b, c, marked, excused *box) {
