@@ -21,7 +21,7 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 | Tests of the shared dashboard in `web` | Its port was chosen by the kernel and given up, so an outgoing connection could take it. | `supervisortest.Port`. |
 | `deploy.TestTheGuideWordForWord` | The guide gave the hosts three seconds to join. | It waits until they have. |
 | The script `fetched-builds` | A bug in the fix of T5: the revert waited for a search that could not end. | T5. |
-| The lab's `TestOnlyTheBadCommitIsBlamedAmidIncidents` and `TestACulpritIsRevertedAmongBuildsThatCIPublishesOutOfOrder` | They demanded a revert even if the scenario's fix had been merged first, 27.5 s or 41.5 s after the culprit. Such a revert would be T5. | In `incidents` the fix waits for the revert (`fix_waits_s`). See below. `sim.TestCulpritsAreNamedAndReverted` now holds both scenarios to their old times, in virtual time. |
+| The lab's `TestOnlyTheBadCommitIsBlamedAmidIncidents` and `TestACulpritIsRevertedAmongBuildsThatCIPublishesOutOfOrder` | They demanded a revert even if the scenario's fix had been merged first, 27.5 s or 41.5 s after the culprit. Such a revert would be T5. | Both scenarios are as they were, and each runs alone. A wait for the revert was tried and undone: see below. `sim.TestCulpritsAreNamedAndReverted` plays them in virtual time too. |
 | The lab's `flaky-build` | With a load of over 500 on 32 cores, a verdict came 0.3 s after the checker's limit. Each crash then takes a second or more to look into, most of it in the kernel's list of sockets, and a verdict needs four. | No limit has changed. `.ci/run` no longer runs the lab beside other tests. |
 | The lab's `TestChaosWithEverythingMixed` | Not found. At the same load, a rollout ran to its deadline of 20 s, and the last build of `cache` never succeeded. The history was not kept. [A stalled disk is the likely cause](fault-tests-after-the-fixes.md#the-unexplained-failure-of-testchaoswitheverythingmixed). | The same. |
 | `consensus.TestOnRealSocketsAndDisks`, again | It used up its two minutes while other fleets on the machine reported that the disk did not answer. | None. |
@@ -35,9 +35,8 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 - **`fix_waits_s` (ba37c991) was not as strict.** The tests did forbid something right, since a fix that comes first must cancel the revert. But they also bounded
   the revert's time on real processes, and a wait of 240 s gave that up. P9 does not cover it, because commits on top of a culprit are not sound. Both tests now run with no other beside them.
   - `ci-out-of-order` has its old timing again. Its revert came after 18.5, 20.9 and 22.2 s, and after 35.0 s on full cores, where the fix comes after 42 s.
-  - `incidents` **is still looser than it was**. Its fix waits 50 s, so the revert has 77.5 s where it had 27.5 s. Only the simulator holds it to the old time. On shared cores
-    the revert came after 18.5, 19.5, 20.1, 22.2 and 27.5 s. In five other runs on full cores it missed the old time, and the two that could be timed took 56 and 60 s. Version 0.1.0 took 27.7 s in one run on busy cores.
-    T5 has used up half of the margin, so the old timing would fail now and then. The second reader made these changes, and nobody else has read them.
+  - So has `incidents`, and `fix_waits_s` is gone. Its revert has 27.5 s. On shared cores it came after 18.5, 19.5, 20.1, 22.2 and 27.5 s, and six more runs beside CI all passed.
+    In five runs on full cores it came too late, as it did in version 0.1.0's one run on busy cores. T5 has used up half of the margin, so this test needs idle cores.
 - **The lab's tests by themselves in CI (8c89c7cd): as strict.** The two lists of packages together are `./...`, and a skipped test still fails either part.
 - **The guide's wait for its hosts (ee072f9e): as strict.** No document promises three seconds, the last `doctor` must still succeed, and the loop also looks for all three hosts.
 - **The failing start in `hoarding_test.go` (bd47b970): as strict.** Only the start that must fail gets the new health check, and no assertion has changed.

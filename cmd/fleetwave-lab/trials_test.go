@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// The fix waits only so long for the revert, which it would rightly cancel. So no other run shares the machine.
+// The revert must come before the scenario's fix, which would rightly cancel it. So no other run shares the machine.
 func TestOnlyTheBadCommitIsBlamedAmidIncidents(t *testing.T) {
 	needRoot(t)
 	r := runLab(t, buildLab(t), "run", "../../scenarios/faults/incidents.yaml")

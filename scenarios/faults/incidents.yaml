@@ -23,7 +23,6 @@ steps:
       mean_gap_s: 2
       content: {kind: relink, percent: 0.5}
       fixed_after: 15
-      fix_waits_s: 50
       bad: {30: {kind: crash_on_start}}
 faults:
   - {when: {at_s: 5}, do: outage, of: start, for_s: 8}

@@ -168,12 +168,6 @@ func (b *Branch) conflictsOf(plan *Plan) (culprits []*Plan) {
 	return culprits
 }
 
-// WouldFix reports whether a plan, if it were merged now, would fix a fault that is still on the branch.
-func (b *Branch) WouldFix(plan *Plan) bool {
-	faults := b.ParentOf(plan).Tree.Faults()
-	return slices.ContainsFunc(b.plans, func(p *Plan) bool { return p.isIn(faults) && p.isFixedBy(plan) })
-}
-
 // isFixedBy reports whether the fix of the plan's fault is due in another plan's commit. No fault outlasts its step.
 func (p *Plan) isFixedBy(later *Plan) bool {
 	return later.Step != p.Step || later.Position >= p.Position+p.FixedAfter

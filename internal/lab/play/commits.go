@@ -56,7 +56,6 @@ func (c *commits) act(ctx context.Context) {
 		if !wait.Sleep(ctx, c.began()+at-clock.Boot()) {
 			return
 		}
-		c.holdFix(ctx, c.plans[i])
 		if _, err := c.service.Merge(c.plans[i]); err != nil {
 			c.abort(err)
 			return
@@ -65,17 +64,6 @@ func (c *commits) act(ctx context.Context) {
 	if err := c.await(ctx); err != nil {
 		c.Log.Warn("giving up on a step until the faults are undone", "number", c.number, "error", err)
 	}
-}
-
-// holdFix keeps a fix from overtaking its culprit's revert, which it would rightly cancel, for as long as the step allows.
-func (c *commits) holdFix(ctx context.Context, plan *branch.Plan) {
-	ctx, cancel := context.WithTimeout(ctx, c.Scenario.Steps[c.number-1].Commits.FixWaits.Duration())
-	defer cancel()
-	testbed.Await(ctx, func() bool {
-		var early bool
-		err := c.service.ReadBranch(func(b *branch.Branch) { early = b.WouldFix(plan) })
-		return !early || err != nil
-	})
 }
 
 func (c *commits) finish(ctx context.Context) {

@@ -261,7 +261,6 @@ func (c *completion) commits(s *Commits) {
 	c.need(s.Gaps == nil || len(s.Gaps) == s.Count, "gaps_s has %d entries, but count is %d", len(s.Gaps), s.Count)
 	c.need(*c.Fleet.Builders > 0, "commits need a builder, but fleet.builders is 0")
 	c.positive("fixed_after", float64(s.FixedAfter))
-	c.time("fix_waits_s", &s.FixWaits)
 	c.time("mean_gap_s", &s.MeanGap)
 	for _, gap := range s.Gaps {
 		c.time("gaps_s", &gap)

@@ -226,8 +226,6 @@ type Commits struct {
 	Behaviour  Behaviour         `json:"behaviour"`
 	Bad        map[int]Behaviour `json:"bad,omitempty"`
 	FixedAfter int               `json:"fixed_after"`
-	// FixWaits is how long, on real processes, a fix is held back until its culprit has been reverted. The simulator ignores it.
-	FixWaits Seconds `json:"fix_waits_s,omitempty"`
 }
 
 // Rollback is an operator's order.
