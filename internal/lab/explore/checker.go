@@ -78,6 +78,8 @@ type watched struct {
 	ending      *api.Ending
 	// undone is set once it has been shown as rolled back or withdrawn.
 	undone bool
+	// withdrawnIn is the epoch of the goal that took back its success, or zero.
+	withdrawnIn uint64
 }
 
 // A period is a time in which a host served one release, healthy and without a break. An open one has no end.
@@ -150,6 +152,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 		c.checkOnBranch(r)
 		c.checkChanges(r)
 	}
+	c.noteWithdrawals()
 	c.noteIncidents()
 	c.checkAccusations()
 	c.checkStages(cmd, result.Rollout)

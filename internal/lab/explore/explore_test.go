@@ -73,6 +73,25 @@ func TestAHostThatCanFetchNothingRunsAnOlderGoodBuild(t *testing.T) {
 	}
 }
 
+func TestAProgramWhoseSettingsWereRolledBackMayBeStoppedForItsSuccessor(t *testing.T) {
+	t.Parallel()
+	w := newRun(1, stormPace, nil)
+	w.spec.Policy = &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000, DeadlineMs: deadline.Milliseconds(), RollbackDeadlineMs: 15_000}
+	w.populate(fleetSize{controllers: 1, relays: 1, hosts: 4, builders: 1})
+	w.people.mergeFix()
+	w.converge()
+	first := w.service().Stable()
+	w.people.apply(false, true)
+	if !w.runUntil(deadline, func() bool { return w.service().Stable().Id != first.Id }) {
+		t.Fatalf("the settings have not shipped; violations: %v", w.violations)
+	}
+	w.playOutage(scenario.OfStart, time.Minute)
+	w.people.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
+	if w.pass(time.Minute); w.counts[StopsFirst] == 0 || w.failed() {
+		t.Errorf("%d programs have made way; violations: %v", w.counts[StopsFirst], w.violations)
+	}
+}
+
 func TestIncidentsOfEachKind(t *testing.T) {
 	t.Parallel()
 	s := Shift{seed: 1, length: 15 * time.Minute}

@@ -51,7 +51,21 @@ func (c *checker) mayBeInTheWay(h *host, old *world.Program, known *api.Goal, un
 		return !isOld(stable) && !isOld(fallback) || hasPassed(20*time.Second, start.failedAt)
 	}
 	succeeded := slices.ContainsFunc(c.successes, func(s success) bool { return s.rollout == old.Release.Rollout })
-	rolledBack := !slices.ContainsFunc(allowed(known, h), isOld) && (!succeeded || slices.Contains(known.GetWithdrawn(), old.Release.Build))
+	withdrawn := slices.Contains(known.GetWithdrawn(), old.Release.Build) || slices.ContainsFunc(c.rollouts, func(r *watched) bool {
+		return r.id == old.Release.Rollout && r.withdrawnIn != 0 && r.withdrawnIn <= known.GetEpoch()
+	})
+	rolledBack := !slices.ContainsFunc(allowed(known, h), isOld) && (!succeeded || withdrawn)
 	deadline := cmp.Or(fleet.Millis(known.GetRollbackDeadlineMs()), fleet.MaxRollbackDeadline)
 	return rolledBack && !known.GetIncident() && hasPassed(deadline/2, start.began)
+}
+
+// noteWithdrawals dates each success that has been taken back. A goal does not list one that changed only the settings, since its build stays good.
+func (c *checker) noteWithdrawals() {
+	svc := c.w.service()
+	for _, r := range svc.Rollouts {
+		if r.Withdrawal != nil {
+			seen := c.watching(r.Id)
+			seen.withdrawnIn = cmp.Or(seen.withdrawnIn, svc.Goal.Epoch)
+		}
+	}
 }
