@@ -960,6 +960,7 @@ type Challenge struct {
 	Nonce        []byte                 `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	HealthyForMs int64                  `protobuf:"varint,4,opt,name=healthy_for_ms,json=healthyForMs,proto3" json:"healthy_for_ms,omitempty"`
 	// If set, hosts are to attest instead that the release has failed on them in this rollout or canary run.
+	// If healthy_for_ms is set too, it must last have failed no longer ago than that. A host of version 0.1.0 does not check this.
 	FailedIn string `protobuf:"bytes,100,opt,name=failed_in,json=failedIn,proto3" json:"failed_in,omitempty"`
 	// The hosts that are asked. If it is empty, all of the service's are.
 	Hosts []byte `protobuf:"bytes,101,opt,name=hosts,proto3" json:"hosts,omitempty"`

@@ -22,6 +22,8 @@ const (
 	failureGrace = time.Second
 	// leastMargin is how much longer than the suspect its parent must run. It is at least two health checks.
 	leastMargin = 2 * time.Second
+	// redateAfter is how long a suspect's hosts have to prove that it has failed since its parent's start, before they are asked afresh.
+	redateAfter = time.Second
 	// nextFailurePatience is how long a trial waits for the suspect to fail again, if its parent was started only after the last time.
 	nextFailurePatience = 15 * time.Second
 )
@@ -64,6 +66,9 @@ type canaryRun struct {
 	moreErrors   *proofs // that more of their requests failed, in a trial
 	compared     *proofs // that they serve the release, once a comparison has found it bad
 	outlasting   *proofs // that they stayed healthy for longer than a suspect did
+	// failedSince is for a control: the suspect's hosts prove that it has failed since firstStart. They were asked at datedAt.
+	failedSince         *proofs
+	firstStart, datedAt time.Duration
 	// failedAt is when the run was first known to have failed, and failedBecause says how. Both are zero until then.
 	failedAt      time.Duration
 	failedBecause string
@@ -124,6 +129,7 @@ func (r *canaryRun) noteAttempts(wasLive *roaring.Bitmap) {
 	}
 	for host := range roaring.Values(r.started) {
 		r.startedAt[host] = cmp.Or(r.startedAt[host], r.now())
+		r.firstStart = cmp.Or(r.firstStart, r.now())
 	}
 	failures := count(r.failed)
 	for _, hosts := range r.reports.failures(r.service, r.release.Rollout) {
@@ -135,6 +141,28 @@ func (r *canaryRun) noteAttempts(wasLive *roaring.Bitmap) {
 	if r.failures, r.lastFailure = failures, r.now(); roaring.AndNot(r.live, wasLive).IsEmpty() {
 		r.lastFreshFailure = r.now()
 	}
+}
+
+// dateFailure asks the suspect's hosts whether it has failed within the time that has passed since the control was heard to have started.
+// They get the question later than it is asked, so any delay of a message can only make them say no. Either clock may be 1% off.
+func (r *canaryRun) dateFailure() {
+	s := r.suspect
+	if s == nil || r.firstStart == 0 || s.failures == 0 || !r.failedSince.provenAmong(s.hosts).IsEmpty() {
+		return
+	}
+	within := (r.now() - r.firstStart).Milliseconds() * 98 / 100
+	if within > 0 && (r.datedAt < s.lastFailure || r.now() >= r.datedAt+redateAfter) {
+		r.datedAt = r.now()
+		r.failedSince = r.newProofs(&api.Challenge{Service: r.service, Release: s.release.Id, FailedIn: s.record.Id, HealthyForMs: within})
+		r.failedSince.want(s.failed)
+	}
+}
+
+// orderIsProved reports whether the control had been started on one of some hosts by the time of a failure that the suspect's hosts have counted.
+func (r *canaryRun) orderIsProved(hosts *roaring.Bitmap) bool {
+	wasFirst := func(host uint32) bool { return r.startedAt[host] == r.firstStart }
+	return r.record.Opened.FleetMs < r.suspect.record.Opened.FleetMs ||
+		!r.failedSince.provenAmong(r.suspect.hosts).IsEmpty() && slices.ContainsFunc(hosts.ToArray(), wasFirst)
 }
 
 // failureIsUndated reports whether the run's last failure may be much older than this leader's knowledge of it. A proof of worse traffic
@@ -250,6 +278,7 @@ func (c *canaryRound) whyCancel(svc *state.Service) string {
 
 // decide returns how the run ends, or nil while that is open. A control ends early once it has outlasted the round's first run.
 func (r *canaryRun) decide(first *canaryRun) *ending {
+	r.dateFailure()
 	failed := r.provenFailures()
 	everywhere := !failed.IsEmpty() && roaring.AndNot(r.live, failed).IsEmpty()
 	if r.failedAt == 0 && (everywhere || r.tooMany(roaring.AndNot(failed, r.doubted))) {
@@ -337,7 +366,7 @@ func (r *canaryRun) outlast(suspect *canaryRun, failed *roaring.Bitmap) *ending 
 	candidates := r.healthyFor(life)
 	r.outlasting.want(candidates)
 	proven := roaring.And(candidates, r.outlasting.proven)
-	startedLate := (lasted == 0 || suspect.failureIsUndated()) && !r.startedInTime(proven, suspect)
+	startedLate := (lasted == 0 || suspect.failureIsUndated()) && !r.startedInTime(proven, suspect) || suspect.failures > 0 && !r.orderIsProved(proven)
 	switch {
 	case !r.needNotWaitBeyond(proven, failed) || proven.IsEmpty():
 		return nil
@@ -463,5 +492,5 @@ func (c *canaryRound) control(svc *state.Service) Cohort {
 }
 
 func (r *canaryRun) allProofs() []*proofs {
-	return []*proofs{r.health, r.failure, r.worseTraffic, r.moreErrors, r.compared, r.outlasting}
+	return []*proofs{r.health, r.failure, r.worseTraffic, r.moreErrors, r.compared, r.outlasting, r.failedSince}
 }

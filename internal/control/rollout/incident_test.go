@@ -299,7 +299,7 @@ func TestABorrowedHostRunsNoBuildThatHasFailedOnCanaries(t *testing.T) {
 	r.crashes = func(h *host, build string) bool { return outage(h) || build == statetest.BuildID("bad") }
 	for _, name := range []string{"x1", "x2", "x3"} {
 		r.Enrol(api.Role_ROLE_HOST, &api.Node{Name: name, Region: r.hosts[2].Region})
-		r.hosts = append(r.hosts, &host{Node: r.Host(uint32(len(r.hosts) + 1)), started: map[string]bool{}, serving: r.Svc().Stable()})
+		r.hosts = append(r.hosts, &host{now: &r.Time, Node: r.Host(uint32(len(r.hosts) + 1)), started: map[string]bool{}, serving: r.Svc().Stable()})
 	}
 	r.land("sound")
 	r.runUntil("a rollout", func() bool { return r.Svc().Running() != nil })
@@ -517,6 +517,23 @@ func TestARoundInWhichTheParentStartsAfterTheSuspectsLastFailureCountsForNothing
 	r.runUntil("a round of a trial", func() bool { return r.Svc().Line().Head().Canaries.Last.GetRound() > 0 })
 	if r.wantNobodyBlamed(); r.Svc().Line().Head().Canaries.Last.Outlasted || len(r.Svc().CanaryRounds) > 0 {
 		t.Errorf("the round has counted: %v", r.runsOf("sound"))
+	}
+}
+
+// The suspect fails for the last time, its parent starts, and only then do the failures reach the leader.
+func TestALateReportDoesNotHideThatTheParentStartedTooLate(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.crashes = is("sound")
+	r.delayControls()
+	r.lie = func(a *api.Aggregate) {
+		if run := r.Svc().Line().Head().Canaries.Running; run.GetRound() > 0 && r.Time.Milliseconds() < run.Opened.GetFleetMs()+(6*time.Second).Milliseconds() {
+			a.Facts = slices.DeleteFunc(a.Facts, func(set *api.FactSet) bool { return set.Fact.Subject == run.Id })
+		}
+	}
+	r.land("sound")
+	r.runUntil("a round of a trial", func() bool { return r.Svc().Line().Head().Canaries.Last.GetRound() > 0 })
+	if r.Svc().Line().Head().Canaries.Last.Outlasted {
+		t.Error("the round has counted")
 	}
 }
 

@@ -59,6 +59,8 @@ type host struct {
 	ranFor     time.Duration // how long it served its release before the first failure
 	started    map[string]bool
 	failed     string // the last rollout whose release failed here
+	failedAt   time.Duration
+	now        *time.Duration
 	failures   uint32 // of that release
 	rounds     int    // of those failures, the first and each that followed a sound start
 	worse      bool   // its requests have gone worse
@@ -71,7 +73,7 @@ func newRig(t *testing.T, hosts int, policy *api.Policy) *rig {
 	never := func(*host, string) bool { return false }
 	r := &rig{Log: statetest.New(t, hosts, policy), crashes: never, kills: never, relays: []string{"relay"}, lie: func(*api.Aggregate) {}}
 	for number := range uint32(hosts) {
-		r.hosts = append(r.hosts, &host{Node: r.Host(number + 1), started: map[string]bool{}})
+		r.hosts = append(r.hosts, &host{now: &r.Time, Node: r.Host(number + 1), started: map[string]bool{}})
 	}
 	r.elect()
 	return r
@@ -203,6 +205,7 @@ func (r *rig) follow(h *host) {
 }
 
 func (h *host) fail(release *api.Release) {
+	h.failedAt = *h.now
 	if h.failed != release.Rollout {
 		h.failed, h.failures, h.rounds = release.Rollout, 0, 0
 	}
@@ -285,7 +288,8 @@ func (r *rig) answer(c *api.Challenge) {
 		c.IgnoreLatency = c.IgnoreLatency && !h.released
 		lags := c.ByTraffic && !c.IgnoreLatency && h.lags
 		if c.FailedIn != "" {
-			if !h.dead && (!c.ByTraffic && h.failed == c.FailedIn || (lags || c.ByTraffic && h.worse) && h.serving.GetId() == c.Release) {
+			lately := c.HealthyForMs == 0 || h.released || r.Time-h.failedAt <= fleet.Millis(c.HealthyForMs)
+			if !h.dead && (!c.ByTraffic && h.failed == c.FailedIn && lately || (lags || c.ByTraffic && h.worse) && h.serving.GetId() == c.Release) {
 				batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, fleet.Prove(fleet.ProofKey(secret, h.Node), c))
 			}
 			continue

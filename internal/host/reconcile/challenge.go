@@ -61,6 +61,12 @@ func (m *Machine) attestFailure(c *api.Challenge) (statement string, met bool) {
 		return "the release's requests have gone worse here", true
 	case c.ByTraffic:
 		return "that release's requests have not gone worse here", false
+	case c.HealthyForMs > 0 && record.GetFailed():
+		at, known := m.faultAt[c.FailedIn]
+		if !known || m.now-at > fleet.Millis(c.HealthyForMs) {
+			return "that release has not failed here so lately", false
+		}
+		return "the release has failed here lately", true
 	case record.GetFailed():
 		return "the release has failed here", true
 	}

@@ -204,7 +204,7 @@ func (m *Machine) strike(r *api.Release, p *api.Program, why string) {
 			record.EarlierPrograms = append(record.EarlierPrograms, earlier.Id)
 		}
 	}
-	m.failedAt[r.Rollout] = m.now
+	m.failedAt[r.Rollout], m.faultAt[r.Rollout] = m.now, time.Duration(p.FaultNs)
 	m.blockedStarts = 0
 }
 

@@ -8,9 +8,12 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-// The suspect fails for the last time, its parent starts, and only then do the failures reach the leader.
+// The suspect fails for the last time, its parent starts, and only then do the failures reach the leader. The hosts run version 0.1.0.
 func TestBugX9ALateReportHidesThatTheParentStartedTooLate(t *testing.T) {
 	r := newCanaryRig(t, 2, 2)
+	for _, h := range r.hosts {
+		h.released = true
+	}
 	r.crashes = is("sound")
 	r.delayControls()
 	r.lie = func(a *api.Aggregate) {
