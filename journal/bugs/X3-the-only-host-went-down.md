@@ -44,3 +44,7 @@ Each failed start reads the serving program's descriptors in `/proc`.
 
 Somebody else read the fix, and the two histories. They hold: a build that needs both the lock and the old database fails in the same way until the program has been stopped.
 By reading, a last healthy program that has used up the host's memory is kept too. And healthy canaries, or hosts of other stages, count as the service's others, so a stage's only host may still stop its program on a guess.
+
+`explore` reported two stops as breaches of P3: seed 93001698 at 3b79dee6, and seed 93400123 with `--with canaries,reverts` at a40a71bb. In both the checker was wrong. An operator had rolled back a success that changed only
+the settings, the earlier release had failed to start beside the program, and half of the deadline had passed. The checker knew a withdrawal only by the goal's list of builds, which such a one is not in.
+It now follows the rollout (`explore.TestAProgramWhoseSettingsWereRolledBackMayBeStoppedForItsSuccessor`).

@@ -1,6 +1,6 @@
 # X9. A late report hides that the parent started after the suspect's last failure
 
-Open. It is what [X-order](X-order-a-new-leader-counted-an-unfair-round.md) has left.
+Partly fixed: see "What is left". It is what [X-order](X-order-a-new-leader-counted-an-unfair-round.md) had left.
 
 ## How it showed
 
@@ -8,13 +8,35 @@ In `explore`, seeds 93500017 and 93500151 of a run of 300, the parent was starte
 
 ## Cause
 
-The leader knows the order of the two only from the hosts' reports. It gives the suspect no benefit of the doubt if both arrive in one step, and cannot see that a report is late.
+The leader knew the order of the two only from the hosts' reports. It gave the suspect no benefit of the doubt if both arrived in one step, and could not see that a report was late.
 
 ## Fix
 
-None has been tried. To start the parent first in every round would prove the order. But the suspect would then always start later, and an outage that began in between would count against it,
-which may well be the likelier accident. The other way is to date starts and failures on the hosts, with a bound on each report's delay.
+The suspect's hosts now prove the order. Some time after it has heard of the parent's start, the leader asks them whether the suspect has failed within that time, less 2% for the clocks.
+A host measures from when the question arrives back to when its supervisor saw the failure. So a late report or a late question can only make it say no.
+Without that proof the round counts for nothing, and the next trial starts the parent first, as after any other round in which that was too late.
+
+To start the parent first in every round would prove the order too. That was tried, and is worse, since an outage that begins in between counts against the suspect. In `explore`'s world, with only sound commits,
+programs that start within 100 ms, and 60 seeds of 60 outages of starts, each 1 to 4 s long and 1 to 10 s apart:
+
+| | Rounds | Lost by a sound commit | Sound commits reverted | Median time to revert a bad one, of 100 |
+|---|---|---|---|---|
+| Before | 957 | 7 | 0 | 12.9 s |
+| The parent always first | 1,194 | 196 | 3 | 15.2 s |
+| The hosts' proof | 962 | 9 | 0 | 12.9 s |
+
+## What is left
+
+- A canary of version 0.1.0 gives the proof without looking at the time. The order is then that of the reports, as before.
+- So it is if the suspect fails only by its traffic or a comparison, which have no date. The parent must then have been heard to be healthy before the failure was proved.
+- A host reports a start once its supervisor has taken the order. One that is slow to prepare the program runs it later than that.
+
+## Cost
+
+With `failed_in`, a challenge's `healthy_for_ms` now has a meaning. Each round takes a few more challenges. If a suspect's last failure comes so soon after the parent's start that a report and a challenge cannot travel in between,
+as may happen on slow links, the revert costs up to 15 s and one more trial. That happened to none of the 100 bad commits above. The further trial has the weakness of the table's second row.
 
 ## Tests
 
-`TestBugX9ALateReportHidesThatTheParentStartedTooLate`, in `knownbugs`.
+`rollout.TestALateReportDoesNotHideThatTheParentStartedTooLate` and `reconcile/testdata/dated-failure.txt` fail without the fix.
+`TestBugX9ALateReportHidesThatTheParentStartedTooLate`, in `knownbugs`, shows what is left with hosts of version 0.1.0.
