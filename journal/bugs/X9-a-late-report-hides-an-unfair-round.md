@@ -40,3 +40,6 @@ as may happen on slow links, the revert costs up to 15 s and one more trial. Tha
 
 `rollout.TestALateReportDoesNotHideThatTheParentStartedTooLate` and `reconcile/testdata/dated-failure.txt` fail without the fix.
 `TestBugX9ALateReportHidesThatTheParentStartedTooLate`, in `knownbugs`, shows what is left with hosts of version 0.1.0.
+
+On real processes, 14 scenarios of `check/trains` passed on a busy machine, with 13 reverts. `three-culprits-in-a-row` took 51 s, as before. Hosts declined the proof in one round after a change of leader, and once besides.
+A real canary of version 0.1.0 was not tried: what it answers was read from its source.
