@@ -430,9 +430,7 @@ type Mark struct {
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The stores whose word the leader takes.
-	Witnesses []string `protobuf:"bytes,3,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	// Those that get no marks for the rest of this term, so that a booting controller need not ask them.
-	Excused       []string `protobuf:"bytes,4,rep,name=excused,proto3" json:"excused,omitempty"`
+	Witnesses     []string `protobuf:"bytes,3,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,13 +482,6 @@ func (x *Mark) GetIndex() uint64 {
 func (x *Mark) GetWitnesses() []string {
 	if x != nil {
 		return x.Witnesses
-	}
-	return nil
-}
-
-func (x *Mark) GetExcused() []string {
-	if x != nil {
-		return x.Excused
 	}
 	return nil
 }
@@ -603,12 +594,11 @@ const file_guard_proto_rawDesc = "" +
 	"\vClockBounds\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\bleast_ns\x18\x02 \x01(\x03R\aleastNs\x12\x17\n" +
-	"\amost_ns\x18\x03 \x01(\x03R\x06mostNs\"h\n" +
+	"\amost_ns\x18\x03 \x01(\x03R\x06mostNs\"N\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +
-	"\twitnesses\x18\x03 \x03(\tR\twitnesses\x12\x18\n" +
-	"\aexcused\x18\x04 \x03(\tR\aexcused\"w\n" +
+	"\twitnesses\x18\x03 \x03(\tR\twitnesses\"w\n" +
 	"\tTestimony\x12(\n" +
 	"\x04mark\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04mark\x12*\n" +
 	"\x05fence\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\x05fence\x12\x14\n" +

@@ -12,10 +12,7 @@
  * the others' clocks say, and every ending is shown as soon as it is committed, whether or not it is durable. So the deadline
  * passes when a rollback is first committed. Only a leader that may have lost entries is trusted to see that, by its wall clock.
  *
- * With EXCUSES, a leader's entry may say that store 1 gets no marks, or that it gets them again. Store 0 may also go back to
- * a mark that it once had, while store 1 has the latest one.
- *
- * Left out: changes of membership and of the member list, snapshots, and otherwise a store whose disk is old rather than empty.
+ * Left out: changes of membership and of the member list, snapshots, and a store whose disk is old rather than empty.
  * Defining one of the names in model_test.go's table of flaws breaks a rule.
  */
 
@@ -36,10 +33,6 @@
 #endif
 #ifndef STORE_WIPES
 #define STORE_WIPES 0
-#endif
-
-#ifndef LAST_TO_EXCUSE
-#define LAST_TO_EXCUSE 1 /* the last term whose leader may begin to leave a store unmarked */
 #endif
 
 #define MAJORITY (N / 2 + 1)
@@ -80,12 +73,6 @@ int intent, succeeded, rolledBack, chosen;
 byte before[N];
 bool goesOn[N];
 
-/* The terms whose logs leave store 1 unmarked, those whose marks have excused it, and those whose entries a spare controller has. */
-int unmarked, excusing, onASpare;
-/* Whether store 0's mark excuses store 1; the last mark of its that did; and the term of such a mark that the guard has heard. */
-bool excuses;
-byte oldExcuse, heardExcuse;
-
 inline follow(i) { role[i] = follower; backers[i] = 0; confirmed[i] = 0; before[i] = 0; goesOn[i] = false }
 
 inline raise(i, to) {
@@ -106,10 +93,6 @@ inline check() {
 
 /* A new leader's log says what the entry before its own said. One that may have lost entries minds the deadline. */
 inline inherit(i) {
-#ifdef EXCUSES
-	before[i] = last[i];
-	unmarked = unmarked | HAS(unmarked, last[i]) << term[i];
-#endif
 #ifdef ENDINGS
 	before[i] = last[i];
 	intent = intent | HAS(intent, last[i]) << term[i];
@@ -137,7 +120,7 @@ inline inherit(i) {
 #define COVERS(i, j) (last[i] >= FLOOR(j))
 #endif
 
-#if defined(ENDINGS) || defined(EXCUSES)
+#ifdef ENDINGS
 #define MAY_STAND(i) true
 #else
 #define MAY_STAND(i) (role[i] != leader)
@@ -147,7 +130,7 @@ proctype campaign(byte i) {
 	do
 	:: d_step {
 		RUNS(i) && campaigns < CAMPAIGNS && MAY_STAND(i) && COVERS(i, i) && PREVOTED(i) ->
-#if defined(ENDINGS) || defined(EXCUSES)
+#ifdef ENDINGS
 		goesOn[i] = (role[i] == leader);
 #endif
 		campaigns++; term[i]++; voted[i] = true; role[i] = candidate; backers[i] = BIT(i)
@@ -186,9 +169,6 @@ proctype link(byte i, j) {
 		durable = committed;
 #endif
 		durable = durable | (COUNT(backers[i]) > MAJORITY -> BIT(term[i]) : 0);
-#ifdef EXCUSES
-		onASpare = onASpare | (COUNT(backers[i]) > MAJORITY -> BIT(term[i]) : 0);
-#endif
 		check()
 	}
 	od
@@ -220,30 +200,6 @@ proctype decide(byte i) {
 	od
 }
 
-#ifdef TAKES_A_STORE_BACK_WITHOUT_A_SPARE
-#define OUTDOES_EXCUSES(t) (HAS(durable, t) && !HAS(excusing, t))
-#elif defined(TAKES_A_STORE_BACK_IN_THE_SAME_TERM)
-#define OUTDOES_EXCUSES(t) HAS(onASpare, t)
-#else
-#define OUTDOES_EXCUSES(t) (HAS(onASpare, t) && !HAS(excusing, t))
-#endif
-
-/* What leader i does about store 1, and store 0's return to an old disk. */
-proctype excuse(byte i) {
-	do
-	:: d_step { CHOOSES(i) && term[i] <= LAST_TO_EXCUSE && !HAS(unmarked, term[i]) -> choose(i, unmarked) }
-	:: d_step { CHOOSES(i) && HAS(unmarked, term[i]) && goesOn[i] && OUTDOES_EXCUSES(before[i]) -> choose(i, unmarked) }
-	:: d_step {
-		role[i] == leader && HAS(unmarked, term[i]) && mark[0] == term[i] && fence[0] == term[i] && !excuses ->
-		excuses = true; oldExcuse = term[i]; excusing = excusing | BIT(term[i])
-	}
-	:: d_step {
-		storeWipes == 0 && oldExcuse > 0 && oldExcuse < mark[0] && mark[0] <= mark[1] && phase == running && wipes == 0 ->
-		storeWipes++; mark[0] = oldExcuse; fence[0] = oldExcuse; excuses = true
-	}
-	od
-}
-
 /* What leader i tells store s. */
 proctype marker(byte i, s) {
 	do
@@ -252,11 +208,7 @@ proctype marker(byte i, s) {
 #ifndef ANY_LEADER_RENEWS_A_STORE
 		(knows[s] || confirmed[i] & BIT(s)) &&
 #endif
-#ifndef MARKS_AN_EXCUSED_STORE
-		!(s == 1 && HAS(unmarked, term[i])) &&
-#endif
 		true ->
-		excuses = excuses && s != 0;
 		mark[s] = term[i]; fence[s] = term[i]; knows[s] = true;
 		durable = durable | BIT(term[i]);
 		check()
@@ -296,7 +248,6 @@ proctype witness(byte s) {
 	:: d_step {
 		ASKS_STORES && !(storesHeard & BIT(s)) && knows[s] ->
 		storesHeard = storesHeard | BIT(s); floor = MAX(floor, mark[s]);
-		heardExcuse = (s == 0 -> (excuses -> mark[0] : 0) : heardExcuse);
 		known = (phase == asking -> MAX(known, fence[s]) : known);
 #ifndef NO_STORE_FENCE
 		fence[s] = (phase != asking -> MAX(fence[s], known) : fence[s])
@@ -312,7 +263,7 @@ proctype witness(byte s) {
 	od
 }
 
-inline next(p) { phase = p; peersHeard = 0; storesHeard = 0; heardExcuse = 0 }
+inline next(p) { phase = p; peersHeard = 0; storesHeard = 0 }
 
 /* It starts in the highest term that it knows of, as though it had voted there. */
 inline start() {
@@ -324,10 +275,8 @@ inline start() {
 
 #ifdef ONE_STORE_IS_ENOUGH
 #define STORES_HEARD (storesHeard != 0)
-#elif defined(BELIEVES_AN_EXCUSE_OF_ANY_TERM)
-#define STORES_HEARD (storesHeard == 3 || storesHeard == 1 && heardExcuse > 0)
 #else
-#define STORES_HEARD (storesHeard == BIT(STORES) - 1 || storesHeard == 1 && heardExcuse > 0 && heardExcuse == floor)
+#define STORES_HEARD (storesHeard == BIT(STORES) - 1)
 #endif
 
 #ifdef VOUCHES_UNDER_AN_INTENT
@@ -383,9 +332,6 @@ init {
 			run campaign(i);
 #ifdef ENDINGS
 			run decide(i);
-#endif
-#ifdef EXCUSES
-			run excuse(i);
 #endif
 			for (j : 0 .. N - 1) {
 				if

@@ -21,7 +21,6 @@ var (
 	twoStores = []string{"guard.pml", "CAMPAIGNS=2", "STORES=2", "STORE_WIPES=1"}
 	five      = []string{"guard.pml", "N=5", "CAMPAIGNS=2", "CANDIDATES=2"}
 	endings   = []string{"guard.pml", "ENDINGS", "CAMPAIGNS=4", "CANDIDATES=2"}
-	excuses   = []string{"guard.pml", "EXCUSES", "STORES=2", "CAMPAIGNS=4", "CANDIDATES=2"}
 )
 
 var flaws = map[string][]string{
@@ -42,11 +41,6 @@ var flaws = map[string][]string{
 	"TRUSTS_AN_INHERITED_INTENT": endings,
 	"VOUCHES_UNDER_AN_INTENT":    endings,
 	"IGNORES_THE_WALL_CLOCK":     endings,
-
-	"MARKS_AN_EXCUSED_STORE":              excuses,
-	"BELIEVES_AN_EXCUSE_OF_ANY_TERM":      excuses,
-	"TAKES_A_STORE_BACK_WITHOUT_A_SPARE":  excuses,
-	"TAKES_A_STORE_BACK_IN_THE_SAME_TERM": excuses,
 
 	"TRUSTS_ANY_CHARGE":                 deadline,
 	"TRUSTS_THE_CEILING":                deadline,
@@ -85,7 +79,7 @@ var flaws = map[string][]string{
 
 func TestTheRulesHoldInEveryState(t *testing.T) {
 	t.Parallel()
-	for _, size := range [][]string{permits, flag, cutOff, deadline, fence, three, twoStores, five, endings, excuses} {
+	for _, size := range [][]string{permits, flag, cutOff, deadline, fence, three, twoStores, five, endings} {
 		holds(t, size)
 	}
 }

@@ -42,4 +42,4 @@ If such a rollback is still not durable at the deadline, it is shown then, as on
 ## Attacked
 
 The two histories were read. They prove that the order cannot be confirmed. They did not prove that the cause must change, and that is now mended (X1).
-One silent store still kept a bare majority from restarting after a reboot, which was [X2](X2-a-silent-store-kept-the-others-from-vouching.md).
+One silent store still keeps a bare majority from restarting after a reboot, which is [X2](X2-a-silent-store-kept-the-others-from-vouching.md).

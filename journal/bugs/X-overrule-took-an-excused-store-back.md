@@ -1,6 +1,6 @@
 # X-overrule. After an `overrule`, a decision that an excused store had confirmed could be lost
 
-The fix of [X2](X2-a-silent-store-kept-the-others-from-vouching.md) caused this. Version 0.1.0 waited in the same history.
+The fix of [X2](X2-a-silent-store-kept-the-others-from-vouching.md) caused this. Version 0.1.0 waited in the same history. That fix has since been undone, and with it the code and the tests that are described here (commit 1c577ba5).
 
 ## How it showed
 

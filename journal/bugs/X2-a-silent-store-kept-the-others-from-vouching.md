@@ -1,5 +1,7 @@
 # X2. One silent store kept a bare majority from restarting
 
+Open. The fix below was built, and undone because it could lose decisions. See the last section.
+
 ## How it showed
 
 A region's outage took one controller of three and one store. Ten minutes later a second controller rebooted, and waited for that store. The fleet had no leader until the region was back, or an operator overruled the wait.
@@ -8,7 +10,7 @@ A region's outage took one controller of three and one store. Ten minutes later 
 
 A mark in any one store makes an entry durable. So a booting controller had to ask them all, however long one had been silent.
 
-## Fix
+## The fix that was undone
 
 After five minutes of silence the leader commits an entry which says that the store gets no marks. Every later leader inherits that. Once it is durable, the marks in the other
 stores excuse the store, and a booting controller believes such a mark if it is the highest, and of the same term as the newest log.
@@ -26,8 +28,8 @@ A mark has one more field, and a barrier entry may have data. While a store is u
 
 ## Tests
 
-`consensus/excuse_test.go`. `model/guard.pml` with `EXCUSES` holds in 12 million states, and refutes four flaws, the first design among them.
-With `LAST_TO_EXCUSE=5`, which was run once, it holds in 29 million.
+`knownbugs/run X2` shows the bug. The fix, its tests and its model are in commit a8eb7d36. The model held in 12 million states, and refuted four flaws, the first design among them.
+With `LAST_TO_EXCUSE=5`, which was run once, it held in 29 million.
 
 ## Attacked
 
@@ -41,3 +43,9 @@ Three things were found in virtual time.
   That is mended: see [X-overrule](X-overrule-took-an-excused-store-back.md).
 
 Somebody else read the change to that test: it only adds a check.
+
+## What is left
+
+All of it. The model had no operator, and with an `overrule` the fix lost confirmed decisions where version 0.1.0 waits: first [X-overrule](X-overrule-took-an-excused-store-back.md), which was mended,
+and then [X11](X11-an-overrule-loses-an-excuse.md), for which no mend was found. An operator can end a wait, but cannot bring a decision back, and P10 ranks the two that way. So no store is excused any more.
+To retire a store that is gone for good has the same effect, and is safe.

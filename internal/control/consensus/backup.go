@@ -33,14 +33,10 @@ var backupMagic = [16]byte([]byte("fleetwave backup"))
 type rewrite func(state []byte) ([]byte, error)
 
 func (change rewrite) apply(snapshot []byte) ([]byte, error) {
-	if change == nil {
+	size := binary.Size(stateHeader{})
+	if change == nil || len(snapshot) < size {
 		return snapshot, nil
 	}
-	rest := bytes.NewReader(snapshot)
-	if _, _, err := readHeader(rest); err != nil {
-		return nil, err
-	}
-	size := len(snapshot) - rest.Len()
 	state, err := change(snapshot[size:])
 	return slices.Concat(snapshot[:size], state), err
 }

@@ -84,7 +84,6 @@ type bootDecision struct {
 	by        voucher
 	catchUpTo position
 	term      uint64
-	excused   []string // the stores that the witnesses vouch without
 	// whyWait is set if the controller may not start yet. inGrace is set too if it is only waiting out a grace period.
 	whyWait string
 	inGrace bool
@@ -102,7 +101,7 @@ type bootDecision struct {
 // Its disk agrees with its bootRecord, so it has forgotten nothing. That would be wrong if the controller had run on another
 // machine meanwhile, so the peers are preferred, and a mark beyond the logs still makes it wait.
 //
-// Every witness answers that is not excused (see excuse.go). The marks bound only the durable entries and say nothing about terms, so the term must jump to
+// Every witness answers. The marks bound only the durable entries and say nothing about terms, so the term must jump to
 // a new era. That is not enough while an intent is open (see intent.go).
 func decideBoot(e evidence) bootDecision {
 	newest, term := e.newest()
@@ -184,8 +183,7 @@ func decideBoot(e evidence) bootDecision {
 	case hasLeader:
 		return wait("the others go on without this controller, which must hear from %s", list(absent))
 	default:
-		v.excused = e.excusedStores()
-		why := e.whyWitnessesCannotVouch(v.excused)
+		why := e.whyWitnessesCannotVouch(stores)
 		if why == "" && newest.OpenIntent {
 			why = "they cannot tell how a rollout ended that was about to succeed"
 		}
@@ -219,12 +217,11 @@ func decideBoot(e evidence) bootDecision {
 }
 
 // whyWitnessesCannotVouch explains why the stores' marks may not cover every durable entry. It returns "" if they do.
-func (e evidence) whyWitnessesCannotVouch(excused []string) string {
-	stores := names(e.memberList, api.Role_ROLE_STORE)
+func (e evidence) whyWitnessesCannotVouch(stores []string) string {
 	if len(stores) == 0 {
 		return "the fleet has none"
 	}
-	for _, name := range without(stores, excused) {
+	for _, name := range stores {
 		switch t, ok := e.stores[name]; {
 		case !ok:
 			return fmt.Sprintf("store %s gave no answer", name)
@@ -232,7 +229,7 @@ func (e evidence) whyWitnessesCannotVouch(excused []string) string {
 			return fmt.Sprintf("store %s is new or has lost its disk", name)
 		}
 	}
-	for _, name := range without(e.highestMark().GetWitnesses(), excused) {
+	for _, name := range e.highestMark().Witnesses {
 		if !slices.Contains(stores, name) {
 			return fmt.Sprintf("store %s, now retired, may have had the last mark", name)
 		}

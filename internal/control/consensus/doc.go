@@ -16,7 +16,6 @@
 //   - To fence a node is to raise its term, so that it refuses leaders and candidates of earlier terms.
 //   - A witness is a store that keeps the leader's latest mark: the signed position of the last committed entry.
 //     Witnesses vouch for a controller when only a bare majority is up, since its peers alone then cannot.
-//   - A store that has long been silent is excused: it gets no marks, and the other witnesses vouch without it.
 //   - An entry is committed, as in Raft, once a majority has it. It is durable once one controller more than a majority
 //     has it, or it is committed and a witness has marked it. A durable entry survives any one bad disk.
 //   - An intent is a leader's notice, in the log, that the witnesses must not vouch until it is closed.
@@ -36,7 +35,7 @@
 // model/guard.pml checks these rules.
 //
 // node.go is a controller's life cycle, and term.go a leader's interface. boot.go decides whether a controller may
-// start, and guard.go gathers the evidence. durability.go has the witnesses mark the log, and excuse.go leaves out
-// the silent ones. bounds.go measures the time that is lost with entries. transport.go and receive.go filter what Raft sends
+// start, and guard.go gathers the evidence. durability.go has the witnesses mark the log.
+// bounds.go measures the time that is lost with entries. transport.go and receive.go filter what Raft sends
 // and receives, over the connections of package guardcall. disk.go and folder.go store the log.
 package consensus

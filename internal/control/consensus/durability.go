@@ -136,11 +136,7 @@ func (t *Term) notDurable() string {
 	if t.waitingSince.IsZero() || time.Since(t.waitingSince) < notDurableAfter {
 		return ""
 	}
-	why := "decisions are held back until a store, or one controller more than a majority, has a record of them"
-	if len(t.unmarked) > 0 {
-		why += fmt.Sprintf(" (%s had long been silent, and cannot be that store until a controller is to spare)", list(t.unmarked))
-	}
-	return why
+	return "decisions are held back until a store, or one controller more than a majority, has a record of them"
 }
 
 func (t *Term) refusedMarks() map[string]string {
@@ -202,28 +198,14 @@ func (t *Term) keepMarked(ctx context.Context, node *api.Node, witnesses []strin
 	var nonce []byte
 	ours := t.r.foreign == nil
 	for ctx.Err() == nil {
-		t.mu.Lock()
-		committed, changed := t.committed, (<-chan struct{})(t.changed)
-		excused, unmarked := t.excused, slices.Contains(t.unmarked, store)
-		if t.waived { // The leader relies on no mark now, but any may yet prevent a loss.
-			excused, unmarked = nil, false
-		}
-		t.mu.Unlock()
+		committed, _, changed := t.progress()
 		if committed > 0 && !ours { // Only now has the FSM applied the entries of earlier terms.
 			ours = !t.r.foreign(node)
 		}
-		if !ours {
-			t.noteHeard(store) // It must not be excused either.
-		} else if committed > 0 {
-			call := &api.GuardCall{Probe: true}
-			if !unmarked {
-				call.Mark, call.Nonce = t.r.sign(&api.Mark{Term: t.Number, Index: committed, Witnesses: witnesses, Excused: excused}), nonce
-			}
-			reply, err := t.r.link(store, wire.Guard).Call(ctx, call)
+		if committed > 0 && ours {
+			mark := t.r.sign(&api.Mark{Term: t.Number, Index: committed, Witnesses: witnesses})
+			reply, err := t.r.link(store, wire.Guard).Call(ctx, &api.GuardCall{Probe: true, Mark: mark, Nonce: nonce})
 			t.noteRefusal(store, err)
-			if _, refused := errors.AsType[guardcall.Refusal](err); refused || err == nil {
-				t.noteHeard(store)
-			}
 			state, err := witness.Verify(t.r.id, reply.GetTestimony())
 			switch {
 			case err != nil:
@@ -237,7 +219,6 @@ func (t *Term) keepMarked(ctx context.Context, node *api.Node, witnesses []strin
 				// Either another controller leads, or one fenced the stores and then failed. Only a later term can mark
 				// them now, so step down.
 				_ = t.r.raiseTerm(ctx, state.Fence)
-			case unmarked:
 			case state.Mark == nil:
 				// The store has no mark, and would take a deposed leader's for the latest. So confirm the leadership
 				// after receiving the store's nonce, and only then send the nonce back.

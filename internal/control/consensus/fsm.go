@@ -3,7 +3,6 @@ package consensus
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"io"
 	"math"
@@ -16,11 +15,10 @@ import (
 // MaxStateBytes is the largest snapshot that can be sent to a controller that is catching up.
 const MaxStateBytes = guardcall.MaxBodyBytes
 
-// A snapshot opens with its format. In the second, the header is followed by the length and the names of the unmarked stores.
-const stateFormat, formatWithUnmarked = 1, 2
+// stateFormat opens every snapshot.
+const stateFormat = 1
 
-// A tag identifies a proposal. It is stored in the entry's Extensions. A barrier is an entry with no command. If it has
-// data, that names the stores that get no marks from then on (see excuse.go).
+// A tag identifies a proposal. It is stored in the entry's Extensions. A barrier is an entry with no command.
 type tag struct {
 	Term, Serial uint64
 	Barrier      bool
@@ -36,7 +34,6 @@ type fsmAdapter struct {
 	used            bool   // the FSM may not be blank
 	replica         *replica
 	lastCommandTerm uint64
-	unmarked        []string
 }
 
 func newFSMAdapter(fsm raft.FSM) (*fsmAdapter, error) {
@@ -76,11 +73,9 @@ func (m *fsmAdapter) Apply(entry *raft.Log) any {
 	if !proposed.Barrier {
 		m.used = true
 		result, m.lastCommandTerm = m.fsm.Apply(entry), entry.Term
-	} else if stores := []string(nil); json.Unmarshal(entry.Data, &stores) == nil {
-		m.used, m.unmarked = true, stores
 	}
 	if t := m.replica.term.Load(); t != nil && t.Number == entry.Term {
-		t.noteApplied(proposed.Serial, outcome{result, entry.Index}, m.unmarked)
+		t.noteApplied(proposed.Serial, outcome{result, entry.Index})
 	}
 	return nil
 }
@@ -102,54 +97,29 @@ func (m *fsmAdapter) StoreConfiguration(uint64, raft.Configuration) {}
 
 func (m *fsmAdapter) Snapshot() (raft.FSMSnapshot, error) {
 	snapshot, err := m.fsm.Snapshot()
-	return headedSnapshot{snapshot, m.header()}, err
-}
-
-func (m *fsmAdapter) header() []byte {
-	if len(m.unmarked) == 0 {
-		header, _ := binary.Append(nil, binary.BigEndian, stateHeader{stateFormat, m.lastCommandTerm})
-		return header
-	}
-	header, _ := binary.Append(nil, binary.BigEndian, stateHeader{formatWithUnmarked, m.lastCommandTerm})
-	names, _ := json.Marshal(m.unmarked)
-	return append(binary.BigEndian.AppendUint32(header, uint32(len(names))), names...)
-}
-
-// readHeader reads a snapshot up to where the FSM's own part begins.
-func readHeader(snapshot io.Reader) (header stateHeader, unmarked []string, err error) {
-	var size uint32
-	if err = binary.Read(snapshot, binary.BigEndian, &header); err == nil && header.Format == formatWithUnmarked {
-		if err = binary.Read(snapshot, binary.BigEndian, &size); err == nil {
-			names, _ := io.ReadAll(io.LimitReader(snapshot, int64(size)))
-			err = json.Unmarshal(names, &unmarked)
-		}
-	}
-	if err != nil {
-		return header, nil, fmt.Errorf("reading a snapshot: %w", err)
-	}
-	if header.Format != stateFormat && header.Format != formatWithUnmarked {
-		return header, nil, fmt.Errorf("a snapshot has format %d, and this version reads only up to %d: upgrade it", header.Format, formatWithUnmarked)
-	}
-	return header, unmarked, nil
+	return headedSnapshot{snapshot, stateHeader{stateFormat, m.lastCommandTerm}}, err
 }
 
 func (m *fsmAdapter) Restore(state io.ReadCloser) error {
-	header, unmarked, err := readHeader(state)
-	if err != nil {
-		return err
+	var header stateHeader
+	if err := binary.Read(state, binary.BigEndian, &header); err != nil {
+		return fmt.Errorf("reading a snapshot: %w", err)
+	}
+	if header.Format != stateFormat {
+		return fmt.Errorf("a snapshot has format %d, and this version reads only %d: upgrade it", header.Format, stateFormat)
 	}
 	m.endTermBefore(math.MaxUint64) // Only a follower is sent a snapshot.
-	m.used, m.lastCommandTerm, m.unmarked = true, header.LastCommandTerm, unmarked
+	m.used, m.lastCommandTerm = true, header.LastCommandTerm
 	return m.fsm.Restore(state)
 }
 
 type headedSnapshot struct {
 	raft.FSMSnapshot
-	header []byte
+	header stateHeader
 }
 
 func (s headedSnapshot) Persist(sink raft.SnapshotSink) error {
-	if _, err := sink.Write(s.header); err != nil {
+	if err := binary.Write(sink, binary.BigEndian, s.header); err != nil {
 		return err
 	}
 	return s.FSMSnapshot.Persist(sink)

@@ -86,12 +86,12 @@ func (n *Node) fence(ctx context.Context, first bootDecision) bootDecision {
 	case byMostPeers:
 		e = n.probe(ctx, n.sign(&api.Mark{Term: term}), api.Role_ROLE_CONTROLLER)
 	case byWitnesses:
-		// Every store that is not excused must record the new era before any controller uses it. Otherwise a later jump could choose the
+		// Every store must record the new era before any controller uses it. Otherwise a later jump could choose the
 		// same era.
 		term = nextEra(first.term)
 		fence := n.sign(&api.Mark{Term: term})
 		e = n.probe(ctx, fence, api.Role_ROLE_STORE)
-		if why := e.whyWitnessesCannotVouch(first.excused); why != "" {
+		if why := e.whyWitnessesCannotVouch(names(e.memberList, api.Role_ROLE_STORE)); why != "" {
 			return bootDecision{whyWait: "the stores could not be fenced: " + why}
 		}
 		// Fence the peers, and then ask the stores again. Until the peers are fenced, the old leader could still mark a
@@ -106,9 +106,6 @@ func (n *Node) fence(ctx context.Context, first bootDecision) bootDecision {
 	v := n.decideBoot(e)
 	if v.whyWait == "" && v.by != first.by && v.by != byEveryPeer && v.by != byMostPeers {
 		v.whyWait = "too few controllers could be fenced"
-	}
-	if v.whyWait == "" && v.by == byWitnesses && !slices.Equal(v.excused, first.excused) {
-		v.whyWait = "the stores that must be fenced have changed"
 	}
 	v.term = max(v.term, term)
 	if v.catchUpTo.below(first.catchUpTo) && first.by == byMostPeers {

@@ -436,7 +436,9 @@ func TestAnOverruleStandsUntilTheControllerHasCaughtUp(t *testing.T) {
 		w.start(b)
 		time.Sleep(ample)
 		must(0, b.node.Overrule())
-		w.mustHave("W", kept)
+		if f := w.fateOf("W"); f != kept {
+			t.Errorf("W was %s:%s", f, w.statuses())
+		}
 	})
 }
 
@@ -491,6 +493,29 @@ func TestAnEmptyMajorityWaitsForTheStores(t *testing.T) {
 		w.start(c)
 		if f := w.fateOf("W"); f != stalled {
 			t.Errorf("the word was %s", f)
+		}
+	})
+}
+
+// Whoever lets a majority restart without a store that has long been silent must still pass this.
+func TestAStoreThatHadLongBeenSilentIsAskedForWhatItConfirmedAfterAnOverrule(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, standard, func(t *testing.T, w *world) {
+		a, b, c, _, _ := w.cast()
+		w.powerCut(c, w.stores[1])
+		time.Sleep(10 * time.Minute)
+		w.powerCut(a, w.stores[0])
+		w.start(c, w.stores[1])
+		w.restartOn(b, image{})
+		time.Sleep(ample)
+		must(0, b.node.Overrule())
+		must(0, c.node.Overrule())
+		w.mustMakeDurable("W")
+		w.powerCut(b, c, w.stores[1])
+		w.start(a, w.stores[0])
+		w.restartOn(b, image{})
+		if w.fateOf("W") == lost {
+			t.Error("W was shown, and is lost")
 		}
 	})
 }

@@ -93,12 +93,10 @@ type tuning struct {
 	decideBoot                  func(evidence) bootDecision
 	snapshotEvery, trailingLogs uint64
 	maxBackupBytes              int
-	excuseAfter                 time.Duration
 	boot                        func() time.Duration
 }
 
-var standard = tuning{decideBoot: decideBoot, snapshotEvery: 4096, trailingLogs: 2048, maxBackupBytes: MaxStateBytes, excuseAfter: excuseAfter,
-	boot: clock.Boot}
+var standard = tuning{decideBoot: decideBoot, snapshotEvery: 4096, trailingLogs: 2048, maxBackupBytes: MaxStateBytes, boot: clock.Boot}
 
 // Open starts a Node, and returns without waiting for its peers.
 func Open(cfg Config) (*Node, error) {

@@ -65,7 +65,6 @@ type Term struct {
 	lastRound  time.Time
 	durability
 	intent
-	excuses
 }
 
 type outcome struct {
@@ -83,7 +82,6 @@ func (r *replica) lead(number uint64) {
 	t := &Term{Number: number, r: r, slots: make(chan struct{}, maxProposals), changing: wait.NewMutex(),
 		proposals:  map[uint64]chan outcome{},
 		durability: durability{held: map[string]uint64{}, marked: map[string]uint64{}, refused: map[string]string{}, changed: make(chan struct{})}}
-	t.heardAt = map[string]time.Time{}
 	inherited := r.disk.openIntent()
 	t.intent = intent{settling: wait.NewMutex(), inherited: inherited, flagsEntries: inherited}
 	t.ctx, t.end = context.WithCancelCause(r.ctx)
@@ -98,7 +96,6 @@ func (r *replica) lead(number uint64) {
 		t.LostEntries = era(number) > era(t.lastCommandTerm)
 		t.ByStores = t.LostEntries && number%eraTerms < overrideOffset
 		r.log.Info("leading", "term", number, "index", t.Start, "lost_entries", t.LostEntries)
-		r.tasks.Go(t.keepExcuses)
 		if wait.Send(t.ctx, r.terms, t) && inherited {
 			t.closeInheritedIntent()
 		}
@@ -152,10 +149,10 @@ func (t *Term) propose(ctx context.Context, command []byte, barrier bool) (outco
 	return outcome{}, t.stopped(ctx)
 }
 
-func (t *Term) noteApplied(serial uint64, o outcome, unmarked []string) {
+func (t *Term) noteApplied(serial uint64, o outcome) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.committed, t.unmarked = o.index, unmarked
+	t.committed = o.index
 	t.updateDurable()
 	if applied := t.proposals[serial]; applied != nil {
 		delete(t.proposals, serial)

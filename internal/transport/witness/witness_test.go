@@ -94,7 +94,7 @@ func TestAMarkAndAFenceFitAfterTheLastRotation(t *testing.T) {
 
 	w := must(Open(id, t.TempDir(), quiet))
 	stores := slices.Repeat([]string{strings.Repeat("s", 63)}, 100) // Ten in each of nine regions would be plenty.
-	mark := leader.Authority().Sign(&api.Mark{Term: 2, Index: 5, Witnesses: stores, Excused: stores[1:]})
+	mark := leader.Authority().Sign(&api.Mark{Term: 2, Index: 5, Witnesses: stores})
 	reply, err := w.answer(t.Context(), &api.GuardCall{Mark: mark, Nonce: w.state.Nonce})
 	if err != nil || markOf(must(Verify(leader, reply.Testimony)).Mark) != (position{2, 5}) {
 		t.Errorf("the witness answered %v, %v", reply, err)
