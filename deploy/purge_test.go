@@ -1,0 +1,49 @@
+package deploy
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
+)
+
+func TestAPurgeDeletesOnlyWhatFleetwaveMakes(t *testing.T) {
+	own := strings.Fields(`agent/identity/key.pem agent/data/format-1 agent/data/agent.lock agent/data/builds/1/tree/run
+		agent/data/services/web/supervisor.log agent/data/agents/record.json agent/data/ports/80
+		builder/data/builder.lock builder/data/services/web/mirror.git/HEAD builder/data/build-tmp/web/file
+		controller/identity/authority.pem controller/identity/.key.pem.tmp1 controller/data/raft/log.db controller/data/overruling-1
+		store/data/builds/1/tree/run store/data/logs/1 store/data/witness/mark store/data/fleetwave-store
+		store/data/fleetwave-catalogue.json relay/identity/cert.pem`)
+	programs := strings.Fields(`db/orders agent/db/orders agent/data/db/orders agent/identity/db/key.pem agent/data/logs/orders
+		agent/data/memory/orders agent/data/format-1-db/orders agent/data/volumes/web/db/orders agent/data/users/1.home/orders
+		builder/db/orders controller/data/db/orders store/data/db/orders dashboard/db/orders`)
+	root := t.TempDir()
+	state := filepath.Join(root, "var/lib/fleetwave")
+	write := func(path, text string) {
+		devtest.Run(t, "mkdir", "-p", filepath.Dir(path))
+		if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, file := range append(own, programs...) {
+		write(filepath.Join(state, file), "")
+	}
+	devtest.Run(t, "ln", "-s", "web", state+"/agent/data/users/1")
+
+	write(root+"/postrm", regexp.MustCompile(`/(var|etc|run)/`).ReplaceAllString(read(t, "debian/postrm"), root+"$0"))
+	devtest.Run(t, "sh", root+"/postrm", "purge")
+
+	for _, file := range programs {
+		if _, err := os.Lstat(filepath.Join(state, file)); err != nil {
+			t.Errorf("a program's %s is gone", file)
+		}
+	}
+	for _, file := range append(own, "agent/data/users/1", "agent/data/builds", "relay") {
+		if _, err := os.Lstat(filepath.Join(state, file)); err == nil {
+			t.Errorf("Fleetwave's %s is left", file)
+		}
+	}
+}
