@@ -1,5 +1,7 @@
 # A12. One bad bit took both good builds of a `--build-memory` host
 
+Partly fixed. Two bad blocks in an older build still take both good ones, against D68 of [the promises](../../check/PROMISED.md): `knownbugs/run A12`.
+
 ## How it showed
 
 One bit was flipped in the build at the bottom of the chain. After a reboot neither the stable build nor the fallback could run without a network. A plain host starts the other one.

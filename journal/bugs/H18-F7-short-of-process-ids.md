@@ -1,5 +1,7 @@
 # H18, F7. Hosts that were short of process ids got a sound build barred
 
+Partly fixed. A build that leaks threads on a crowded host is excused, against D39 of [the promises](../../check/PROMISED.md): `knownbugs/run H18`.
+
 ## How it showed
 
 For three seconds two hosts could start no process, so their health commands failed (H18). Two hosts had 25 ids to spare under `pids.max`, and a build needed 40 (F7).

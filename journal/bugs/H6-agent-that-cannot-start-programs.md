@@ -1,5 +1,8 @@
 # H6. An agent that could not start programs passed its bake, and its rollback did not mend the hosts
 
+Partly fixed. A withdrawn agent's supervisor stays while nothing fails under it, against B16 and D19 of [the promises](../../check/PROMISED.md): `knownbugs/run H6`.
+That the rehearsal misses some faults breaks no promise by itself, since a rollout is promised to find only the faults that its checks show.
+
 ## How it showed
 
 An agent with a spoilt starter succeeded everywhere. Each host went down at its next reboot, and stayed down after the agent's rollback.

@@ -1,5 +1,7 @@
 # X-lost. A published build could be replaced while the stores were only restarting
 
+Partly fixed: see [X21](X21-a-build-out-of-reach-counts-as-lost.md).
+
 ## How it showed
 
 An hour after a build was published, the stores sent inventories without it, as they do after a restart. Other bytes could take its place at once.

@@ -12,7 +12,7 @@ The script deleted everything under `/var/lib/fleetwave` but the volumes.
 
 ## Fix
 
-It deletes only within the roles' own folders, and spares the homes there. An absolute `run.data` *inside* a role's folder is still deleted.
+It deletes only within the roles' own folders, and spares the homes there. An absolute `run.data` *inside* a role's folder was still deleted, which is X10.
 
 ## Cost
 

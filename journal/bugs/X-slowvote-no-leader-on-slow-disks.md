@@ -1,5 +1,7 @@
 # X-slowvote. Controllers with slow disks never elected a leader
 
+Partly fixed: see [X20](X20-no-leader-on-very-slow-disks.md).
+
 ## How it showed
 
 `consensus.TestOnRealSocketsAndDisks` timed out now and then on a busy machine. Four copies of it failed together, in two minutes

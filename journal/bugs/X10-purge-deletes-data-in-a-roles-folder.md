@@ -1,6 +1,6 @@
 # X10. A purge deletes an absolute `run.data` that is inside a role's folder
 
-Open. It is what [X-purge](X-purge-deletes-programs-files.md) has left.
+Partly fixed. It is what [X-purge](X-purge-deletes-programs-files.md) has left.
 
 ## How it showed
 
@@ -12,8 +12,15 @@ The script knows no service's settings. In a role's folder it spares only `volum
 
 ## Fix
 
-None has been tried. A host could refuse such a path, or the script could delete only the names that Fleetwave uses.
+The script deletes only the names that each role makes: its credentials, its marks and locks, and its own folders in `--data`. Everything else stays.
+
+A `run.data` inside one of those own folders, such as the agent's `services` or a controller's `raft`, is still deleted. That is left to try: the agent could record
+each absolute path for the script to spare, or a host could refuse such a path, which would stop a service that has one now.
+
+## Cost
+
+A purge leaves what an operator has put in a role's folder, such as a `--bucket`. A role that gains a file must have it added to the script.
 
 ## Tests
 
-`knownbugs/run X10`.
+`deploy.TestAPurgeDeletesOnlyWhatFleetwaveMakes`. The last step of `TestThePackageUnderARealSystemd` shows that a real agent and relay leave nothing. What is left: `knownbugs/run X10`.

@@ -1,13 +1,13 @@
 #!/bin/sh
-# X10. Purging the package deletes an absolute run.data that lies inside the folder of one of Fleetwave's roles.
+# X10. Purging the package deletes an absolute run.data that lies inside a folder that Fleetwave fills itself.
 # Exit code 1: the bug showed. 0: it did not. 2: it could not be staged.
 # It runs the package's script with every absolute path moved into a temporary folder.
 root=$(mktemp -d) || exit 2
 trap 'rm -rf "$root"' EXIT
-data=$root/var/lib/fleetwave/agent/db
+data=$root/var/lib/fleetwave/agent/data/services/db
 mkdir -p "$data" && touch "$data/orders" || exit 2
 sed -E "s#/(var|etc|run)/#$root&#g" "$(dirname "$0")/../../deploy/debian/postrm" >"$root/postrm" || exit 2
 sh "$root/postrm" purge || exit 2
 [ -e "$data/orders" ] && exit 0
-echo "run.data was /var/lib/fleetwave/agent/db, and the purge has deleted it"
+echo "run.data was /var/lib/fleetwave/agent/data/services/db, and the purge has deleted it"
 exit 1
