@@ -52,3 +52,5 @@ Another person broke the pool, which first closed the heaviest connection whatev
 Heavy connections now keep a quarter of the pool, and among them age counts too. Then 20 of 20 did: `wire.TestThievesWhoFillAPoolAndWaitKeepNoAnswerOut`. By reasoning, an answer of over 32 MiB can still be kept out.
 They read the accounting for leaks and deadlocks, and found none. Uploads, and the calls of builders and admins, are in no pool.
 They also read the test that replaced the reproduction. It allows twice as much growth for 25 names as that did for 10, which is less for each name, and a controller without the pool fails it.
+
+The new choice of a connection was then played with 180,000 random joins, holds, releases and departures. It always found one to close, and the pool kept its bound and its sum. Nothing was found.

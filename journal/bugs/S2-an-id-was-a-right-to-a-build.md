@@ -29,3 +29,8 @@ The command of 0.1.0, with a limited role, cannot ship the very bytes that anoth
 
 A leader that had heard from no store, as just after a restore, accepted any forgotten id without a proof, and so did one whose stores were still hashing after a restart. It now refuses in both cases
 (`controller.TestALimitedRoleNeedsAProofWhileNoStoreCanSayWhoseABuildIs`, `rollout.TestABuildThatAStoreIsCheckingIsNeitherReadyNorLost`). By reading, an id that only hosts still have is accepted without a proof. X-guess has a related leak.
+
+## What is left
+
+An id that only hosts hold gives nothing at once, since only stores hand builds to deployers. But the registration stays, so if the owner ships the same bytes again, the thief may read them. That breaks D72.
+`knownbugs/run S2` shows the registration, and the download was only read (`mayRead`). To refuse every id without a proof would stop the command of 0.1.0 from shipping under a limited role.

@@ -49,3 +49,8 @@ The changes to `explore` only take an excuse away. The changed tests assert what
 
 On real processes, with nine hosts in three regions and a build that fails in one, the first rollout stalled. In the second a host of that region joined the wave, and the build was barred.
 In two other runs, on a busy machine, it was barred at once with one failing host. Probably a slow moment on a sound host served as the second proof, which a stolen relay could wait for too.
+
+## What is left
+
+A stolen relay that meets a true outage can get a sound build barred, or [a sound commit convicted](X6-a-slow-moment-in-a-trial.md). That breaks the promise that no outage gets a sound commit blamed (D38), and
+`knownbugs/run S8` shows both. The slow moment that serves as a second proof needs no thief, and is [X30](X30-a-slow-moment-as-a-second-proof.md).

@@ -49,7 +49,9 @@ The change to the tests' relay was read too. It shows the control later than bef
 On real processes, with a request every 4 s on each of four hosts, the watch went on until it had enough, and the third rollout barred the build. `requestsEvery` alters nothing for the older tests.
 
 A third attack barred a sound build in one long outage of a service with rare requests. No host of the control had had enough of them for its score to rise, so the control counted as well although every request failed.
-A control that fails most of its requests, taken together, now counts as worse (`TestAnOutageBarsNothingAlthoughRequestsAreRare`). By reading, a milder outage can still go unseen there.
+A control that fails most of its requests, taken together, now counts as worse (`TestAnOutageBarsNothingAlthoughRequestsAreRare`). A milder outage still goes unseen there:
+with half of the requests failing, a fourth attack barred a sound build (`knownbugs/run T11`). A lower limit would keep a service that always fails that many from barring anything in its last wave.
+By reading, the new rule can only spare a build.
 
 ## What is left
 

@@ -27,3 +27,5 @@ By reasoning: with `traffic: judge`, the train waits for as long as the stable b
 By reading only: Fleetwave cannot tell this outage from a stranger who makes about half of all requests fail, on the canaries and on the stable build. So such a stranger can now hold the train up, though not get anybody blamed.
 
 In one of ten later runs, on an overloaded machine, `bad-build-in-a-traffic-outage` reverted the commit too late. Its record was not kept, and six runs with records all passed. That is [X6](X6-a-slow-moment-in-a-trial.md).
+
+The stranger's hold on the train breaks no promise: while the stable build fails about half of its requests there is an incident, which P9 asks to be shown and does not count.

@@ -84,3 +84,5 @@ It now takes two hosts (`rollout.TestAStallForOneHostsAccidentIsNoEvidenceAgains
 The changed expectation in `second-look.txt` was read. It had asserted the bug, the case after it keeps the accusation, and the transcript fails without the fix. The reproduction was run again.
 A third broke that mend, which wanted two hosts to have finished their second looks. If one had less traffic, and had failed only once when the other gave up, no stall counted and a bad build was never barred.
 It is now enough that a second host has failed (`rollout.TestABuildThatFailsUnderUnevenTrafficIsBarredTheSecondTime`). This was shown in the leader's tests only.
+A fourth showed its price: one host's accident and a single crash on another now make a stall count, so one outage in the next rollout bars a sound build (`knownbugs/run T3`). When the rollout stalls, that second host
+looks just like one with less traffic. The mend was kept, since it takes three accidents, and without it a bad build is tried for ever. A second host on which every build fails does not count: that is an incident.

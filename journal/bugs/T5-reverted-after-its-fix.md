@@ -95,6 +95,7 @@ No unrelated commit was reverted, and a culprit whose fix git had reported was r
 
 Every last chance could be treated as a possible fix. But at the lab's pace about a third of all culprits are followed by another before their revert, and each would wait for that one's trial, which takes
 minutes. Too many reverts are late already ([N5](N5-a-round-that-was-not-side-by-side.md)). Also, only one second culprit is looked for, so two of them can hide any fix that does not conflict with the revert.
+A sound commit that does not build without the culprit counts as one of the two.
 An outage of builds that lasts for the whole of the second culprit's trial also ends the wait.
 
 We tried treating every last chance as a possible fix, in seed 3 of `incidents`. The late culprits rose from 1 of 18 to 8, the median time to a revert from 208 s to 278 s, and a sound commit's time to success from 360 s to 621 s at the 99th percentile.

@@ -24,3 +24,5 @@ Such a commit has no trial, as it never had on a branch with no other suspect. A
 ## Attacked
 
 This was only read, with ignored and dropped commits, a commit and its revert, and a commit that conflicts, each between the two builds. Nothing was found.
+
+That such a commit stays unnamed breaks D39, and is [X31](X31-a-culprit-without-a-sound-parent.md).

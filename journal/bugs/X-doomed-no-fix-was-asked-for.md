@@ -28,3 +28,5 @@ The first fix asked only if the culprit had been named. With the first run's com
 Why it went unnamed has not been found out, and X4's test has a simpler history, in which the bad commit has no parent that succeeded. The name no longer matters.
 
 The second fix was only read. It changes nothing but what `status` and `doctor` say. They may ask for a fix while a bisection is still looking for a culprit, which is true of the newest commit.
+
+An unnamed culprit breaks D39. The simpler history is [X31](X31-a-culprit-without-a-sound-parent.md). The first run's may be that or T20, and has no reproduction of its own.

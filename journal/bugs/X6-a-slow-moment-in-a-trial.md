@@ -37,3 +37,7 @@ Both canaries were slow on every request, but on that busy machine the relays' v
 
 By reading, and left: a host that cannot leave latency out, or whose relay takes the field out, makes a slow suspect seem to fail by errors. If that is so for the suspect's side alone in both rounds, an outage that slows
 every build could convict a sound commit. The hosts are swapped between the rounds, so that takes a stolen relay. The changes to the tests' `answer` and `challenge-traffic` alter nothing for the older tests.
+
+## What is left
+
+The conviction by a stolen relay breaks D37 and D38, and `knownbugs/run S8` shows it. An undecided pass breaks no promise: a canary's pass is not a success, and the waves still judged that build and rolled it back (D51).

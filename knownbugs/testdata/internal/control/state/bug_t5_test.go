@@ -8,3 +8,10 @@ func TestBugT5AFixInAnotherFileThatFollowsASecondBadCommitIsMissed(t *testing.T)
 		t.Errorf("%v were reverted, although only the second bad commit had to be", reverted)
 	}
 }
+
+// Without the culprit "needs" does not build, so it is taken for the second bad commit, and the true one is not looked for.
+func TestBugT5AFixThatFollowsACommitThatNeedsTheCulpritAndASecondBadOneIsMissed(t *testing.T) {
+	if reverted := revertsOf(t, 0, "bad needs bad2 fix", "fix"); len(reverted) != 1 {
+		t.Errorf("%v were reverted, although only the second bad commit had to be", reverted)
+	}
+}
