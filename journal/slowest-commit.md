@@ -104,6 +104,8 @@ These are means of twelve seeds of Corvane's commits, against 308.7 s at `c64c5c
 
 ## Reading ahead without a message
 
+**This has since been removed too,** because it let damaged bytes run ([W8](bugs/W8-a-large-build-starts-on-an-old-reading.md)).
+
 The message described above, `Forewarning`, ran through the leader, the relay, the host and both simulators. `60ad6df`
 is the last commit that has it. Now a host verifies a staged build of 1 GB or more as soon as it is whole, and uses the
 result within 5 minutes if the files' inodes and change times are the same.

@@ -186,8 +186,8 @@ func TestAWriteProtectedBuildIsStillRepaired(t *testing.T) {
 	verifyProtected := func() {
 		t.Helper()
 		check(t, c.Verify(t.Context()))
-		if info, err := os.Stat(path); err != nil || info.Mode() != 0o555 || !c.Untouched() {
-			t.Fatalf("after Verify the program's file is %v (error %v), and Untouched is %t", info, err, c.Untouched())
+		if info, err := os.Stat(path); err != nil || info.Mode() != 0o555 || !c.files.untouched() {
+			t.Fatalf("after Verify the program's file is %v (error %v), and untouched is %t", info, err, c.files.untouched())
 		}
 	}
 	verifyProtected()
@@ -374,14 +374,14 @@ func TestWhatIsDoneToFilesAfterAVerificationShows(t *testing.T) {
 		"a removal":    func(path string) { check(t, os.Remove(path)) },
 	} {
 		c := mustFetch(t, open(t, t.TempDir(), Options{}), sampleTree(t))
-		if c.Untouched() {
+		if c.files.untouched() {
 			t.Error("a build that was never read back passes")
 		}
-		if check(t, c.Verify(t.Context())); !c.Untouched() {
+		if check(t, c.Verify(t.Context())); !c.files.untouched() {
 			t.Error("a build that was just read back does not pass")
 		}
 		time.Sleep(20 * time.Millisecond) // A file system's clock may tick only a hundred times a second.
-		if tamper(c.Dir() + "/bin/server"); c.Untouched() {
+		if tamper(c.Dir() + "/bin/server"); c.files.untouched() {
 			t.Errorf("%s goes unnoticed", name)
 		}
 	}

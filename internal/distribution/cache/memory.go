@@ -17,7 +17,7 @@ const (
 
 // memoryUse says whether a build's files may be taken out of memory, and in which order. Cache.admitting guards it.
 type memoryUse struct {
-	verifying int       // the calls of Verify and Untouched in progress
+	verifying int       // the calls of Verify in progress
 	verified  time.Time // when the last one ended
 	needed    time.Time // when the build was last begun, verified or used as a base
 }

@@ -111,7 +111,7 @@ func TestDamageToASharedFileIsFoundByBothBuilds(t *testing.T) {
 		time.Sleep(20 * time.Millisecond) // for the file system's clock
 		flip(t, filepath.Join(base.Dir(), name), 9)
 		for _, c := range []*Copy{base, next} {
-			if c.Untouched() {
+			if c.files.untouched() {
 				t.Errorf("the write to %s goes unnoticed", name)
 			}
 			wantError(t, c.Verify(t.Context()), ErrMissing)
@@ -130,7 +130,7 @@ func TestLinkingAFileDoesNotSpoilAVerification(t *testing.T) {
 	check(t, base.Verify(t.Context()))
 	time.Sleep(20 * time.Millisecond) // for the file system's clock
 	fetchOnto(t, base, oneEdit(t))
-	if !base.Untouched() {
+	if !base.files.untouched() {
 		t.Error("the base would have to be read again")
 	}
 }

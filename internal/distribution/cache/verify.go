@@ -143,21 +143,15 @@ func (a *assembly) verifyChunks(first, end int, buf []byte, matches func(i int, 
 	return nil
 }
 
-// maxRereadBytes bounds what Untouched reads, so that it stays quick.
+// maxRereadBytes bounds what untouched reads, so that it stays quick.
 const maxRereadBytes = 32 << 20
 
-// Untouched reports whether the copy is whole, and no file has been written, replaced or had its mode changed since the
-// start of the last Verify that passed. It does not read those files, so it cannot see a bit that the disk itself has
+// untouched reports whether the files are whole, and none has been written, replaced or had its mode changed since the
+// start of the last reading that passed. It does not read those files, so it cannot see a bit that the disk itself has
 // flipped.
 //
 // A file also looks changed when another build gains or loses a link to it. So if only a few files look changed, they
 // are read again, and count as untouched if they match.
-func (c *Copy) Untouched() bool {
-	defer c.holdMemory()()
-	a := c.runnable.Load()
-	return a != nil && a.untouched() && c.IsWhole()
-}
-
 func (a *assembly) untouched() bool {
 	verified := a.verified.Load()
 	if verified == nil {

@@ -223,7 +223,7 @@ func TestFlippedBitsInAKeptBuildNeverRun(t *testing.T) {
 	}
 }
 
-func TestBytesWrittenAfterAReadingAheadNeverRun(t *testing.T) {
+func TestBytesWrittenToAPrefetchedBuildNeverRun(t *testing.T) {
 	r := newRig(t)
 	v1, v2 := r.serve("v1"), r.publish("v2")
 	staging := r.nextGoal(v1, nil)
@@ -233,17 +233,6 @@ func TestBytesWrittenAfterAReadingAheadNeverRun(t *testing.T) {
 
 	path := filepath.Join(r.data, buildsDir, v2.Build, "tree", "run")
 	damaged := bytes.Replace(must(os.ReadFile(path)), []byte(" v2"), []byte(" v9"), 1)
-	watch := must(syscall.InotifyInit1(syscall.IN_CLOEXEC | syscall.IN_NONBLOCK))
-	defer syscall.Close(watch)
-	must(syscall.InotifyAddWatch(watch, path, syscall.IN_CLOSE_NOWRITE))
-	staging = r.nextGoal(v1, nil)
-	staging.Stage = []*api.Stage{{Build: v2.Build, SizeBytes: 1e9}} // only a large build is read ahead
-	r.relay.send(&api.RelayToHost{Goals: []*api.Signed{r.fleet.Sign(staging)}})
-	supervisortest.Eventually(r, "the build is read", func() bool {
-		n, _ := syscall.Read(watch, make([]byte, 1024))
-		return n > 0
-	})
-
 	check(os.Chmod(path, 0o755)) // an agent that is not root write-protects it
 	check(os.WriteFile(path, damaged, 0))
 	r.assign(v1, v2)

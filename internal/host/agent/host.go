@@ -54,14 +54,12 @@ type Host struct {
 	Version string
 }
 
-// Payload is the builds on the host's disk, and the swarm that fetches them. Only Verify and Untouched may block.
+// Payload is the builds on the host's disk, and the swarm that fetches them. Only Verify may block.
 type Payload interface {
 	hostdriver.Builds
 	// Changed has a value when Holding may have something new to say.
 	Changed() <-chan struct{}
 	Verify(ctx context.Context, build string) error
-	// Untouched reports whether a build's files are unchanged since the start of a Verify that passed.
-	Untouched(build string) bool
 	Dir(build string) string
 }
 
@@ -168,13 +166,6 @@ func (l *loop) Verify(build string, done func(ended time.Duration, err error)) {
 		err := l.Payload.Verify(l.ctx, build)
 		ended := clock.Boot()
 		l.post(func() { done(ended, err) })
-	}()
-}
-
-func (l *loop) Recheck(build string, done func(untouched bool)) {
-	go func() {
-		untouched := l.Payload.Untouched(build)
-		l.post(func() { done(untouched) })
 	}()
 }
 

@@ -94,11 +94,6 @@ func (p *swarmPayload) Verify(ctx context.Context, build string) error {
 	return held.Verify(ctx)
 }
 
-func (p *swarmPayload) Untouched(build string) bool {
-	held, ok := p.cache.Get(build)
-	return ok && held.Untouched()
-}
-
 func (p *swarmPayload) Dir(build string) string {
 	if held, ok := p.cache.Get(build); ok {
 		return held.Dir()

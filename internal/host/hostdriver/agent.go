@@ -37,8 +37,6 @@ type Environment interface {
 	Note(service string, memory *api.HostMemory)
 	// Verify reads a build back from the disk and checks its hashes. It reports when the reading ended.
 	Verify(build string, done func(ended time.Duration, err error))
-	// Recheck finds out whether a build's files are untouched since the start of a Verify that passed.
-	Recheck(build string, done func(untouched bool))
 	// ConnectSupervisor calls changed with the supervisor's state: on connecting, after every order, and at every change.
 	ConnectSupervisor(service string, changed func(*api.SupervisorState)) Supervisor
 }

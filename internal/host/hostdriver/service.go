@@ -157,8 +157,6 @@ func (a *Agent) carryOut(s *service, action reconcile.Action) {
 		a.Env.Note(s.name, action.Note)
 	case action.Verify != "":
 		a.verify(s, action.Verify)
-	case action.Recheck != "":
-		a.recheck(s, action.Recheck)
 	case action.Order != nil:
 		if action.Order.Order != nil { // An order with nothing in it is only a ping.
 			level = slog.LevelInfo
@@ -181,14 +179,5 @@ func (a *Agent) verify(s *service, build string) {
 			s.log.Warn("a build failed verification", "error", err)
 		}
 		s.touch().Verified(ended, build, err)
-	})
-}
-
-func (a *Agent) recheck(s *service, build string) {
-	a.Env.Recheck(build, func(untouched bool) {
-		if !untouched {
-			s.log.Warn("a build's files have changed since they were read: reading them again", "build", fleet.Short(build))
-		}
-		s.touch().Rechecked(build, untouched)
 	})
 }

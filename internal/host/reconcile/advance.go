@@ -12,7 +12,6 @@ import (
 func (m *Machine) advance() {
 	m.choose()
 	m.stopUnwanted()
-	m.readAhead()
 	if m.want == nil {
 		m.shutDown()
 		return
@@ -107,7 +106,7 @@ func (m *Machine) start() {
 	if m.hasUncountedFailure(r) {
 		return // Counting the last failure may make the host give up on the release.
 	}
-	if m.mustSaveRunning(r) || m.mustRecheck(r.Build) {
+	if m.mustSaveRunning(r) {
 		return
 	}
 

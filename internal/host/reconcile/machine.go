@@ -67,8 +67,6 @@ type Action struct {
 	Note *api.HostMemory
 	// Verify names a build to read back from disk and check. Answer with Verified.
 	Verify string
-	// Recheck names a build. Say with Rechecked whether its files are untouched since its last Verify began.
-	Recheck string
 	// Order is for the supervisor. Answer with Supervisor. The driver adds the folder, address and environment to a
 	// start.
 	Order *api.SupervisorOrder

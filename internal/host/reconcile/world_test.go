@@ -26,7 +26,6 @@ type world struct {
 
 	holdings   map[string]Holding
 	damaged    map[string]bool
-	touched    map[string]bool
 	saved      *api.HostMemory
 	saving     *api.HostMemory
 	noted      *api.HostMemory
@@ -50,7 +49,7 @@ type slowAsk struct {
 func newWorld(t *testing.T) *world {
 	w := &world{
 		t: t, now: time.Hour, set: map[string]string{}, supervisor: &api.SupervisorState{},
-		holdings: map[string]Holding{}, damaged: map[string]bool{}, touched: map[string]bool{}, habits: map[string]string{},
+		holdings: map[string]Holding{}, damaged: map[string]bool{}, habits: map[string]string{},
 	}
 	w.restart()
 	return w
@@ -124,8 +123,6 @@ func (w *world) do(words []string) {
 		w.holdings[args[0]] = Holding{Trouble: errors.New("no space")}
 	case "damage":
 		w.damaged[args[0]] = true
-	case "touch":
-		w.touched[args[0]] = true
 	case "reads-take": // DURATION, all of which passes in the event that sets one off
 		w.readTakes = w.duration(args[0])
 	case "habit": // BUILD is slow | needs-room | crashes | never-ready | port-in-use | loses-port | fine, when it is started
@@ -298,7 +295,7 @@ func parseGoal(words []string) *api.Goal {
 		case "withdrawn":
 			goal.Withdrawn = strings.Split(value, ",")
 		case "stage-large":
-			goal.Stage = append(goal.Stage, &api.Stage{Build: value, SizeBytes: readAheadBytes})
+			goal.Stage = append(goal.Stage, &api.Stage{Build: value, SizeBytes: 10e9})
 		case "stage":
 			for build := range strings.SplitSeq(value, ",") {
 				goal.Stage = append(goal.Stage, &api.Stage{Build: build})
@@ -343,10 +340,8 @@ func (w *world) carryOut(a Action) {
 		if w.damaged[a.Verify] {
 			w.holdings[a.Verify], err = Holding{}, errors.New("a chunk is damaged")
 		}
-		w.now, w.touched[a.Verify] = w.now+w.readTakes, false
+		w.now += w.readTakes
 		w.m.Verified(w.now, a.Verify, err)
-	case a.Recheck != "":
-		w.m.Rechecked(a.Recheck, !w.touched[a.Recheck])
 	case a.Ask != nil:
 		w.lastAsk = a.Ask
 		switch {

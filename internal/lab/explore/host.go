@@ -88,9 +88,6 @@ func (h *host) Verify(build string) error {
 	return errors.New("a chunk is missing or damaged")
 }
 
-// Untouched cannot see a flipped bit, so only the age of the last reading protects against one. It also raises false alarms.
-func (h *host) Untouched(string) bool { return h.w.chance(0.9) }
-
 func (h *host) Holding(build string) reconcile.Holding {
 	return reconcile.Holding{Whole: h.disk.find(build) != nil}
 }

@@ -135,7 +135,6 @@ var delays = [...]struct{ least, most time.Duration }{
 	world.ReachMajority:   {ms, 80 * ms},
 	world.Comparison:      {0, 2 * time.Second},
 	world.SaveMemory:      {ms, 40 * ms},
-	world.Recheck:         {0, 20 * ms},
 	world.OrderSupervisor: {0, 30 * ms},
 	world.HearSupervisor:  {0, 10 * ms},
 	world.Drain:           {0, time.Second},

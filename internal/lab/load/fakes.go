@@ -78,7 +78,6 @@ func (d *disk) SetNeighbourhood(*api.Neighbourhood)  {}
 func (d *disk) SetLimits(*api.Limits)                {}
 func (d *disk) Changed() <-chan struct{}             { return d.changed }
 func (d *disk) Verify(context.Context, string) error { return nil }
-func (d *disk) Untouched(string) bool                { return true }
 func (d *disk) Dir(string) string                    { return "" }
 
 func (d *disk) Load() (memories []*api.HostMemory, _ error) {

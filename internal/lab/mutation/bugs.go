@@ -19,11 +19,6 @@ var Bugs = []Bug{
 		Check: scenario("liars"),
 	},
 	{
-		Name: "trust-the-early-reading", Promise: "P2", What: "a large build that was written to after it was read is started",
-		Edits: []Edit{{"internal/distribution/cache/verify.go", "if slices.Equal(now, *verified) {", "if true {"}},
-		Check: scenario("damage-after-an-early-reading"),
-	},
-	{
 		Name: "leave-the-pieces-unsynced", Promise: "P8", What: "a build that is kept as deltas is whole before they are synced",
 		Edits: []Edit{
 			{"internal/distribution/cache/link.go", "\tdirty.add(l.path, allChunks, 0)\n", ""},

@@ -55,7 +55,6 @@ func (h *host) Load() (memories []*api.HostMemory) {
 
 func (h *host) Save(service string, memory *api.HostMemory) { h.saved[service] = memory }
 func (h *host) Verify(string) error                         { return nil }
-func (h *host) Untouched(string) bool                       { return true }
 func (h *host) Want(service string, stages []*api.Stage)    { h.bytes.WantStages(service, stages) }
 func (h *host) Drop(service string)                         { h.bytes.WantStages(service, nil) }
 func (h *host) SetNeighbourhood(place *api.Neighbourhood)   { h.bytes.SetNeighbourhood(place) }

@@ -20,7 +20,6 @@ type Disk interface {
 	// Verify is called at the end of the reading, which takes VerifyTime.
 	VerifyTime(build string) time.Duration
 	Verify(build string) error
-	Untouched(build string) bool
 }
 
 // A Host is a machine with two processes. The embedded one is the agent's.
@@ -124,10 +123,6 @@ func (a *agent) Note(string, *api.HostMemory) {}
 
 func (a *agent) Verify(build string, done func(ended time.Duration, err error)) {
 	a.later(a.disk.VerifyTime(build), func() { done(a.boot(), a.disk.Verify(build)) })
-}
-
-func (a *agent) Recheck(build string, done func(untouched bool)) {
-	a.later(a.delay(Recheck), func() { done(a.disk.Untouched(build)) })
 }
 
 func (a *agent) ConnectSupervisor(service string, changed func(*api.SupervisorState)) hostdriver.Supervisor {

@@ -44,7 +44,6 @@ const (
 	ReachMajority                    // one way, when a leader confirms that it is still backed
 	Comparison                       // of the hosts on a new build with those on the old
 	SaveMemory                       // until a service's memory is on the disk
-	Recheck                          // of whether a build's files have been touched
 	OrderSupervisor                  // until a supervisor acts on an order
 	HearSupervisor                   // until the agent knows of a supervisor's new state
 	Launch                           // until a program that needs no time of its own has passed its health check
