@@ -31,19 +31,49 @@ func TestAPurgeDeletesOnlyWhatFleetwaveMakes(t *testing.T) {
 	for _, file := range append(own, programs...) {
 		write(filepath.Join(state, file), "")
 	}
+	// A user's id stays claimed while its home is kept, or another service could be given both after a new installation.
 	devtest.Run(t, "ln", "-s", "web", state+"/agent/data/users/1")
+	devtest.Run(t, "ln", "-s", "mail", state+"/agent/data/users/2")
+	devtest.Run(t, "mkdir", state+"/agent/data/users/2.home")
 
-	write(root+"/postrm", regexp.MustCompile(`/(var|etc|run)/`).ReplaceAllString(read(t, "debian/postrm"), root+"$0"))
-	devtest.Run(t, "sh", root+"/postrm", "purge")
+	purge(t, root)
 
-	for _, file := range programs {
+	for _, file := range append(programs, "agent/data/users/1") {
 		if _, err := os.Lstat(filepath.Join(state, file)); err != nil {
 			t.Errorf("a program's %s is gone", file)
 		}
 	}
-	for _, file := range append(own, "agent/data/users/1", "agent/data/builds", "relay") {
+	for _, file := range append(own, "agent/data/users/2", "agent/data/builds", "relay") {
 		if _, err := os.Lstat(filepath.Join(state, file)); err == nil {
 			t.Errorf("Fleetwave's %s is left", file)
 		}
 	}
+}
+
+// A store's user owns the store's folder, and so can put links there. The purge runs as root.
+func TestAPurgeFollowsNoLinkOutOfARolesFolder(t *testing.T) {
+	root := t.TempDir()
+	state, others := root+"/var/lib/fleetwave/store", []string{root + "/other/key.pem", root + "/other/logs/orders"}
+	devtest.Run(t, "mkdir", "-p", state, root+"/other/logs")
+	devtest.Run(t, "touch", others...)
+	devtest.Run(t, "ln", "-s", root+"/other", state+"/identity")
+	devtest.Run(t, "ln", "-s", root+"/other", state+"/data")
+
+	purge(t, root)
+
+	for _, file := range others {
+		if _, err := os.Lstat(file); err != nil {
+			t.Errorf("somebody else's %s is gone", file)
+		}
+	}
+	if _, err := os.Lstat(state); err == nil {
+		t.Error("the store's folder is left")
+	}
+}
+
+// purge runs the package's script on a machine whose files are under root.
+func purge(t *testing.T, root string) {
+	t.Helper()
+	script := regexp.MustCompile(`/(var|etc|run)/`).ReplaceAllString(read(t, "debian/postrm"), root+"$0")
+	devtest.Run(t, "sh", "-c", script, "postrm", "purge")
 }

@@ -24,3 +24,13 @@ A purge leaves what an operator has put in a role's folder, such as a `--bucket`
 ## Tests
 
 `deploy.TestAPurgeDeletesOnlyWhatFleetwaveMakes`. The last step of `TestThePackageUnderARealSystemd` shows that a real agent and relay leave nothing. What is left: `knownbugs/run X10`.
+
+## Attacked
+
+Two faults were found with the script on a temporary folder, and both are mended.
+
+- **The fix followed links.** The user of a store, relay or controller owns its folder. With `identity` or `data` made a link, root deleted `*.pem`, or the whole of `logs`, wherever it led.
+  Such a link is now removed and not followed, so an operator who has linked `data` to another disk must empty that by hand (`deploy.TestAPurgeFollowsNoLinkOutOfARolesFolder`).
+- **A home was kept, but the claim on its user was deleted.** By reading, a new installation could then give that user and that home to another service whose name hashes alike. The claim now stays with the home.
+
+By reading what each role writes, no key and none of its other files is missing from the script's names. `TestThePackageUnderARealSystemd` passes with both changes. No installation after a purge was run.
