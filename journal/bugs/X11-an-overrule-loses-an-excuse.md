@@ -26,3 +26,8 @@ X2 is open again.
 ## Tests
 
 `consensus.TestAStoreThatHadLongBeenSilentIsAskedForWhatItConfirmedAfterAnOverrule`.
+
+## Attacked
+
+The undoing was compared with the code from before the fix of X2, by reading. `model/guard.pml` and `boot.go` are the same again, and nothing of the excuses is left in the package or in `guard.proto`.
+The six other commits that changed the package in between (for F9, C10, X-lapse, X-slowvote and a restore that is cut short) have lost nothing to it. The test above passes, and `knownbugs/run X2` shows X2 again. No new history was tried.
