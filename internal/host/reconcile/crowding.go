@@ -88,8 +88,8 @@ func (m *Machine) noteCrowding(p *api.Program) (crowdedOut bool) {
 	if !good && runs(p, old.Release) || !sick(old) && m.crowding.rolledBackAt == 0 {
 		return false // A candidate is to blame if it keeps itself from restarting, and a sound program never is.
 	}
-	if good && !includes(m.good(), p.Release) {
-		return false // A candidate may simply be bad, so only a good release shows that a good program is in the way.
+	if (good || !sick(old)) && !includes(m.good(), p.Release) {
+		return false // A candidate may simply be bad, so only a good release shows that a good or healthy program is in the way.
 	}
 	m.crowding.successor = p.Fault
 	return !good && sick(old)

@@ -1,0 +1,23 @@
+# X-beside. A bad candidate got a healthy program stopped
+
+## How it showed
+
+In seed 9402 of `chaos --mixed`, two canaries served nothing for 13 s, and a request to each timed out (P3). Each served a healthy earlier candidate, beside which the next never got ready.
+The controllers were then lost for some 20 s. When a permit came, each host stopped its healthy program, although it had never tried the fallback beside it.
+The controllers had been restored from a backup, so the goal then assigned the bad candidate again, and clients waited for that in vain.
+
+## Cause
+
+The fix of [H14](H14-bad-build-blocks-its-rollback.md) took any failed start beside a healthy program that had left the goal as a sign that this was in the way.
+
+## Fix
+
+A candidate may simply be bad. So only a good release's failure counts against a healthy program, as it already did against an unhealthy one of a good release (`reconcile/crowding.go`).
+
+## Cost
+
+By reasoning: one more failed start, if the healthy program really is in the way.
+
+## Tests
+
+`reconcile/testdata/crowding-by-a-candidate.txt`, which fails without the fix. Nobody else has attacked the fix yet.
