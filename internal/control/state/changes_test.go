@@ -155,3 +155,46 @@ func TestAChangeThatHadSucceededOutlivesARejectedSuccessor(t *testing.T) {
 		l.Must(fail(id, api.Cause_CAUSE_VERDICT))
 	}
 }
+
+// useNewSecret applies a file with a mode, in which a variable names the secret "new".
+func useNewSecret(l *Log, mode string) {
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Run.Env, spec.Run.Secrets = map[string]string{"MODE": mode}, map[string]*api.SecretRef{"PASSWORD": {Name: "new"}}
+	l.Must(&api.Command{RollOut: true, Kind: &api.Command_ApplyService{ApplyService: spec}})
+}
+
+func TestBadFilesDoNotTakeASecretWithThemThatOnlyTheyUse(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	l.Must(setSecret("new", "new-1"))
+	for _, mode := range []string{"bad", "worse"} {
+		useNewSecret(l, mode)
+		for range 2 { // with the secret's change, and by itself
+			l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
+		}
+		if due := l.Svc().DueChanges(); due != nil {
+			t.Fatalf("%v is still due", due)
+		}
+	}
+	useNewSecret(l, "good")
+	l.Must(succeed(settingsOpened(l), 3))
+	if run := l.Svc().Stable().Run; run.Env["MODE"] != "good" || run.Secrets["PASSWORD"].Id != "new-1" {
+		t.Errorf("hosts have %v", run)
+	}
+}
+
+func TestARollbackDoesNotRejectTheSecretThatHostsReturnTo(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	held := setSecret("new", "new-1")
+	held.RollOut = false
+	l.Must(held) // The file takes its version along, and the next build seems to bring it.
+	useNewSecret(l, "first")
+	l.Must(succeed(settingsOpened(l), 3))
+	shipped(l, "v2")
+	l.Must(rollback())
+	useNewSecret(l, "second")
+	if rejected := l.Svc().PendingSettings().GetRejectedSecrets(); rejected != nil {
+		t.Errorf("%v is rejected", rejected)
+	}
+}

@@ -235,7 +235,12 @@ func (svc *Service) changesIn(after uint64, last *api.Release) []*api.SettingsCh
 // failed together first get a try each by itself, so that none takes another with it.
 func (svc *Service) rejectChanges(changes []*api.SettingsChange, r *api.Rollout, byOperator bool) {
 	for _, change := range changes {
-		if len(changes) > 1 && !byOperator && !change.Alone {
+		if change.Secret != nil && slices.ContainsFunc(fleet.SecretRefs(svc.Stable().GetRun()), refersTo(change.Secret.Id)) {
+			continue // Hosts return to this very version.
+		}
+		// A secret that the stable release does not use can have no try by itself.
+		untried := !change.Alone || change.Secret != nil && svc.Stable() != nil && !svc.alters(change)
+		if len(changes) > 1 && !byOperator && untried {
 			change.State, change.Alone = api.SettingsChange_STATE_WAITING, true
 			continue
 		}
