@@ -10,6 +10,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/branch"
+	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/testbed"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -95,13 +96,24 @@ func (u *untidyOperator) mend(ctx context.Context) error {
 	}
 	if u.badSettings {
 		if err := u.ChangeSettings(ctx, testbed.SettingsChange{Retry: u.rng.IntN(2) == 0}); err != nil {
-			// A restore may have undone the secret that the settings name.
-			u.badSecret = connect.CodeOf(err) == connect.CodeInvalidArgument
+			// A restore may have undone the secret that the settings name, and an abort or a rollback may have rejected it.
+			code := connect.CodeOf(err)
+			u.badSecret = code == connect.CodeInvalidArgument || code == connect.CodeFailedPrecondition && u.hasUndoneANewSecret()
 			return err
 		}
 		u.badSettings = false
 	}
 	return nil
+}
+
+// hasUndoneANewSecret reports whether an operator has undone a rollout that changed a secret's version, which rejects that version.
+func (u *untidyOperator) hasUndoneANewSecret() bool {
+	return slices.ContainsFunc(u.Rollouts(0), func(r testbed.Rollout) bool {
+		cause := r.Ending.GetCause()
+		undone := cause == api.Cause_CAUSE_ABORTED || cause == api.Cause_CAUSE_OPERATOR || r.Withdrawal != nil
+		version := func(r *api.Release) string { return r.GetRun().GetSecrets()[program.EnvSecret].GetId() }
+		return undone && version(r.Release) != version(r.Previous)
+	})
 }
 
 // unbar lifts one of the service's bars, whether or not the build deserves it.
