@@ -190,11 +190,16 @@ func TestStories(t *testing.T) {
 		"a repeat undone with its success": {repeated(20), ""},
 		"a repeat undone by nobody":        {repeated(18), "P8.*again was undone"},
 
-		"a host that never ran it":  {trying("new").succeeds(15, "new"), "P6.*without naming west.*\nP6.*at most 1"},
-		"a bake that was cut short": {trying("new").runs(14, "new", h2).succeeds(15, "new"), "P6.*without naming west.*\nP6"},
-		"silence for health":        {trying("new").runs(11, "new", h2).fault(12, 40, isolate, host, h2).succeeds(30, "new"), "P6.*without naming west.*\nP6"},
-		"too many missing":          {trying("new").ends(15, "new", success(1, &api.MissingHost{Name: h2, Reason: "dead"})), "P6.*under 99.5"},
-		"a host left behind":        {shipped().heals(20, "new").add(22, history.Event{Last: &history.Probe{Host: h1, Service: "web", Build: "old"}}), "P6.*never brought"},
+		"a host that never ran it":               {trying("new").succeeds(15, "new"), "P6.*without naming west.*\nP6.*at most 1"},
+		"a bake that was cut short":              {trying("new").runs(14, "new", h2).succeeds(15, "new"), "P6.*without naming west.*\nP6"},
+		"a program that outlives its supervisor": {trying("new").runs(11, "new", h2).fault(12, 12, scenario.Kill, scenario.Supervisor, h1).succeeds(15, "new"), ""},
+		"one that dies with it": {
+			trying("new").runs(11, "new", h2).fault(12, 12, scenario.Kill, scenario.Supervisor, h1).fails(12.1).runs(14, "new", h1).succeeds(15, "new"),
+			"P6.*without naming east.*\nP6",
+		},
+		"silence for health": {trying("new").runs(11, "new", h2).fault(12, 40, isolate, host, h2).succeeds(30, "new"), "P6.*without naming west.*\nP6"},
+		"too many missing":   {trying("new").ends(15, "new", success(1, &api.MissingHost{Name: h2, Reason: "dead"})), "P6.*under 99.5"},
+		"a host left behind": {shipped().heals(20, "new").add(22, history.Event{Last: &history.Probe{Host: h1, Service: "web", Build: "old"}}), "P6.*never brought"},
 
 		"ready in two regions":           {shipped().copies(10.5, "new", false, 0, 1), ""},
 		"ready in one":                   {shipped().copies(10.5, "new", false, 0), "P7.*shown as ready"},

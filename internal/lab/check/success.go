@@ -90,7 +90,8 @@ func (r *record) baked(h *instance, o *rollout) bool {
 		for _, f := range r.faults {
 			// A supervisor's successor may start a program before the lab has recorded the kill.
 			running := p.started < f.began || p.started < f.placed && !f.ofSupervisors() && !f.ofPrograms()
-			if f.on(h.Name) && f.endsPrograms() && running {
+			adopted := f.ofSupervisors() && h.answersAfter(p, o.ended)
+			if f.on(h.Name) && f.endsPrograms() && running && !adopted {
 				until = min(until, f.placed)
 			}
 		}
@@ -99,6 +100,16 @@ func (r *record) baked(h *instance, o *rollout) bool {
 				!slices.ContainsFunc(r.faults, func(f *fault) bool { return f.freezes(p, t) })
 		})
 	})
+}
+
+// answersAfter reports whether a process answered a probe that was sent after some moment. Probes are recorded only when their answer changes.
+func (h *instance) answersAfter(p *process, t moment) bool {
+	for i, probe := range h.probes {
+		if probe.by == p && (i+1 == len(h.probes) || moment(h.probes[i+1].PreviousSent) > t) {
+			return true
+		}
+	}
+	return false
 }
 
 // P6: the status does not count a host as healthy while its supervisor is frozen. A reading is recorded only when it
