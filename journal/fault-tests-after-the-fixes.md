@@ -48,3 +48,30 @@ Other fleets on that machine reported that the disk did not answer.
 
 We ran the same command on a file system of its own, and froze that for 20 s as the last ship of `cache` began. That gave the same violation of P1, for a rollout of `cache` at the same place
 in the run, and the fleet's clock lost the 20 s. That ship had just been accepted, so P10 held. The lab now says so when its last ship has no rollout, and why.
+
+## Longer runs of `chaos --mixed --minutes 3 --hosts-per-region 2`
+
+These are first runs at e76a36d3, with `--chores all` for the seeds that 3 divides. The seeds from 9400 ran eight at once on 32 full cores, and those from 9500 three at once.
+No failed seed has been run again.
+
+| Seed | Faults | Result |
+|---|---|---|
+| 9401, 9403, 9404, 9408, 9409, 9410, 9411 | 64, 61, 63, 66, 68, 63, 66 | Passed. |
+| 9400, 9412 | 79, 78 | **Failed**, P10: `apply` refused the last settings. The lab was wrong: see below. |
+| 9402 | 70 | **Failed**, P3: two requests timed out. A bug, [X-beside](bugs/X-beside-a-bad-candidate-stopped-a-healthy-program.md), which is fixed. |
+| 9405 | 66 | **Failed**, P10: `apply` refused the last settings. A bug, [X-innocent](bugs/X-innocent-a-sound-secret-was-rejected.md), which is fixed. Also P9 and P4: see below. |
+| 9406 | 63 | **Failed**, P10: another case of X-innocent. |
+| 9407 | 64 | **Failed**, P1: an ending came 1.7 s late. A bug, [X40](bugs/X40-a-restart-of-all-controllers-loses-time.md), which is **open**. |
+| 9500, 9501 | 67, 74 | Passed. |
+| 9502 | 63 | **Failed**, P6: a success counted a host whose supervisor had been killed. The checker was wrong: see below. |
+
+- **9400 and 9412.** The lab's operator had aborted or rolled back the rollout that brought a secret. That rejects the secret, as documented, and `apply` said to set it again.
+  The operator now does so, but only after undoing such a rollout, so 9405 and 9406 would still have failed.
+- **9405, P9.** A sound commit failed on the canaries under bad settings. An operator's rollback and thaw followed, after which no older commit ships by itself, and every later commit was unsound.
+  The lab would have merged a sound one at the end, but stopped at the refused settings. This is read from the record and the code.
+- **9405, P4.** A host was said to have started a build that no rollout had assigned to it. Rollout db928a5b90c1 had: the leader's log and the lab's readings show it two seconds earlier. Every controller
+  was wiped before the lab could list it, and the checker knows only the rollouts that were listed. **That gap in the checker is not mended.**
+- **9502.** The checker took a supervisor's death to end its program. This one was adopted, and answered every probe for another 44 s. The checker now lets the bake stand if the same process answers
+  a probe after the ending, and passes the same history.
+
+Nobody else has yet checked these two changes to the lab.
