@@ -80,6 +80,8 @@ type watched struct {
 	undone bool
 	// withdrawnIn is the epoch of the goal that took back its success, or zero.
 	withdrawnIn uint64
+	// takenBackAt is when its rollback or withdrawal was committed, or zero.
+	takenBackAt time.Duration
 }
 
 // A period is a time in which a host served one release, healthy and without a break. An open one has no end.

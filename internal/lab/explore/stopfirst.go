@@ -56,15 +56,23 @@ func (c *checker) mayBeInTheWay(h *host, old *world.Program, known *api.Goal, un
 	})
 	rolledBack := !slices.ContainsFunc(allowed(known, h), isOld) && (!succeeded || withdrawn)
 	deadline := cmp.Or(fleet.Millis(known.GetRollbackDeadlineMs()), fleet.MaxRollbackDeadline)
-	return rolledBack && !known.GetIncident() && hasPassed(deadline/2, start.began)
+	since := start.began
+	if i := slices.IndexFunc(c.rollouts, func(r *watched) bool { return r.id == old.Release.Rollout }); i >= 0 {
+		since = max(since, c.rollouts[i].takenBackAt)
+	}
+	return rolledBack && !known.GetIncident() && hasPassed(deadline/2, since)
 }
 
-// noteWithdrawals dates each success that has been taken back. A goal does not list one that changed only the settings, since its build stays good.
+// noteWithdrawals dates each rollout that has been taken back. A goal does not list a success that changed only the settings, since its build stays good.
 func (c *checker) noteWithdrawals() {
 	svc := c.w.service()
 	for _, r := range svc.Rollouts {
+		if r.Withdrawal == nil && r.Ending.GetOutcome() != api.Outcome_OUTCOME_ROLLED_BACK {
+			continue
+		}
+		seen := c.watching(r.Id)
+		seen.takenBackAt = cmp.Or(seen.takenBackAt, c.w.now())
 		if r.Withdrawal != nil {
-			seen := c.watching(r.Id)
 			seen.withdrawnIn = cmp.Or(seen.withdrawnIn, svc.Goal.Epoch)
 		}
 	}
