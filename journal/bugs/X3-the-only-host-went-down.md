@@ -48,3 +48,7 @@ By reading, a last healthy program that has used up the host's memory is kept to
 `explore` reported two stops as breaches of P3: seed 93001698 at 3b79dee6, and seed 93400123 with `--with canaries,reverts` at a40a71bb. In both the checker was wrong. An operator had rolled back a success that changed only
 the settings, the earlier release had failed to start beside the program, and half of the deadline had passed. The checker knew a withdrawal only by the goal's list of builds, which such a one is not in.
 It now follows the rollout (`explore.TestAProgramWhoseSettingsWereRolledBackMayBeStoppedForItsSuccessor`).
+
+A second reader agrees that the checker was wrong: the documented rule speaks of a program that has been rolled back, whatever its rollout changed. The test fails with the old checker.
+But the checker was laxer than that rule, before the change too. It counted half of the deadline from the program's start, so a host that was altered to wait only an eighth of it passed that test.
+It now counts from the commit of the rollback or withdrawal, and catches hosts that wait a quarter or an eighth. The two seeds above and 150 new ones pass. For a canary run's program it still counts from the start.

@@ -43,3 +43,18 @@ as may happen on slow links, the revert costs up to 15 s and one more trial. Tha
 
 On real processes, 14 scenarios of `check/trains` passed on a busy machine, with 13 reverts. `three-culprits-in-a-row` took 51 s, as before. Hosts declined the proof in one round after a change of leader, and once besides.
 A real canary of version 0.1.0 was not tried: what it answers was read from its source.
+
+## Attacked
+
+Somebody else attacked the fix, and it stays as it is. The rollout test fails without it.
+
+Run, in the rollout package's rig: a culprit that crashes at its start or soon after, a parent that starts at once or 5 s late, a change of leader at 6 or more moments, and the dated question answered or always lost.
+With current hosts all of these ended in a conviction within a minute. Losing every such question cost about 20 s. With hosts of version 0.1.0 on one side the results were the same, until the case of a late parent and a later crash.
+That was never convicted, nor with such hosts on both sides, with or without the fix: [X39](X39-a-culprit-fails-before-its-parent-is-ready.md).
+
+Only read:
+
+- No other challenge sets both `failed_in` and `healthy_for_ms`, in this version or in 0.1.0. The proofs of both versions cover both fields, and relays keep challenges apart by their nonces.
+- The wait for a further failure ends, since a host reports only its first few. A trial in which the parent goes first needs no dated proof.
+- Each second the question gets a new nonce. Where an answer takes longer than that, none counts, however late the suspect failed. That costs the further trial.
+- The loss of a host or of a supervisor is dated when it is noticed, so its proof can be too generous. Its report is no better.
