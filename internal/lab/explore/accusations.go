@@ -26,6 +26,8 @@ type attempt struct {
 	cause           string
 	// successorFailed says that a later program on the host has failed to start while this one was serving.
 	successorFailed bool
+	// lostItsHost says that the host went down while the program was starting or running.
+	lostItsHost bool
 }
 
 // A spell is a time in which something was so.
@@ -68,8 +70,23 @@ func (c *checker) noteAttempt(e world.ProgramEvent) {
 	}
 }
 
+// noteHostLoss marks the programs that a host is about to take down with it.
+func (c *checker) noteHostLoss(h *host) {
+	for _, p := range h.LivePrograms(serviceName) {
+		c.attempts[p].lostItsHost = true
+	}
+}
+
+// hasFailedOn reports whether a host may say that the build has failed. It may once it has gone down under the build twice, since
+// it cannot tell a power cut from a build that takes it down.
 func (b *build) hasFailedOn(host string) bool {
-	return slices.ContainsFunc(b.starts, func(a *attempt) bool { return a.where == host && a.failedAt > 0 })
+	losses := 0
+	for _, a := range b.starts {
+		if a.where == host && a.lostItsHost {
+			losses++
+		}
+	}
+	return losses >= 2 || slices.ContainsFunc(b.starts, func(a *attempt) bool { return a.where == host && a.failedAt > 0 })
 }
 
 // A pair is a build that stands for a commit, and the one that stands for its parent. The parent is nil if there is none.

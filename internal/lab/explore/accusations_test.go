@@ -47,6 +47,15 @@ func TestARoundCountsOnlyIfTheParentHadBegunWhenTheSuspectFailed(t *testing.T) {
 	}
 }
 
+func TestALossOfItsHostIsABuildsFailureOnlyTheSecondTime(t *testing.T) {
+	for second, want := range map[attempt]bool{{where: "a", lostItsHost: true}: true, {where: "b", lostItsHost: true}: false, {where: "a"}: false} {
+		b := &build{starts: []*attempt{{where: "a", lostItsHost: true}, &second}}
+		if got := b.hasFailedOn("a"); got != want {
+			t.Errorf("after a loss of host a, and then %+v, failed is %t", second, got)
+		}
+	}
+}
+
 func TestAVerdictIsExcusedOnlyByAccidentsOnTwoHosts(t *testing.T) {
 	for second, want := range map[string]bool{"a": false, "b": true} {
 		w := newRun(0, busyPace, nil)

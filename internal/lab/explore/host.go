@@ -55,6 +55,7 @@ func (h *host) serving() *api.Program { return h.Serving(serviceName) }
 
 func (h *host) powerOff() {
 	h.w.checker.nowServing(h, nil)
+	h.w.checker.noteHostLoss(h)
 	h.PowerOff()
 	h.Programs.PowerOff()
 }

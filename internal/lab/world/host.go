@@ -55,6 +55,18 @@ func (h *Host) Serving(service string) *api.Program {
 	return nil
 }
 
+// LivePrograms returns those of a service's programs that have neither ended nor been told to stop.
+func (h *Host) LivePrograms(service string) (live []*Program) {
+	if s := h.supervisors[service]; s != nil {
+		for _, p := range s.Programs {
+			if p.live() {
+				live = append(live, p)
+			}
+		}
+	}
+	return live
+}
+
 // CrashServing crashes the program that has a service's traffic, if there is one.
 func (h *Host) CrashServing(service string) {
 	if s := h.supervisors[service]; s != nil && s.serving() != nil {
