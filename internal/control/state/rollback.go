@@ -52,11 +52,12 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 	}
 	f := svc.faultOf(bad, true)
 	for i, stage := range svc.Stages {
-		if len(stage.Good) > 0 && len(slices.DeleteFunc(slices.Clone(stage.Good), f.covers)) == 0 {
+		left := at(slices.DeleteFunc(slices.Clone(stage.Good), f.covers), 0)
+		if len(stage.Good) > 0 && left == nil {
 			return nil, reject(Conflict, "%s has no earlier good build to return to%s: ship one",
 				svc.Name(), suffix(" in stage ", at(svc.Spec.Stages, i).GetName()))
 		}
-		if stable := svc.StableIn(i); stable.GetId() == f.origin.Id && stable.Sequence < f.before.GetSequence() {
+		if left.GetId() == f.origin.Id && left.Sequence < f.before.GetSequence() {
 			return nil, reject(Conflict, "stage %[1]s ran this very release before rollout %[2]s, and would lose it too: to do that on purpose, "+
 				"add --stage %[1]s; otherwise freeze %[3]s, and ship build %[4]s with --despite-freeze",
 				svc.Spec.Stages[i].Name, bad.Id, svc.Name(), fleet.Short(f.before.Build))

@@ -211,3 +211,25 @@ func TestARejectedSecretStaysOutWhenItsVariableComesBack(t *testing.T) {
 		}
 	}
 }
+
+// The middle stage has skipped v3, and keeps its first success of v2, since that waits at the last gate.
+func TestARollbackDoesNotReturnALaterStageToTheVeryReleaseThatItUndoes(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	inStages(l, 3)
+	shipped(l, "v2")
+	l.Must(succeed(entered(l, 1, l.Svc().Stable().Sequence), 3))
+	shipped(l, "v3")
+	shipped(l, "v2")
+	l.Must(succeed(entered(l, 1, l.Svc().Stable().Sequence), 3))
+
+	if err := l.Do(rollbackOf("s0")).Err; err == nil || !strings.Contains(err.Error(), "add --stage s1") {
+		t.Fatalf("the answer is %v, and the middle stage runs v2: %t", err, l.Svc().StableIn(1).Build == BuildID("v2"))
+	}
+	l.Must(rollbackOf("s1"))
+	for stage := range 3 {
+		if got := l.Svc().StableIn(stage); got.Build != BuildID("v1") || l.Svc().Barred(BuildID("v2")) == nil {
+			t.Errorf("stage %d runs %v, and the bars are %v", stage, got, l.Svc().Bars)
+		}
+	}
+}
