@@ -71,6 +71,28 @@ func TestAPurgeFollowsNoLinkOutOfARolesFolder(t *testing.T) {
 	}
 }
 
+func TestARecordOfAKeptFolderMakesAPurgeDeleteNothingMore(t *testing.T) {
+	root := t.TempDir()
+	kept, other := root+"/var/lib/fleetwave/kept", root+"/other/orders"
+	devtest.Run(t, "mkdir", "-p", kept, root+"/other", root+"/etc/fleetwave")
+	devtest.Run(t, "touch", other, root+"/etc/fleetwave/agent.env")
+	for name, target := range map[string]string{"folder": root + "/other", "file": other, "loop": "loop", "-delete": "gone"} {
+		devtest.Run(t, "ln", "-s", target, kept+"/"+name)
+	}
+
+	purge(t, root)
+
+	if _, err := os.Lstat(other); err != nil {
+		t.Error("somebody else's file is gone")
+	}
+	if _, err := os.Lstat(root + "/etc/fleetwave"); err == nil {
+		t.Error("the settings are left")
+	}
+	if left, _ := os.ReadDir(kept); len(left) != 1 {
+		t.Errorf("only the record of the folder must stay, and these have: %v", left)
+	}
+}
+
 // purge runs the package's script on a machine whose files are under root.
 func purge(t *testing.T, root string) {
 	t.Helper()

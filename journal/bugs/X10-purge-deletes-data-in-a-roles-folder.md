@@ -1,6 +1,6 @@
 # X10. A purge deletes an absolute `run.data` that is inside a role's folder
 
-Partly fixed. It is what [X-purge](X-purge-deletes-programs-files.md) has left.
+Partly fixed: a folder that only version 0.1.0 has used can still be deleted. It is what [X-purge](X-purge-deletes-programs-files.md) had left.
 
 ## How it showed
 
@@ -14,16 +14,29 @@ The script knows no service's settings. In a role's folder it spares only `volum
 
 The script deletes only the names that each role makes: its credentials, its marks and locks, and its own folders in `--data`. Everything else stays.
 
-A `run.data` inside one of those own folders, such as the agent's `services` or a controller's `raft`, is still deleted. That is left to try: the agent could record
-each absolute path for the script to spare, or a host could refuse such a path, which would stop a service that has one now.
+That still deleted a `run.data` inside one of those own folders, such as the agent's `services`, or in `/etc/fleetwave`. So before a supervisor makes such a folder, it puts a link to it
+in `/var/lib/fleetwave/kept`, whatever the agent's `--data` is (`supervisor/keep.go`). The script spares each folder that is the same file as the target of such a link. It uses no path from a link,
+so a false one could only make it keep more. A mark inside the folder would have been simpler, but some databases insist on an empty one.
+
+By reading, running roles deleted such folders too: an upgrade of the agent removes every unknown folder in `agents`, and a builder every one in `services`. A host now refuses a path in any folder that
+a role cleans up, and knows these by the roles' lock files and marks.
+
+## What is left
+
+Version 0.1.0 made no links, and its supervisors outlive an upgrade of the package. A folder is safe only once a supervisor of this version has started a program with it, or has refused to.
+The agent could make the links from its goals, which would still miss the data of a service that has left the host. The script could know every name in the roles' folders, at every depth. Neither has been tried.
 
 ## Cost
 
 A purge leaves what an operator has put in a role's folder, such as a `--bucket`. A role that gains a file must have it added to the script.
+The links stay for as long as their folders do. A role whose whole `--data` is a service's `run.data` is not cleaned up.
+
+A service whose path is refused does not start until its data has been moved, even if the clean-up would have passed it over, as the cache does with names that are not builds. Nor does one start whose link cannot be made.
 
 ## Tests
 
-`deploy.TestAPurgeDeletesOnlyWhatFleetwaveMakes`. The last step of `TestThePackageUnderARealSystemd` shows that a real agent and relay leave nothing. What is left: `knownbugs/run X10`.
+`deploy.TestAPurgeDeletesOnlyWhatFleetwaveMakes`, `deploy.TestARecordOfAKeptFolderMakesAPurgeDeleteNothingMore`, `supervisor.TestAPurgeSparesAnAbsoluteDataFolderAmongFleetwavesOwn`
+and `supervisor.TestADataFolderIsRefusedWhereARoleWouldDeleteIt`. The last step of `TestThePackageUnderARealSystemd` shows that a real agent and relay leave nothing. What is left: `knownbugs/run X10`.
 
 ## Attacked
 
@@ -34,3 +47,5 @@ Two faults were found with the script on a temporary folder, and both are mended
 - **A home was kept, but the claim on its user was deleted.** By reading, a new installation could then give that user and that home to another service whose name hashes alike. The claim now stays with the home.
 
 By reading what each role writes, no key and none of its other files is missing from the script's names. `TestThePackageUnderARealSystemd` passes with both changes. No installation after a purge was run.
+
+The links and the refusal came later, and nobody else has attacked them.

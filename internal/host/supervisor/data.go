@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,6 +28,10 @@ func (p *program) prepareData() error {
 			return err
 		}
 		dir = filepath.Join(parent, filepath.Base(dir))
+		// Even a folder that is refused may have files from an earlier version.
+		if err := cmp.Or(keepFromPurge(dir), refuseSwept(dir), refuseSwept(p.order.GetDataDir())); err != nil {
+			return err
+		}
 	}
 	if err := errors.Join(atomicfile.MkdirAll(filepath.Dir(dir), 0o755), atomicfile.MkdirAll(dir, 0o700)); err != nil {
 		return err
