@@ -1,5 +1,5 @@
-# A build of 1 GB is read as soon as it is staged, and that reading is trusted when the host's wave comes. Here the hosts of the
-# second wave have read it long before, when bits flip in every build of every host. The build shares files with the one before it.
+# A build of 1 GB is staged early, and must be read when the host's wave comes: no earlier reading may be trusted. Here the hosts of the
+# second wave have long held it, when bits flip in every build of every host. The build shares files with the one before it.
 # It needs 12 GB under --data.
 name: damage-after-an-early-reading
 seed: 1

@@ -1,4 +1,4 @@
-# Two services take commits at once, staged while the far store still fetches them and read ahead of each wave. Bits flip on
+# Two services take commits at once, staged while the far store still fetches them. Bits flip on
 # hosts and in a store, the stores lose sight of each other, and relays, agents and the leader die.
 name: trains-and-damage
 seed: 33
