@@ -32,4 +32,4 @@ program itself is not recognised.
 ## Attacked
 
 Somebody else saw the tests fail without the fix. A program that had itself used up the threads was never restarted or blamed if it had a health command, since that could not be forked. Such a check now
-fails (`TestAProgramThatLeavesNoThreadsForItsHealthCommandIsUnhealthy`). By reading, a program that leaks on a host where others hold over half of the limit is still excused.
+fails (`TestAProgramThatLeavesNoThreadsForItsHealthCommandIsUnhealthy`). By reading, a program that leaks on a host where others hold over half of the limit is still excused. No fix of that has been tried.

@@ -16,6 +16,10 @@ Builds had no network namespace, and the port filter had no hook on `connect`.
   A filter on `connect` would have needed no further program. But two honest builds that each start a cache on the same port would then fail, where they used to share one.
 - A program's filter refuses to connect to a port that was drawn for another service, on any loopback address. A port whose number the service file fixes is meant to be found, and stays open.
 
+## What is left
+
+No fix has been tried for a builder without `pasta`. To refuse to build there would stop a builder that works with version 0.1.0.
+
 ## Cost
 
 Builders need `pasta`, which the package recommends. Without it builds share the network as before, and the builder says so. Starting it took 0.2 s and 30 MB for each build, on a busy machine. A build's traffic passes through that process, and

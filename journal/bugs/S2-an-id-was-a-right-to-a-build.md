@@ -1,5 +1,7 @@
 # S2. A deployer of one service could download every other service's build on its hosts
 
+Partly fixed: see "What is left".
+
 ## How it showed
 
 A program printed `/proc/*/mountinfo`, which has the ids of the builds on its host. Its deployer registered one for their own service, and a store handed it over.
@@ -33,4 +35,4 @@ A leader that had heard from no store, as just after a restore, accepted any for
 ## What is left
 
 An id that only hosts hold gives nothing at once, since only stores hand builds to deployers. But the registration stays, so if the owner ships the same bytes again, the thief may read them. That breaks D72.
-`knownbugs/run S2` shows the registration, and the download was only read (`mayRead`). To refuse every id without a proof would stop the command of 0.1.0 from shipping under a limited role.
+`knownbugs/run S2` shows the registration, and the download was only read (`mayRead`). To refuse every id without a proof would stop the command of 0.1.0 from shipping under a limited role. No fix of this has been tried.

@@ -29,7 +29,8 @@ made again and again, on another builder if there is one. The first new build th
 
 If the parent can no longer be built, the suspect is named as the likely culprit, and is not reverted. The parent now always serves a whole bake in the second round.
 
-This replaces `onlyOldBuildsPass`, `NewRecipe`, `RecipeChangedMs` and `leastLife`. With builds from CI nobody can be asked for a pair, and LIMITS.md says so.
+This replaces `onlyOldBuildsPass`, `NewRecipe`, `RecipeChangedMs` and `leastLife`. With builds from CI nobody can be asked for a pair, and LIMITS.md says so. No fix has been tried for those.
+Fleetwave could name such a culprit and not revert it, but then it would revert nothing that fails on hosts in those services.
 
 ## Cost
 

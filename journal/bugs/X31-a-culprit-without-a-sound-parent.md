@@ -1,5 +1,7 @@
 # X31. A bad commit whose parent never worked is not named
 
+Open.
+
 ## How it showed
 
 [X-between](X-between-a-control-lacked-another-commit.md) and [X-doomed](X-doomed-no-fix-was-asked-for.md) each left such a commit without a trial. That breaks D39, which says that a bad commit is named.

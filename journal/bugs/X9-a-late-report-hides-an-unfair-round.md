@@ -31,6 +31,8 @@ programs that start within 100 ms, and 60 seeds of 60 outages of starts, each 1 
 - So it is if the suspect fails only by its traffic or a comparison, which have no date. The parent must then have been heard to be healthy before the failure was proved.
 - A host reports a start once its supervisor has taken the order. One that is slow to prepare the program runs it later than that.
 
+But for starting the parent first, no fix of these has been tried.
+
 ## Cost
 
 With `failed_in`, a challenge's `healthy_for_ms` now has a meaning. Each round takes a few more challenges. If a suspect's last failure comes so soon after the parent's start that a report and a challenge cannot travel in between,
