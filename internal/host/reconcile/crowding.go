@@ -31,6 +31,8 @@ type crowding struct {
 	knownUnder uint64
 	// successor is how the last program that was started beside it failed, if it did.
 	successor api.Program_Fault
+	// byCandidate says that this successor was a candidate. Its failure counts only while the program is unhealthy.
+	byCandidate bool
 	// stoppedHealthy says that the program was healthy when it was stopped, and inVain is the rollout whose release then failed alone.
 	stoppedHealthy bool
 	inVain         string
@@ -91,7 +93,7 @@ func (m *Machine) noteCrowding(p *api.Program) (crowdedOut bool) {
 	if (good || !sick(old)) && !includes(m.good(), p.Release) {
 		return false // A candidate may simply be bad, so only a good release shows that a good or healthy program is in the way.
 	}
-	m.crowding.successor = p.Fault
+	m.crowding.successor, m.crowding.byCandidate = p.Fault, !includes(m.good(), p.Release)
 	return !good && sick(old)
 }
 
@@ -99,7 +101,7 @@ func (m *Machine) noteCrowding(p *api.Program) (crowdedOut bool) {
 func (m *Machine) isInTheWay(old *api.Program) bool {
 	c := m.crowding
 	switch {
-	case c.successor == api.Program_FAULT_UNSPECIFIED:
+	case c.successor == api.Program_FAULT_UNSPECIFIED, c.byCandidate && !sick(old):
 		return false
 	case !sick(old):
 		patience := m.rollbackDeadline()/2 + m.rollbackDeadline()/3*time.Duration(m.stopTurn())/fleet.StopTurns
