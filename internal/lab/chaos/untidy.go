@@ -3,8 +3,10 @@ package chaos
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -98,7 +100,7 @@ func (u *untidyOperator) mend(ctx context.Context) error {
 		if err := u.ChangeSettings(ctx, testbed.SettingsChange{Retry: u.rng.IntN(2) == 0}); err != nil {
 			// A restore may have undone the secret that the settings name, and an abort or a rollback may have rejected it.
 			code := connect.CodeOf(err)
-			u.badSecret = code == connect.CodeInvalidArgument || code == connect.CodeFailedPrecondition && u.hasUndoneANewSecret()
+			u.badSecret = code == connect.CodeInvalidArgument || code == connect.CodeFailedPrecondition && refusesAnUndoneSecret(err, u.Rollouts(0))
 			return err
 		}
 		u.badSettings = false
@@ -106,13 +108,14 @@ func (u *untidyOperator) mend(ctx context.Context) error {
 	return nil
 }
 
-// hasUndoneANewSecret reports whether an operator has undone a rollout that changed a secret's version, which rejects that version.
-func (u *untidyOperator) hasUndoneANewSecret() bool {
-	return slices.ContainsFunc(u.Rollouts(0), func(r testbed.Rollout) bool {
-		cause := r.Ending.GetCause()
+// refusesAnUndoneSecret reports whether a refusal names a version of the secret that an operator has rejected, by undoing the rollout that brought it.
+func refusesAnUndoneSecret(refusal error, rollouts []testbed.Rollout) bool {
+	secret := func(r *api.Release) *api.SecretRef { return r.GetRun().GetSecrets()[program.EnvSecret] }
+	return slices.ContainsFunc(rollouts, func(r testbed.Rollout) bool {
+		cause, brought := r.Ending.GetCause(), secret(r.Release)
 		undone := cause == api.Cause_CAUSE_ABORTED || cause == api.Cause_CAUSE_OPERATOR || r.Withdrawal != nil
-		version := func(r *api.Release) string { return r.GetRun().GetSecrets()[program.EnvSecret].GetId() }
-		return undone && version(r.Release) != version(r.Previous)
+		return undone && brought.GetId() != secret(r.Previous).GetId() &&
+			strings.Contains(refusal.Error(), fmt.Sprintf("version %d of secret %s was rejected", brought.GetVersion(), brought.GetName()))
 	})
 }
 
