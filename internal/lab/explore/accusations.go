@@ -21,6 +21,8 @@ const badSettings = "bad settings"
 type attempt struct {
 	where string
 	build *build
+	// rollout is the rollout or canary run that a start belongs to.
+	rollout string
 	// failedAt is zero unless it has failed. cause is then empty if the build itself was at fault.
 	began, failedAt time.Duration
 	cause           string
@@ -56,7 +58,7 @@ func (c *checker) use(e *excuse, b *build) {
 func (c *checker) noteAttempt(e world.ProgramEvent) {
 	b := c.w.source.buildOf[e.Program.Release.Build]
 	if e.Change == world.Starts {
-		c.attempts[e.Program] = &attempt{where: e.Host.Name, build: b, began: c.w.now()}
+		c.attempts[e.Program] = &attempt{where: e.Host.Name, build: b, rollout: e.Program.Release.Rollout, began: c.w.now()}
 		b.starts = append(b.starts, c.attempts[e.Program])
 	} else if start := c.attempts[e.Program]; e.Fails() && start != nil && start.failedAt == 0 {
 		if start.failedAt, start.cause = c.w.now(), e.Cause; hasBadSettings(e.Program.Release) {
@@ -77,12 +79,12 @@ func (c *checker) noteHostLoss(h *host) {
 	}
 }
 
-// hasFailedOn reports whether a host may say that the build has failed. It may once it has gone down under the build twice, since
-// it cannot tell a power cut from a build that takes it down.
-func (b *build) hasFailedOn(host string) bool {
+// hasFailedOn reports whether a host may say that the build has failed in a canary run. It may once it has gone down under the build twice in
+// that run, since it cannot tell a power cut from a build that takes it down.
+func (b *build) hasFailedOn(host, run string) bool {
 	losses := 0
 	for _, a := range b.starts {
-		if a.where == host && a.lostItsHost {
+		if a.where == host && a.rollout == run && a.lostItsHost {
 			losses++
 		}
 	}

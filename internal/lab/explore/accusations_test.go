@@ -48,9 +48,14 @@ func TestARoundCountsOnlyIfTheParentHadBegunWhenTheSuspectFailed(t *testing.T) {
 }
 
 func TestALossOfItsHostIsABuildsFailureOnlyTheSecondTime(t *testing.T) {
-	for second, want := range map[attempt]bool{{where: "a", lostItsHost: true}: true, {where: "b", lostItsHost: true}: false, {where: "a"}: false} {
-		b := &build{starts: []*attempt{{where: "a", lostItsHost: true}, &second}}
-		if got := b.hasFailedOn("a"); got != want {
+	for second, want := range map[attempt]bool{
+		{where: "a", rollout: "run", lostItsHost: true}:     true,
+		{where: "b", rollout: "run", lostItsHost: true}:     false,
+		{where: "a", rollout: "another", lostItsHost: true}: false,
+		{where: "a", rollout: "run"}:                        false,
+	} {
+		b := &build{starts: []*attempt{{where: "a", rollout: "run", lostItsHost: true}, &second}}
+		if got := b.hasFailedOn("a", "run"); got != want {
 			t.Errorf("after a loss of host a, and then %+v, failed is %t", second, got)
 		}
 	}

@@ -48,7 +48,7 @@ func (c *checker) checkCanaryEnding(run *api.CanaryRun, healthy *roaring.Bitmap)
 		}
 	}
 	for _, name := range run.FailedOn {
-		if b := w.source.buildOf[run.Build]; !b.failsEverywhere() && !b.hasFailedOn(name) {
+		if b := w.source.buildOf[run.Build]; !b.failsEverywhere() && !b.hasFailedOn(name, run.Id) {
 			w.violate("P11", "canary run %s says that build %s failed on %s, and it did not", run.Id, fleet.Short(run.Build), name)
 		}
 	}
