@@ -74,4 +74,26 @@ No failed seed has been run again.
 - **9502.** The checker took a supervisor's death to end its program. This one was adopted, and answered every probe for another 44 s. The checker now lets the bake stand if the same process answers
   a probe after the ending, and passes the same history.
 
-Nobody else has yet checked these two changes to the lab.
+## 5,000 seeds of `explore`
+
+At 1d6cbd1d, three of 5,000 seeds had a violation. None of the three has one at ac8ab66b.
+
+| Seed | Violation | Cause |
+|---|---|---|
+| 94710022 | P5: the goal kept a build that had been rolled back. | A bug, [X41](bugs/X41-a-rollback-left-a-stage-on-the-release.md), which is fixed. |
+| 94710284 | P5: a bad build was barred without a fair trial. | A bug, [X9](bugs/X9-a-late-report-hides-an-unfair-round.md). The seed passes at 1d6cbd1d with that fix alone. |
+| 94510127 | P11: a canary run named a failure that had not happened. | The checker was wrong. The host had gone down twice in the run, which counts since [H5](bugs/H5-build-that-takes-its-host-down.md). |
+
+## A second reading of four changes to the lab
+
+Somebody who wrote none of them read these. Two excused too much, and are now narrower.
+
+| Change | Verdict |
+|---|---|
+| 2446cb31: the operator sets a secret again | **Too wide.** Once any rollout with a new secret had been undone, it excused every later refusal, even of a version that had been wrongly rejected. The refusal must now name the version that such a rollout brought (`chaos.TestARefusalIsExcusedOnlyForTheSecretThatWasUndone`). |
+| f2c530ce: a bake through a supervisor's death | Sound. It needs the same process to answer after the ending, and the limits for failures, silence and freezes still apply. Its story fails without it. |
+| a02f51e4: the time from the rollback | Stricter than before, since it takes the later of two times. |
+| fbf10490: a host's second loss | **Too wide.** It counted any two losses under a build, even in different runs, or while that was the stable one. A host counts them for each run, and so does the checker now. Seed 94510127 still passes at 1d6cbd1d with it. |
+
+None of them can make a test fail only now and then where it did not before. The tests of `explore` play fixed seeds in virtual time, and the other two changes only excuse more than the lab did at first.
+With both mends, the 500 seeds of `explore` from 95100000 had no violation. The narrower operator has not been run on real processes, and nobody else has read the two mends.

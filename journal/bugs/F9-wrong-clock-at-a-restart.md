@@ -65,3 +65,5 @@ A third reader attacked the bounds, and mended three things. Each has a test in 
 No changed ending was found by reading in chains of leaders, charges that add up, five controllers, a restore, or a suspended machine. A controller of version 0.1.0 stops at a newer leader's first command, so it cannot follow one that has shared its clock.
 A successor whose boot clock is 2% faster can be ahead of the upper bound by 2% of the gap between two entries, or 1.2 s. The 3 s before the stores vouch, and the drain of permits after that, cover it.
 A virtual machine that is paused without its boot clock going on breaks the bounds, as it breaks the permits. `controller/term_test.go` checks with real processes that a leader gets the bounds.
+
+A fourth reader saw each of the three tests fail without its mend, and by reading found no fault in them. In particular a snapshot is restored only on a follower or while Raft is stopped, so it ends no sound term.

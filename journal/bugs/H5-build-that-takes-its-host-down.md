@@ -33,3 +33,5 @@ bar a sound build. `Record` has two new fields.
 The reproduction was run again. On real processes, three orderly reboots of both hosts of a first wave counted against nothing, and the rollout succeeded.
 
 Seed 61200022 of `explore` later barred a sound build by this rule: one host went down twice, and a regional outage failed the build on another. That was [X5](X5-one-host-went-down-twice.md).
+
+In seed 94510127 a canary run failed by this rule, and `explore` took that for a false report. Its checker now knows the rule: see [the second reading](../fault-tests-after-the-fixes.md#a-second-reading-of-four-changes-to-the-lab).

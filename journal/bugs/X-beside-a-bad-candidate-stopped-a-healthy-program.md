@@ -20,4 +20,10 @@ By reasoning: one more failed start, if the healthy program really is in the way
 
 ## Tests
 
-`reconcile/testdata/crowding-by-a-candidate.txt`, which fails without the fix. Nobody else has attacked the fix yet.
+`reconcile/testdata/crowding-by-a-candidate.txt`, which fails without the fix.
+
+## Attacked
+
+The transcript fails without the fix. One case was left: the candidate failed while the serving program was unhealthy, and that recovered before a permit came. It was then stopped, healthy, although the
+fallback had never been tried beside it. A candidate's failure now counts only for as long as the program is unhealthy. `reconcile/testdata/crowding-after-a-recovery.txt` fails without that mend,
+and also shows that a program which really is in the way still goes. Nobody else has attacked the mend, and seed 9402 was not run again.

@@ -20,4 +20,10 @@ By reasoning: if such a new secret is itself bad, each file that names it is rej
 
 ## Tests
 
-`state.TestBadFilesDoNotTakeASecretWithThemThatOnlyTheyUse` and `state.TestARollbackDoesNotRejectTheSecretThatHostsReturnTo`, which fail without the fix. Nobody else has attacked the fix yet.
+`state.TestBadFilesDoNotTakeASecretWithThemThatOnlyTheyUse` and `state.TestARollbackDoesNotRejectTheSecretThatHostsReturnTo`, which fail without the fix.
+
+## Attacked
+
+Both tests fail without the fix, and it stays as it is. The state machine was given 12,000 random stories of 14 steps in one stage: sound and bad secrets, held or not, files that name them, builds, and rollbacks.
+In none was a sound secret rejected before a rollback, did the stable release have a rejected version, or did the tries fail to end. Without the fix, the first two showed within 3,000 stories.
+Verdicts in later stages were only read. Entries of version 0.1.0 are applied by `control/legacy`, so they replay as before.

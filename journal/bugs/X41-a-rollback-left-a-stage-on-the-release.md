@@ -21,3 +21,11 @@ In that case an operator needs a second order. No format changes.
 ## Tests
 
 `state.TestARollbackDoesNotReturnALaterStageToTheVeryReleaseThatItUndoes` fails without the fix. Later changes made the seed play otherwise. So it was run on the commit where it fails, and passes once this fix is applied.
+
+## Attacked
+
+The test fails without the fix, and it stays as it is. The state machine was given 12,000 random stories of three builds in three stages, each followed by a rollback in one stage.
+Of those, 8,324 were carried out, and none left any stage on the release. The 304 refusals that named another stage all led to a rollback that worked. Without the fix, 12 of the first 3,000 stories left a stage on it.
+
+The order now has another result than before, but no released log replays differently: entries of version 0.1.0 are applied by `control/legacy`, which has its own rollback, and the present rules have not been released.
+A log written by an unreleased commit before the fix could, if it holds just such an order.

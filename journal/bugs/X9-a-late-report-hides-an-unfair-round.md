@@ -60,3 +60,6 @@ Only read:
 - The wait for a further failure ends, since a host reports only its first few. A trial in which the parent goes first needs no dated proof.
 - Each second the question gets a new nonce. Where an answer takes longer than that, none counts, however late the suspect failed. That costs the further trial.
 - The loss of a host or of a supervisor is dated when it is noticed, so its proof can be too generous. Its report is no better.
+
+Seed 94710284 of `explore` at 1d6cbd1d, before the fix, is this bug too. The parent started 7 ms after the suspect's last crash, the round counted, and a bad build was barred.
+With the fix the seed plays alike up to that moment. The suspect's host then declines the proof, and the round does not count.
