@@ -55,4 +55,4 @@ In two other runs, on a busy machine, it was barred at once with one failing hos
 ## What is left
 
 A stolen relay that meets a true outage can get a sound build barred, or [a sound commit convicted](X6-a-slow-moment-in-a-trial.md). That breaks the promise that no outage gets a sound commit blamed (D38), and
-`knownbugs/run S8` shows both. No fix of this has been tried: "Fix" says why a stricter challenge was not. The slow moment that serves as a second proof needs no thief, and is [X30](X30-a-slow-moment-as-a-second-proof.md).
+`knownbugs/run S8` shows both. No fix of this has been tried: "Fix" says why a stricter challenge was not. The slow moment that serves as a second proof needed no thief, and is [X30](X30-a-slow-moment-as-a-second-proof.md).

@@ -44,8 +44,12 @@ func (p *progress) seekProofs() []*api.Challenge {
 	if !p.traffic.decides() || p.traffic.whyBad() == "" && !p.traffic.watch.Confirming() {
 		a.worseTraffic = nil
 	} else {
-		if a.worseTraffic == nil {
-			a.worseTraffic = p.newProofs(&api.Challenge{Service: p.Service, Release: p.Release.Id, FailedIn: p.Id, ByTraffic: true})
+		// A slow moment on one host does not confirm the failed requests of another.
+		ignoreLatency := !p.traffic.watch.BadByLatency
+		if a.worseTraffic == nil || a.worseTraffic.challenge.IgnoreLatency != ignoreLatency {
+			a.worseTraffic = p.newProofs(&api.Challenge{
+				Service: p.Service, Release: p.Release.Id, FailedIn: p.Id, ByTraffic: true, IgnoreLatency: ignoreLatency,
+			})
 		}
 		a.worseTraffic.want(p.started)
 	}

@@ -382,3 +382,51 @@ func TestANewLeaderDoesNotCountARoundWhoseSuspectHasFailedByItsTraffic(t *testin
 		t.Errorf("the round has counted: %v", r.runsOf("sound"))
 	}
 }
+
+// One host, which is its region's only one in the wave, begins to fail its requests. Both of the wave's other hosts behave alike.
+func TestASlowMomentDoesNotConfirmAnotherHostsFailedRequests(t *testing.T) {
+	for name, c := range map[string]struct {
+		fail, lag, released bool
+		// slowAfter, if it is set, is when their slowness has lasted long enough for a verdict of its own.
+		slowAfter time.Duration
+		barred    bool
+	}{
+		"the others are well":             {},
+		"they have a slow moment":         {lag: true},
+		"they stay slow":                  {lag: true, slowAfter: step, barred: true},
+		"their slowness shows only later": {lag: true, slowAfter: 2 * time.Second, barred: true},
+		"they fail too":                   {fail: true, barred: true},
+		"they fail, on version 0.1.0":     {fail: true, released: true, barred: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 12, &api.Policy{WavesPercent: []float64{25, 100}, BakeMs: 60_000})
+			r.ending(r.ship("v1"))
+			r.Svc().Spec.Policy.Traffic = &api.TrafficPolicy{WarmUpMs: 1000}
+			v2 := r.ship("v2")
+			broken := r.awaitBake(v2)
+			began := r.Time
+			r.afterStep = func() {
+				sums := &api.TrafficSums{}
+				for _, h := range r.exposed(v2) {
+					sum := &api.TrafficSum{Rollout: v2.Id, Region: h.Region, Candidate: traffic.NewArm(), Control: traffic.NewArm()}
+					sum.Control.HostsByFailureScore[lowest], sum.Control.HostsByLatencyScore[lowest], sum.Control.HostsByMostFailing = 3, 3, []uint32{0, 3}
+					if h == broken {
+						h.worse, sum.Candidate.HostsByFailureScore[highest], sum.Candidate.HostsByLeastFailing = true, 1, append(make([]uint32, 19), 1)
+					} else {
+						h.worse, h.lags, h.released = c.fail, c.lag, c.released
+					}
+					if h.lags && c.slowAfter != 0 && r.Time >= began+c.slowAfter {
+						sum.Candidate.HostsByLatencyScore[highest] = 1
+					}
+					sums.Sums = append(sums.Sums, sum)
+				}
+				if err := r.leader.Summary("relay", &api.Summary{Traffic: sums}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if ending := r.ending(v2); ending.Cause == api.Cause_CAUSE_UNSPECIFIED || len(r.Svc().Bars) > 0 != c.barred {
+				t.Errorf("the bars are %v, and the ending is %v", r.Svc().Bars, ending)
+			}
+		})
+	}
+}

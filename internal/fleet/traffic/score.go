@@ -128,7 +128,9 @@ func (s *Score) Add(counters *api.RequestCounts) {
 }
 
 // IsHighest reports whether a score has reached its limit, which takes several bad reports.
-func (s *Score) IsHighest() bool { return max(s.score[failed], s.score[slow]) >= maxScore }
+func (s *Score) IsHighest(ignoreLatency bool) bool {
+	return s.score[failed] >= maxScore || !ignoreLatency && s.score[slow] >= maxScore
+}
 
 // NewArm returns an arm that has no hosts.
 func NewArm() *api.TrafficArm {

@@ -84,7 +84,9 @@ type Verdict struct {
 	ControlIsWorse bool
 	// StaysSlow means that one of the candidate's hosts has been slow for several reports.
 	StaysSlow bool
-	Evidence  string
+	// BadByLatency means that slow requests alone make the verdict bad, whatever the failed ones do.
+	BadByLatency bool
+	Evidence     string
 }
 
 func (v Verdict) String() string { return string(v.Result) + ": " + v.Evidence }
@@ -190,6 +192,7 @@ func judge(sums []*api.TrafficSum) Verdict {
 	// Where requests are rare, no host has had enough of them for its score to show an outage.
 	v.ControlIsWorse = v.ControlIsWorse || v.ControlRequests >= minControlRequests && 2*fleet.control.bad[failed] > v.ControlRequests
 	v.StaysSlow = fleet.candidate.count(slow, lastingScore) > 0
+	v.BadByLatency = slices.ContainsFunc(places, func(c *comparison) bool { return c.isBad(slow, c.logFactor(slow, fleet)) })
 	for _, c := range places {
 		switch hosts := c.census(); {
 		case c.plainlyFails():
@@ -215,7 +218,7 @@ func judge(sums []*api.TrafficSum) Verdict {
 		}
 		for _, c := range places {
 			switch factor := c.logFactor(m, fleet); {
-			case factor >= math.Log(c.badFactor()) && c.candidate.count(m, worseScore) >= minHosts:
+			case c.isBad(m, factor):
 				v.Result, v.Controlled, v.Evidence = Bad, c.controlled(m), c.describe(m)
 				return v
 			case factor > math.Log(suspectFactor) && c.candidate.count(m, suspectScore) > 0:
@@ -243,6 +246,10 @@ func (a *arm) mostlyWorse(m measure) bool { return 2*a.count(m, worseScore) > a.
 func (a *arm) seemsWell(m measure) bool {
 	fit := func(worse *share) float64 { return a.fit(m, worse) }
 	return a.count(m, minScore+2) == 0 || average(byChance, fit)-average(byBadness, fit) >= math.Log(goodFactor)
+}
+
+func (c *comparison) isBad(m measure, logFactor float64) bool {
+	return logFactor >= math.Log(c.badFactor()) && c.candidate.count(m, worseScore) >= minHosts
 }
 
 func (c *comparison) badFactor() float64 {

@@ -93,8 +93,8 @@ func (m *Machine) weighTraffic() {
 }
 
 // trafficHasTurned reports whether the requests of a release in a wave have been worse for some time.
-func (m *Machine) trafficHasTurned(rollout string) bool {
-	return m.lateScore.rollout == rollout && m.lateScore.IsHighest()
+func (m *Machine) trafficHasTurned(rollout string, ignoreLatency bool) bool {
+	return m.lateScore.rollout == rollout && m.lateScore.IsHighest(ignoreLatency)
 }
 
 func (m *Machine) trafficIsWorse(rollout string, ignoreLatency bool) bool {
