@@ -2070,7 +2070,9 @@ type Inventory struct {
 	// The builds that the store found when it started, and has yet to hash.
 	Unchecked []string `protobuf:"bytes,3,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// The store's last attempt to keep a build failed, because of its disk or its bucket.
-	Failing       bool `protobuf:"varint,4,opt,name=failing,proto3" json:"failing,omitempty"`
+	Failing bool `protobuf:"varint,4,opt,name=failing,proto3" json:"failing,omitempty"`
+	// The store has yet to list its remote bucket since it started, so it may have builds that it does not name.
+	Incomplete    bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2129,6 +2131,13 @@ func (x *Inventory) GetUnchecked() []string {
 func (x *Inventory) GetFailing() bool {
 	if x != nil {
 		return x.Failing
+	}
+	return false
+}
+
+func (x *Inventory) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
 	}
 	return false
 }
@@ -2322,12 +2331,15 @@ const file_link_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12)\n" +
 	"\x05stage\x18\x02 \x01(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\tcontender\x18\x03 \x01(\bR\tcontender\x12\x12\n" +
-	"\x04base\x18\x04 \x01(\bR\x04base\"\x8e\x01\n" +
+	"\x04base\x18\x04 \x01(\bR\x04base\"\xae\x01\n" +
 	"\tInventory\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\x121\n" +
 	"\tforgotten\x18\x02 \x03(\v2\x13.fleetwave.v1.BuildR\tforgotten\x12\x1c\n" +
 	"\tunchecked\x18\x03 \x03(\tR\tunchecked\x12\x18\n" +
-	"\afailing\x18\x04 \x01(\bR\afailingB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\afailing\x18\x04 \x01(\bR\afailing\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x05 \x01(\bR\n" +
+	"incompleteB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once

@@ -1,6 +1,6 @@
 # X-lost. A published build could be replaced while the stores were only restarting
 
-Partly fixed: see [X21](X21-a-build-out-of-reach-counts-as-lost.md).
+Fixed, together with [X21](X21-a-build-out-of-reach-counts-as-lost.md).
 
 ## How it showed
 
@@ -25,4 +25,4 @@ One new field each in `Build` and `Inventory`. With stores of 0.1.0 only the min
 ## Attacked
 
 A store on S3 that came back with an empty disk named none of the builds that it was fetching from its bucket, so they counted as lost. It now names them (`store.TestAStoreWithAnEmptyDiskNamesTheBuildsThatItIsFetchingFromItsBucket`).
-By reading, a store that has an empty disk and cannot reach its bucket either still looks like one that has nothing.
+By reading, a store that has an empty disk and cannot reach its bucket either still looked like one that has nothing. That is X21.

@@ -1,20 +1,28 @@
 # X21. A published build counts as lost while its buckets are out of reach
 
-Open. It breaks D45 of [the promises](../../check/PROMISED.md).
+Fixed. It broke D45 of [the promises](../../check/PROMISED.md).
 
 ## How it showed
 
 By reading, and then by giving a leader the inventories of such stores. Two minutes later other bytes were accepted for the commit. It is what
-[X-lost](X-lost-a-published-build-replaced-too-soon.md) has left.
+[X-lost](X-lost-a-published-build-replaced-too-soon.md) had left.
 
 ## Cause
 
-A store with an empty disk that cannot list its bucket names no builds, like one that has none.
+A store with an empty disk that cannot list its bucket named no builds, like one that has none.
 
 ## Fix
 
-None has been tried. The leader could count a store that says that it is failing as absent for the builds that it last held.
+From its start until it has listed its remote bucket, a store marks its inventory as incomplete. The leader counts such a store as absent for the builds that it last held, so those are neither ready nor lost.
+
+To go by the store's word that it is failing would not do. It sends its first inventory before its first attempt on the bucket has failed, or while that hangs. And a store with a full disk is failing too, although it knows what it has lost.
+
+## Cost
+
+`Inventory` has a new field, `incomplete`. A store of version 0.1.0 does not set it, so there only the minute protects a build, as in X-lost.
+If a bucket is gone for good, its store must be given another or be revoked before a commit can have other bytes, unless somebody runs `fleetwave rebuild`.
 
 ## Tests
 
-`knownbugs/run X21`.
+`rollout.TestABuildIsNotLostWhileAStoreThatHadItHasYetToListItsBucket` and `store.TestAStoreSaysThatItsInventoryIsIncompleteUntilItHasListedItsBucket` fail without the fix.
+The reproduction had given the leader only a failing store's inventory. These two show what a real store sends, and what the leader makes of it.

@@ -158,3 +158,29 @@ func TestAPublishedBuildCanBeReplacedOnlyAMinuteAfterItsLoss(t *testing.T) {
 		t.Error("it cannot be replaced")
 	}
 }
+
+func TestABuildIsNotLostWhileAStoreThatHadItHasYetToListItsBucket(t *testing.T) {
+	r, id := newCIRig(t), commits(1, 1)[0]
+	r.Merge(id)
+	r.publish(id)
+	first := r.Svc().CommitByID(id).Results[0].Build
+	storesSay := func(inventory *api.Inventory) {
+		r.leader.Inventory("store-a", inventory)
+		r.leader.Inventory("store-b", inventory)
+		r.runFor(2 * time.Minute)
+	}
+	replace := func() error {
+		return r.Do(&api.Command{By: "ci", Kind: &api.Command_Publish{Publish: &api.PublishRequest{Commit: id, Build: r.Register("other")}}}).Err
+	}
+	storesSay(&api.Inventory{Builds: []string{first}})
+	storesSay(&api.Inventory{Incomplete: true})
+	r.elect()
+	storesSay(&api.Inventory{Incomplete: true, Failing: true})
+	if b := r.Svc().Build(first); replace() == nil || b.Ready != nil {
+		t.Fatalf("the build is ready, or has been replaced: %v", b)
+	}
+	storesSay(&api.Inventory{Failing: true}) // The buckets are empty, and the disks are full.
+	if err := replace(); err != nil {
+		t.Errorf("a build that is lost cannot be replaced: %v", err)
+	}
+}

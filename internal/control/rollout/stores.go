@@ -23,6 +23,7 @@ type stores struct {
 	inventories map[string]map[string]bool // by store, then by build
 	unchecked   map[string]map[string]bool // likewise, what each has yet to hash after a restart
 	failing     map[string]bool            // by store
+	incomplete  map[string]bool            // by store: it has yet to list its bucket
 	// forgotten has, by store, the builds that it keeps although the controllers have forgotten them.
 	forgotten map[string][]*api.Build
 	away      map[string]*absence // the stores that are not connected
@@ -41,7 +42,7 @@ type storesVersion struct{ changes, serviceIndex uint64 }
 
 func newStores(current *state.State) *stores {
 	s := &stores{
-		unchecked: map[string]map[string]bool{}, failing: map[string]bool{},
+		unchecked: map[string]map[string]bool{}, failing: map[string]bool{}, incomplete: map[string]bool{},
 		inventories: map[string]map[string]bool{}, forgotten: map[string][]*api.Build{}, away: map[string]*absence{},
 		upToDate: map[string]storesVersion{},
 	}
@@ -61,6 +62,7 @@ func (s *stores) Inventory(store string, inventory *api.Inventory) {
 		return builds
 	}
 	s.inventories[store], s.unchecked[store] = set(inventory.GetBuilds()), set(inventory.GetUnchecked())
+	s.incomplete[store] = inventory.GetIncomplete()
 	s.forgotten[store] = inventory.GetForgotten()[:min(len(inventory.GetForgotten()), maxForgotten)]
 	if delete(s.failing, store); inventory.GetFailing() {
 		s.failing[store] = true
@@ -73,6 +75,7 @@ func (s *stores) Inventory(store string, inventory *api.Inventory) {
 func (s *stores) StoreLost(store string) {
 	delete(s.inventories, store)
 	delete(s.unchecked, store)
+	delete(s.incomplete, store)
 	delete(s.failing, store)
 	delete(s.forgotten, store)
 	if s.away[store] == nil {
@@ -107,7 +110,7 @@ func (s *stores) absencesToRecord(current *state.State, now time.Duration) *api.
 	return &api.StoresAway{SinceMs: since}
 }
 
-// holders returns the stores that count for a build, and those that had it and are out of reach or have yet to check it.
+// holders returns the stores that count for a build, and those that had it and are out of reach or have yet to find or check it.
 func (s *stores) holders(b *api.Build) (counted, absent []string) {
 	for store, builds := range s.inventories {
 		if builds[b.Id] {
@@ -118,7 +121,7 @@ func (s *stores) holders(b *api.Build) (counted, absent []string) {
 	mayBecomeReady := b.Ready == nil && len(counted) > 0
 	for _, store := range slices.Concat(b.Stores, b.AbsentStores) {
 		switch a := s.away[store]; {
-		case s.unchecked[store][b.Id] && !s.inventories[store][b.Id]:
+		case (s.unchecked[store][b.Id] || s.incomplete[store]) && !s.inventories[store][b.Id]:
 			absent = append(absent, store)
 		case s.inventories[store] != nil:
 		case mayBecomeReady || a != nil && a.overdue || slices.Contains(b.AbsentStores, store):

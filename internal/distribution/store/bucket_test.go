@@ -190,3 +190,34 @@ func TestAStoreWithAnEmptyDiskNamesTheBuildsThatItIsFetchingFromItsBucket(t *tes
 	east.awaitStored(sound)
 	await(t, "both to be checked", func() bool { return len(east.inventory().Unchecked) == 0 })
 }
+
+func TestAStoreSaysThatItsInventoryIsIncompleteUntilItHasListedItsBucket(t *testing.T) {
+	direct, err := url.Parse(startS3(t))
+	must(t, err)
+	server, err := url.Parse(direct.Query().Get("endpoint"))
+	must(t, err)
+	var down atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if down.Load() {
+			w.WriteHeader(http.StatusForbidden)
+		} else {
+			httputil.NewSingleHostReverseProxy(server).ServeHTTP(w, req)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	r, kept := newRig(t), newBuild(t, random(1000))
+	east := r.store("east", func(s *rigStore) { s.cfg.Bucket = strings.Replace(direct.String(), server.String(), proxy.URL, 1) })
+	r.publish(kept)
+	east.wipe()
+	down.Store(true)
+	east.start()
+	await(t, "the bucket to fail", func() bool { return east.inventory().GetFailing() })
+	if inventory := east.inventory(); !inventory.Incomplete {
+		t.Errorf("the inventory is %v", inventory)
+	}
+	down.Store(false)
+	await(t, "the bucket to be listed", func() bool { return !east.inventory().Incomplete })
+	if inventory := east.inventory(); len(inventory.Builds)+len(inventory.Unchecked) != 1 {
+		t.Errorf("the inventory is %v", inventory)
+	}
+}

@@ -17,7 +17,9 @@ type inventory struct {
 	unchecked map[string]bool
 	// failing has the builds that the disk or the bucket has refused since one was last stored. "" stands for the bucket itself.
 	failing map[string]bool
-	changed wait.Signal
+	// incomplete is true until a remote bucket has been listed.
+	incomplete bool
+	changed    wait.Signal
 }
 
 func (v *inventory) add(build string) {
@@ -38,6 +40,17 @@ func (v *inventory) setUnchecked(build string, unchecked bool) {
 	if delete(v.unchecked, build); unchecked {
 		v.unchecked[build] = true
 	}
+	v.changed.Fire()
+}
+
+// listed takes the builds that have been found in the remote bucket.
+func (v *inventory) listed(builds []string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, build := range builds {
+		v.unchecked[build] = true
+	}
+	v.incomplete = false
 	v.changed.Fire()
 }
 
@@ -73,6 +86,7 @@ func (v *inventory) list() (*api.Inventory, <-chan struct{}) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return &api.Inventory{
-		Builds: slices.Sorted(maps.Keys(v.builds)), Unchecked: slices.Sorted(maps.Keys(v.unchecked)), Failing: len(v.failing) > 0,
+		Builds: slices.Sorted(maps.Keys(v.builds)), Unchecked: slices.Sorted(maps.Keys(v.unchecked)),
+		Failing: len(v.failing) > 0, Incomplete: v.incomplete,
 	}, v.changed.Next()
 }

@@ -122,7 +122,7 @@ func serve(ctx context.Context, cfg Config, server *wire.Server, testOptions tes
 	for _, build := range s.cache.List() {
 		s.leftover[build] = true
 	}
-	s.inventory.unchecked = maps.Clone(s.leftover)
+	s.inventory.unchecked, s.inventory.incomplete = maps.Clone(s.leftover), remote != nil
 	seenPath := filepath.Join(folder, seenName) // It speaks of these builds, so it must come and go with them.
 	s.retention.seen = loadSeen(seenPath)
 	logs, err := openLogs(filepath.Join(cfg.DataDir, "logs"))
@@ -284,9 +284,7 @@ func (s *store) openRemote(ctx context.Context) error {
 			builds, err = s.remote.builds(ctx)
 		}
 		if err == nil {
-			for _, build := range builds {
-				s.inventory.setUnchecked(build, true)
-			}
+			s.inventory.listed(builds)
 			s.adopt(ctx, builds)
 			s.inventory.remove("")
 			close(s.remote.claimed)
