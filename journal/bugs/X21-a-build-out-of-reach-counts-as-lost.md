@@ -17,6 +17,8 @@ From its start until it has listed its remote bucket, a store marks its inventor
 
 To go by the store's word that it is failing would not do. It sends its first inventory before its first attempt on the bucket has failed, or while that hangs. And a store with a full disk is failing too, although it knows what it has lost.
 
+The store's test showed a second cause. A store that was being stopped sent an inventory without its build in 6 runs of 10, so the leader forgot that it had held it. It now sends none once it is stopping.
+
 ## Cost
 
 `Inventory` has a new field, `incomplete`. A store of version 0.1.0 does not set it, so there only the minute protects a build, as in X-lost.

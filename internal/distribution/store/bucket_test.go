@@ -212,8 +212,8 @@ func TestAStoreSaysThatItsInventoryIsIncompleteUntilItHasListedItsBucket(t *test
 	down.Store(true)
 	east.start()
 	await(t, "the bucket to fail", func() bool { return east.inventory().GetFailing() })
-	if inventory := east.inventory(); !inventory.Incomplete {
-		t.Errorf("the inventory is %v", inventory)
+	if inventory := east.inventory(); !inventory.Incomplete || east.withdrawals() > 0 {
+		t.Errorf("the inventory is %v, and the build was withdrawn %d times", inventory, east.withdrawals())
 	}
 	down.Store(false)
 	await(t, "the bucket to be listed", func() bool { return !east.inventory().Incomplete })

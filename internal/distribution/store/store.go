@@ -193,6 +193,9 @@ func (s *store) follow(ctx context.Context, session *uplink.Session) error {
 		for sent := (*api.Inventory)(nil); ; {
 			catalogued := s.catalogued.Next()
 			inventory, changed := s.inventory.list()
+			if ctx.Err() != nil {
+				return // The workers empty the inventory as they stop, but the builds are not lost.
+			}
 			if inventory.Forgotten = s.forgotten(inventory.Builds); !proto.Equal(inventory, sent) {
 				if session.Send(&api.ToLeader{Inventory: inventory}) != nil {
 					return
