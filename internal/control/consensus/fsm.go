@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -25,6 +26,13 @@ type tag struct {
 }
 
 type stateHeader struct{ Format, LastCommandTerm uint64 }
+
+// A Replayer is an FSM that needs to know how old an entry is.
+type Replayer interface {
+	// Replay is called in place of Apply for an entry that was on this controller's disk when Raft started, which was at this
+	// reading of the boot clock.
+	Replay(entry *raft.Log, started time.Duration) any
+}
 
 // An fsmAdapter wraps the caller's FSM. It passes each result to the Term that proposed the command, and records the
 // term of the last command, from which Term.LostEntries is derived. Raft calls it from one goroutine.
@@ -72,12 +80,19 @@ func (m *fsmAdapter) Apply(entry *raft.Log) any {
 	var result any = m.lastCommandTerm
 	if !proposed.Barrier {
 		m.used = true
-		result, m.lastCommandTerm = m.fsm.Apply(entry), entry.Term
+		result, m.lastCommandTerm = m.apply(entry), entry.Term
 	}
 	if t := m.replica.term.Load(); t != nil && t.Number == entry.Term {
 		t.noteApplied(proposed.Serial, outcome{result, entry.Index})
 	}
 	return nil
+}
+
+func (m *fsmAdapter) apply(entry *raft.Log) any {
+	if fsm, ok := m.fsm.(Replayer); ok && entry.Index <= m.replica.inherited.Load() {
+		return fsm.Replay(entry, m.replica.began)
+	}
+	return m.fsm.Apply(entry)
 }
 
 // endTermBefore ends this node's Term if it is an earlier one, since watch may not have noticed yet. A leader goes by its own

@@ -49,6 +49,10 @@ type replica struct {
 	caughtUp  atomic.Bool // the log has reached catchUpTo at some time during this run
 	voting    atomic.Bool // a candidate that has reached catchUpTo has asked for its vote since watch last looked
 
+	// The entries up to inherited were on the disk when this run began, by the boot clock, and have not been replaced.
+	began     time.Duration
+	inherited atomic.Uint64
+
 	abstainsUntil atomic.Pointer[time.Time] // until when it does not stand for election: see MakeWay
 
 	inbox     chan raft.RPC
@@ -65,6 +69,8 @@ func (n *Node) startReplica(v bootDecision) (*replica, error) {
 	r := &replica{resources: n.resources, bootTerm: n.disk.term.Load(), catchUpTo: v.catchUpTo, ready: make(chan struct{}),
 		inbox: make(chan raft.RPC, 1), appending: wait.NewMutex()}
 	r.ctx, r.end = context.WithCancelCause(n.ctx)
+	r.inherited.Store(n.disk.last().index)
+	r.began = n.boot()
 	store := raftDisk{n.disk, r}
 	var err error
 	if v.by == byFounders && n.disk.last().below(genesis) {

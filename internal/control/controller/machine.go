@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/raft"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/consensus"
 	"github.com/fleetwave/fleetwave/internal/control/legacy"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
@@ -64,7 +66,15 @@ func (m *machine) memberListVersion() uint64 {
 }
 
 // Apply applies one committed log entry, and returns a state.Result.
-func (m *machine) Apply(entry *raft.Log) any {
+func (m *machine) Apply(entry *raft.Log) any { return m.apply(entry, clock.Boot()) }
+
+var _ consensus.Replayer = (*machine)(nil)
+
+// Replay applies an entry from before a restart. The fleet's clock has run since Raft started, through the election and the replay.
+func (m *machine) Replay(entry *raft.Log, started time.Duration) any { return m.apply(entry, started) }
+
+// apply takes a reading of the boot clock by which the entry had arrived.
+func (m *machine) apply(entry *raft.Log, arrived time.Duration) any {
 	cmd := &api.Command{}
 	if err := proto.Unmarshal(entry.Data, cmd); err != nil {
 		// Going on without the entry would let this controller disagree with the others.
@@ -78,19 +88,19 @@ func (m *machine) Apply(entry *raft.Log) any {
 	defer m.Unlock()
 	if m.legacy != nil && cmd.Rules == 0 {
 		m.legacy.Apply(entry.Index, cmd)
-		m.followClock(m.legacy)
+		m.followClock(arrived, m.legacy)
 		return state.Result{} // Only the leader that wrote an entry waits for its result.
 	}
 	m.state, m.legacy = m.current(), nil
 	result := m.state.Apply(entry.Index, cmd)
-	m.followClock(m.state)
+	m.followClock(arrived, m.state)
 	return result
 }
 
 // followClock adjusts a follower's estimate of the fleet's clock to the log. A leader's own clock is the fleet's.
-func (m *machine) followClock(applied state.Stamped) {
+func (m *machine) followClock(arrived time.Duration, applied state.Stamped) {
 	if m.leading == nil || m.leading.Err() != nil {
-		m.clock.Follow(clock.Boot(), applied)
+		m.clock.Follow(arrived, applied)
 	}
 }
 
@@ -125,7 +135,7 @@ func (m *machine) Restore(from io.ReadCloser) error {
 	m.Lock()
 	defer m.Unlock()
 	m.state, m.legacy, m.snapshotBytes = state, old, len(data)
-	m.followClock(state)
+	m.followClock(clock.Boot(), state)
 	return nil
 }
 

@@ -26,7 +26,8 @@ func (c *Clock) Read(boot time.Duration) time.Duration { return boot + c.offset 
 // Stamped is a state that knows the time of its last entry.
 type Stamped interface{ Now() *api.Stamp }
 
-// Follow sets the clock by the entry that has just been applied. A leader does not call it.
+// Follow sets the clock by the entry that has just been applied, which must have been stamped before this reading of the boot clock.
+// A leader does not call it.
 func (c *Clock) Follow(boot time.Duration, s Stamped) {
 	c.offset = fleet.Millis(s.Now().GetFleetMs()) - boot
 }
