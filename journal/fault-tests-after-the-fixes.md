@@ -61,7 +61,7 @@ No failed seed has been run again.
 | 9402 | 70 | **Failed**, P3: two requests timed out. A bug, [X-beside](bugs/X-beside-a-bad-candidate-stopped-a-healthy-program.md), which is fixed. |
 | 9405 | 66 | **Failed**, P10: `apply` refused the last settings. A bug, [X-innocent](bugs/X-innocent-a-sound-secret-was-rejected.md), which is fixed. Also P9 and P4: see below. |
 | 9406 | 63 | **Failed**, P10: another case of X-innocent. |
-| 9407 | 64 | **Failed**, P1: an ending came 1.7 s late. A bug, [X40](bugs/X40-a-restart-of-all-controllers-loses-time.md), which is **open**. |
+| 9407 | 64 | **Failed**, P1: an ending came 1.7 s late. A bug, [X40](bugs/X40-a-restart-of-all-controllers-loses-time.md), which has been fixed since. |
 | 9500, 9501 | 67, 74 | Passed. |
 | 9502 | 63 | **Failed**, P6: a success counted a host whose supervisor had been killed. The checker was wrong: see below. |
 

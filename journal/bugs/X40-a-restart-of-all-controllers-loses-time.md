@@ -1,6 +1,6 @@
 # X40. After a restart of every controller, the time until one leads is not counted
 
-Open.
+Fixed.
 
 ## How it showed
 
@@ -25,8 +25,23 @@ We have not measured how much of that was due to the full cores. The default dea
 
 ## Fix
 
-None has been tried. A controller could add the time since its start to an entry that it already had then. But the clock must never run ahead, so that needs care.
+A controller notes when its Raft starts, which is when it has been vouched for, and which entries are on its disk then. It sets its clock by such an entry as if it had
+applied it at that moment. An entry that arrives later, even in the place of one of those, sets the clock as before.
+
+The clock cannot run ahead by this. The entry was stamped before Raft started, so the controller is no further on than a follower that had stayed up, and the rules of
+`consensus/bounds.go` already allow for one of those. No wall clock comes into it, and the time before a controller is vouched for still does not count.
+
+## Cost
+
+None in speed, and no format or protocol has changed. If the majority goes again before it has elected a leader, a controller that stays up counts that time too, as it does after any other loss of a majority.
+
+## What is left
+
+The count begins again if Raft does, and an entry that the winner was sent after its restart counts from when it was applied. Both err on the late side.
 
 ## Tests
 
-`knownbugs/run X40` shows the lost time in the controller's clock. It does not stage the late ending.
+`controller.TestTheFleetsClockRunsWhileALogIsReplayed` replaces the reproduction, which called `Apply` and so could not say that its entries were old.
+`consensus.TestAfterARestartOfAllTheLogIsReplayedAsOfTheStartOfRaft` and `TestAnEntryThatReplacesOneFromBeforeARestartIsNotReplayed` check which entries count as old.
+
+Seed 9407 has not been run again. `model/deadline.pml` and `explore` have clocks of their own, which do not follow the new rule.

@@ -53,3 +53,48 @@ func TestElectionsAreSlowOnlyWhileTheyKeepFailing(t *testing.T) {
 		t.Errorf("after a minute without a majority it is %v", got)
 	}
 }
+
+func TestTheTimeoutOutgrowsItsLimitOnlyAfterASlowVote(t *testing.T) {
+	var b electionBackoff
+	now, term := time.Now(), uint64(0)
+	fail := func(after, want time.Duration) {
+		t.Helper()
+		now, term = now.Add(after), term+1
+		if got := b.timeout(now, term, false); got != want {
+			t.Fatalf("in term %d the timeout is %v, and not %v", term, got, want)
+		}
+	}
+	const slow = 20 * time.Second
+	b.noteVote(slow)
+	for _, times := range []time.Duration{1, 1, 2, 4, 8} {
+		fail(time.Second, times*electionTimeout)
+	}
+	fail(time.Second, slow)
+	if got := b.timeout(now.Add(2*slow), term, false); got != slow {
+		t.Errorf("before the election can have timed out, the timeout is %v", got)
+	}
+	b.noteVote(time.Hour)
+	fail(time.Second, maxVoteTime)
+
+	b.timeout(now, term, true)
+	for _, times := range []time.Duration{1, 1, 2, 4, 8, 8} {
+		fail(time.Second, times*electionTimeout)
+	}
+}
+
+// Only the controller with the longer log can win, so Raft's random timers have no say in the outcome.
+func TestAVoterThatTakesSecondsForEachWriteElectsALeader(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, standard, func(t *testing.T, w *world) {
+		a, b, _, _, _ := w.cast()
+		w.withhold(a, b)
+		<-a.order("not for b")
+		w.kill(a)
+		b.slowDown(4 * time.Second)
+		for began := time.Now(); w.lead() == nil; {
+			if time.Since(began) > 45*time.Minute {
+				t.Fatalf("no leader:%s", w.statuses())
+			}
+		}
+	})
+}

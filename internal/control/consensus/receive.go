@@ -118,7 +118,7 @@ func (r *replica) receiveVote(ctx context.Context, req *raft.RequestVoteRequest)
 		return &raft.RequestVoteResponse{Term: r.raft.CurrentTerm()}, nil
 	}
 	// On a slow disk a vote takes longer than other calls may.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxElectionTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxVoteTime)
 	defer cancel()
 	r.voting.Store(true)
 	defer r.voting.Store(true)

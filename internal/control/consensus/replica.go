@@ -54,6 +54,8 @@ type replica struct {
 	inherited atomic.Uint64
 
 	abstainsUntil atomic.Pointer[time.Time] // until when it does not stand for election: see MakeWay
+	stood         atomic.Int64              // when it last stood for election, by the boot clock
+	elections     electionBackoff
 
 	inbox     chan raft.RPC
 	appending wait.Mutex // held from checking a leader's entries until Raft has handled them
@@ -69,6 +71,7 @@ func (n *Node) startReplica(v bootDecision) (*replica, error) {
 	r := &replica{resources: n.resources, bootTerm: n.disk.term.Load(), catchUpTo: v.catchUpTo, ready: make(chan struct{}),
 		inbox: make(chan raft.RPC, 1), appending: wait.NewMutex()}
 	r.ctx, r.end = context.WithCancelCause(n.ctx)
+	r.elections.term = r.bootTerm
 	r.inherited.Store(n.disk.last().index)
 	r.began = n.boot()
 	store := raftDisk{n.disk, r}
@@ -109,7 +112,6 @@ func (r *replica) watch() error {
 	defer tick.Stop()
 	var lastLed uint64
 	lastProgress := time.Now()
-	elections := electionBackoff{term: r.bootTerm}
 	for {
 		select {
 		case <-r.raft.LeaderCh():
@@ -137,7 +139,7 @@ func (r *replica) watch() error {
 		if !r.behind() && !r.disk.isWhole() {
 			r.disk.setWhole(true)
 		}
-		r.setElectionTimeout(elections.timeout(time.Now(), number, r.leader() != ""))
+		r.setElectionTimeout(r.elections.timeout(time.Now(), number, r.leader() != ""))
 		if r.voting.Swap(false) || !r.behind() || r.leader() != "" {
 			lastProgress = time.Now()
 		} else if time.Since(lastProgress) > catchUpTimeout {

@@ -74,6 +74,7 @@ func (r *replica) RequestPreVote(to raft.ServerID, _ raft.ServerAddress, req *ra
 	if until := r.abstainsUntil.Load(); until != nil && time.Now().Before(*until) {
 		return errors.New("this controller is making way for another")
 	}
+	r.stood.Store(int64(r.boot()))
 	return r.ask(r.ctx, to, wire.Guard, request{PreVote: req}, resp)
 }
 
@@ -82,7 +83,11 @@ func (r *replica) RequestVote(to raft.ServerID, _ raft.ServerAddress, req *raft.
 	if r.behind() {
 		return errBehind
 	}
+	stood := time.Duration(r.stood.Load())
 	err := r.ask(r.ctx, to, wire.Guard, request{Vote: req}, resp)
+	if err == nil {
+		r.elections.noteVote(r.boot() - stood)
+	}
 	if err == nil && resp.Granted {
 		r.lastAck.Store(to, time.Now())
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/raft"
 )
@@ -13,6 +14,9 @@ import (
 type words struct {
 	mu   sync.Mutex
 	list []string
+	// What Replay was given.
+	replayed []string
+	started  time.Duration
 }
 
 func (w *words) all() []string {
@@ -28,6 +32,19 @@ func (w *words) Apply(entry *raft.Log) any {
 	defer w.mu.Unlock()
 	w.list = append(w.list, string(entry.Data))
 	return len(w.list)
+}
+
+func (w *words) Replay(entry *raft.Log, started time.Duration) any {
+	w.mu.Lock()
+	w.replayed, w.started = append(w.replayed, string(entry.Data)), started
+	w.mu.Unlock()
+	return w.Apply(entry)
+}
+
+func (w *words) replays() (replayed []string, started time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Clone(w.replayed), w.started
 }
 
 func (w *words) Snapshot() (raft.FSMSnapshot, error) { return wordList(w.all()), nil }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hashicorp/raft"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 func fromTheFuture[M proto.Message](m M) M {
@@ -137,4 +139,25 @@ func readRecordedLog(t *testing.T, file string) (final *api.Snapshot, entries []
 		t.Fatal(err)
 	}
 	return final, entries
+}
+
+func TestTheFleetsClockRunsWhileALogIsReplayed(t *testing.T) {
+	const stamped, replaying = time.Hour, time.Minute
+	for _, rules := range []uint32{0, state.Rules} {
+		m, started := newMachine(), clock.Boot()-replaying
+		cmd := &api.Command{Rules: rules, At: &api.Stamp{FleetMs: stamped.Milliseconds()}, Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{}}}
+		data, _ := proto.Marshal(cmd)
+		m.Replay(&raft.Log{Index: 1, Data: data}, started)
+		m.Replay(&raft.Log{Index: 2, Data: data}, started)
+		if got := m.clock.Read(started + replaying); got != stamped+replaying {
+			t.Errorf("by rules %d, the clock has counted %v of %v", rules, got-stamped, replaying)
+		}
+
+		// Another controller has led meanwhile, and has counted less.
+		before := clock.Boot()
+		apply(m, 3, cmd)
+		if got := m.clock.Read(before); got > stamped {
+			t.Errorf("by rules %d, the clock is %v ahead of the leader's", rules, got-stamped)
+		}
+	}
 }
