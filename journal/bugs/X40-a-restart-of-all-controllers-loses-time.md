@@ -44,4 +44,4 @@ The count begins again if Raft does, and an entry that the winner was sent after
 `controller.TestTheFleetsClockRunsWhileALogIsReplayed` replaces the reproduction, which called `Apply` and so could not say that its entries were old.
 `consensus.TestAfterARestartOfAllTheLogIsReplayedAsOfTheStartOfRaft` and `TestAnEntryThatReplacesOneFromBeforeARestartIsNotReplayed` check which entries count as old.
 
-Seed 9407 has not been run again. `model/deadline.pml` and `explore` have clocks of their own, which do not follow the new rule.
+Seed 9407 has not been run again. `model/deadline.pml` and `explore` have clocks of their own, which do not follow the new rule. With the rule put into `explore` for one run, 300 seeds from 740000 had no violation.
