@@ -653,3 +653,55 @@ func TestAnIncidentOfSpoiltBuildsEndsWhenABuildHasBytesThatHavePassed(t *testing
 		t.Errorf("the incidents are %v", r.Svc().Incidents)
 	}
 }
+
+// raceSlowParent has a build crash a second after it is ready, while controls take so long to become ready. It returns a function
+// that says whether the suspect's run has been opened only after that.
+func (r *rig) raceSlowParent(build string, parentTakes time.Duration) (suspectHasWaited func() bool) {
+	r.afterStep = func() {
+		for _, h := range r.hosts {
+			notReady := func(c *api.CanaryRun) bool {
+				return c.Control && c.Id == h.serving.GetRollout() && r.Time < fleet.Millis(c.Opened.GetFleetMs())+parentTakes
+			}
+			if slices.ContainsFunc(r.Svc().CurrentCanaryRuns(), notReady) {
+				h.serving = nil
+			} else if is(build)(h, h.serving.GetBuild()) && r.Time-h.since > time.Second {
+				h.fail(h.serving)
+			}
+		}
+	}
+	return func() bool {
+		return slices.ContainsFunc(r.Svc().CanaryRounds, func(c *api.CanaryRound) bool {
+			suspect, parent := c.Sides[0].Run.Opened, c.Sides[len(c.Sides)-1].Run.Opened
+			return parent != nil && fleet.Millis(suspect.GetFleetMs()-parent.FleetMs) >= parentTakes
+		})
+	}
+}
+
+func TestACulpritThatFailsBeforeItsParentIsReadyIsConvicted(t *testing.T) {
+	for _, parentTakes := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		t.Run(parentTakes.String(), func(t *testing.T) {
+			r := newCanaryRig(t, 2, 2)
+			r.raceSlowParent("bad", parentTakes)
+			r.land("bad")
+			began := r.Time
+			r.runUntil("a conviction", func() bool { return r.Svc().Line().Head().Convicted || r.Time > began+10*time.Minute })
+			if !r.Svc().Line().Head().Convicted {
+				t.Errorf("there is no conviction; the service is waiting for %s", r.waitingFor())
+			}
+		})
+	}
+}
+
+// Such a failure may be that of an outage which has begun since the parent's start. If it is the build's, a later trial shows that.
+func TestASuspectThatHasWaitedForItsParentLosesNoRoundByFailingToStart(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	hasWaited := r.raceSlowParent("suspect", 3*time.Second)
+	r.land("suspect")
+	r.runUntil("a round in which the suspect has waited", hasWaited)
+	r.crashes = is("suspect")
+	r.runUntil("its end", func() bool { return !hasWaited() })
+	if r.Svc().Line().Head().Canaries.Last.Outlasted {
+		t.Errorf("the round has counted: %v", r.runsOf("suspect"))
+	}
+	r.runUntil("a conviction", func() bool { return r.Svc().Line().Head().Convicted })
+}
