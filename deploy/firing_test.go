@@ -86,6 +86,25 @@ func TestAlertsFireInARealPrometheus(t *testing.T) {
 	awaitAlerts("NoLeader")
 }
 
+func TestARollbackRaisesAnAlertThoughItsLeaderWasLostBeforeAnyScrape(t *testing.T) {
+	t.Parallel()
+	devtest.Need(t, "prometheus")
+	fleet, dir := devtest.Start(t), t.TempDir()
+	write(t, filepath.Join(dir, "nap.yaml"), "name: nap\nrun: {command: ./run}\n")
+	write(t, filepath.Join(dir, "run"), "#!/bin/sh\nexit 1\n")
+	fleet.Do(t, "apply", filepath.Join(dir, "nap.yaml"))
+	if fleet.Command("ship", filepath.Join(dir, "run"), "--service", "nap").Run() == nil {
+		t.Fatal("a program that exits at once was shipped")
+	}
+	for _, n := range fleet.Of(api.Role_ROLE_CONTROLLER) {
+		if strings.Contains(supervisortest.Get(fleet.MetricsAddress(n), "/metrics"), "fleetwave_controller_leading 1") {
+			fleet.Halt(n)
+			break
+		}
+	}
+	awaitSeries(t, startPrometheus(t, fleet), `ALERTS{alertstate="firing",alertname="FleetwaveRolledBack"}`)
+}
+
 func TestAnIncidentRaisesAnAlertUntilItIsOver(t *testing.T) {
 	t.Parallel()
 	devtest.Need(t, "prometheus", "git")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -16,9 +17,13 @@ import (
 // mergeToLiveSeconds are the histogram's buckets. They include the target of five minutes and the promised thirty.
 var mergeToLiveSeconds = []float64{10, 30, 60, 120, 300, 600, 1200, 1800, 3600}
 
+// recentFor is how long an ending is reported as recent. A counter cannot show one that comes just before or after an election.
+const recentFor = 15 * time.Minute
+
 // totals counts what has happened to one service during this term. Each scrape updates it from the replicated state.
 type totals struct {
 	endings     map[api.Cause]uint64 // successes are counted under CAUSE_UNSPECIFIED
+	recent      map[api.Cause]uint64 // the endings of the last recentFor, in any term
 	mergeToLive prometheus.Histogram
 
 	lastEnded  string // the id of the newest rollout that has been counted
@@ -67,6 +72,16 @@ func (n *totals) catchUp(svc *state.Service) {
 			n.mergeToLive.Observe(float64(c.Shipped.FleetMs-c.Seen.GetFleetMs()) / 1000)
 		}
 	}
+}
+
+func recentEndings(svc *state.Service, nowMs int64) map[api.Cause]uint64 {
+	recent := map[api.Cause]uint64{}
+	for _, r := range svc.Rollouts {
+		if r.Ending != nil && fleet.Millis(nowMs-r.Ending.Ended.GetFleetMs()) < recentFor {
+			recent[r.Ending.Cause]++
+		}
+	}
+	return recent
 }
 
 // measure reports this controller's metrics. Only the leader reports on the fleet, so that a sum over all controllers
@@ -129,6 +144,7 @@ func (t *term) measureService(p *metrics.Scrape, svc *state.Service, s *api.Serv
 	n := t.totals[name]
 	if t.leader.MayShow(svc) {
 		n.catchUp(svc)
+		n.recent = recentEndings(svc, now)
 	}
 	for cause := range api.Cause(len(api.Cause_name)) {
 		ending := strings.ToLower(strings.TrimPrefix(cause.String(), "CAUSE_"))
@@ -137,6 +153,8 @@ func (t *term) measureService(p *metrics.Scrape, svc *state.Service, s *api.Serv
 		}
 		p.Counter("rollouts_total", "Rollouts that succeeded in this term, or were rolled back, by cause.",
 			n.endings[cause], of("ending", ending)...)
+		p.Gauge("recent_rollouts", "Those of the service's kept rollouts that ended in the last 15 minutes, under any leader.",
+			float64(n.recent[cause]), of("ending", ending)...)
 	}
 	p.Add(n.mergeToLive)
 	t.forges[name].measure(p, name)
