@@ -5,11 +5,13 @@ import (
 	"os"
 
 	"github.com/fleetwave/fleetwave/internal/host/agent"
+	"github.com/fleetwave/fleetwave/internal/host/launcher"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
 	"github.com/fleetwave/fleetwave/internal/operator/cli"
 )
 
 func main() {
+	launcher.ExecIfStarter()
 	// Agents start this binary as a supervisor, and supervisors as a starter. Neither has a use for the command line's setup.
 	if len(os.Args) > 1 && os.Args[1] == "supervisor" {
 		supervisor.Version = cli.Version()

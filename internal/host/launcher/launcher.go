@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -20,8 +19,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 const (
@@ -180,16 +177,13 @@ func (l *launcher) start(c *child) error {
 		Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 	}
 
-	// The clock is read again afterwards, since the host may be frozen in between.
-	late := func() bool { return c.PermitEnds != 0 && clock.Boot() >= c.PermitEnds }
-	if !late() {
+	if c.PermitEnds == 0 {
 		c.pid, err = syscall.ForkExec(path, os.Args, attr)
-	}
-	if err == nil && late() {
-		err = errors.New("its permit ran out first")
-		c.end()
+	} else {
+		c.pid, err = startWithinPermit(start{Path: path, PermitEnds: c.PermitEnds}, *attr)
 	}
 	if err != nil {
+		c.end()
 		in.Close()
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -153,7 +152,7 @@ func (s spec) exec(announce func()) error {
 			}
 			s.PermitEnds = ends
 		}
-		if err := dieAt(s.PermitEnds); err != nil {
+		if err := clock.DieAt(s.PermitEnds); err != nil {
 			return hostError{fmt.Errorf("was not started: the kernel refused the permit's timer: %w", err)}
 		}
 		// A timer set in the past fires soon, but perhaps not before exec.
@@ -242,25 +241,4 @@ func (s spec) lookPath() (string, error) {
 		return "", fmt.Errorf("%w; write ./%s if it is a file of the build", err, s.Args[0])
 	}
 	return path, err
-}
-
-// dieAt has the kernel send this process SIGKILL at the given reading of the boot clock, unless it has called exec.
-func dieAt(when time.Duration) error {
-	// This is struct sigevent. A notify of zero is SIGEV_SIGNAL.
-	event := struct {
-		value          uintptr
-		signal, notify int32
-		_              [52]byte
-	}{signal: int32(unix.SIGKILL)}
-	var timer int32
-	if _, _, errno := unix.Syscall(unix.SYS_TIMER_CREATE, unix.CLOCK_BOOTTIME,
-		uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&timer))); errno != 0 {
-		return errno
-	}
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(when))}
-	if _, _, errno := unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(timer), unix.TIMER_ABSTIME,
-		uintptr(unsafe.Pointer(&setting)), 0, 0, 0); errno != 0 {
-		return errno
-	}
-	return nil
 }

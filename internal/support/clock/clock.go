@@ -21,6 +21,27 @@ func Boot() time.Duration {
 	return time.Duration(ts.Nano())
 }
 
+// DieAt has the kernel send this process SIGKILL at the given reading of the boot clock, unless it has called exec.
+func DieAt(when time.Duration) error {
+	// This is struct sigevent. A notify of zero is SIGEV_SIGNAL.
+	event := struct {
+		value          uintptr
+		signal, notify int32
+		_              [52]byte
+	}{signal: int32(unix.SIGKILL)}
+	var timer int32
+	if _, _, errno := unix.Syscall(unix.SYS_TIMER_CREATE, unix.CLOCK_BOOTTIME,
+		uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&timer))); errno != 0 {
+		return errno
+	}
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(when))}
+	if _, _, errno := unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(timer), unix.TIMER_ABSTIME,
+		uintptr(unsafe.Pointer(&setting)), 0, 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
 // OffsetFileEnv names a file that holds a duration, such as "-3h", to add to the wall clock. Linux cannot give one
 // process a wall clock of its own, so this is how a wrong clock is simulated on a shared machine.
 const OffsetFileEnv = "FLEETWAVE_CLOCK_OFFSET_FILE"
