@@ -93,6 +93,45 @@ func TestARecordOfAKeptFolderMakesAPurgeDeleteNothingMore(t *testing.T) {
 	}
 }
 
+// Version 0.1.0 made no records, and let a service have any folder.
+func TestAPurgeDeletesNoFileAmongTheRecords(t *testing.T) {
+	root := t.TempDir()
+	kept := root + "/var/lib/fleetwave/kept"
+	devtest.Run(t, "mkdir", "-p", kept)
+	devtest.Run(t, "touch", kept+"/orders")
+
+	purge(t, root)
+
+	if _, err := os.Lstat(kept + "/orders"); err != nil {
+		t.Error("a program's file is gone")
+	}
+}
+
+func TestAPurgeSparesAFolderOfAServicesOwnUserWithoutARecord(t *testing.T) {
+	root := t.TempDir()
+	const services = "/var/lib/fleetwave/agent/data/services/"
+	// The ids of the services' own users are those of supervisor/user.go.
+	const first, last = 30_520 << 16, (30_520+2_200)<<16 - 1
+	owners := map[string]int{"/etc/fleetwave/db": first, services + "web/db": last, services + "below": first - 1, services + "above": last + 1}
+	for dir, owner := range owners {
+		devtest.Run(t, "mkdir", "-p", root+dir+"/empty")
+		devtest.Run(t, "touch", root+dir+"/orders")
+		if err := os.Chown(root+dir, owner, owner); err != nil {
+			t.Skip("this needs root, with all ids")
+		}
+	}
+
+	purge(t, root)
+
+	for dir, owner := range owners {
+		for _, name := range []string{"/orders", "/empty"} {
+			if _, err := os.Lstat(root + dir + name); (err == nil) != (owner == first || owner == last) {
+				t.Errorf("%s, in a folder of user %d: %v", dir+name, owner, err)
+			}
+		}
+	}
+}
+
 // purge runs the package's script on a machine whose files are under root.
 func purge(t *testing.T, root string) {
 	t.Helper()

@@ -1,6 +1,6 @@
 #!/bin/sh
 # X10. Purging the package deletes an absolute run.data that lies inside a folder that Fleetwave fills itself, if only version 0.1.0 has used it.
-# That version left no link in /var/lib/fleetwave/kept.
+# That version left no link in /var/lib/fleetwave/kept. The folder here does not belong to a service's own user, as with run.user: root.
 # Exit code 1: the bug showed. 0: it did not. 2: it could not be staged.
 # It runs the package's script with every absolute path moved into a temporary folder.
 root=$(mktemp -d) || exit 2

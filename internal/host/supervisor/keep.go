@@ -1,14 +1,17 @@
 package supervisor
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
@@ -23,36 +26,57 @@ var purgedFolders = []string{"etc/fleetwave", "var/lib/fleetwave/agent", "var/li
 
 const keptLinks = "var/lib/fleetwave/kept"
 
-// sweptFolders are those in which a running role deletes what it does not need, by the file that marks a data folder as that role's.
-var sweptFolders = map[string][]string{
-	"agent.lock":      {"agents", "builds", "memory"},
-	"builder.lock":    {"build-tmp", "services"},
-	"fleetwave-store": {"builds", "logs"},
-	"raft/log.db":     {"raft/damaged", "raft/snapshots"},
+// sweptPaths match what a running role may delete in its data folder, by the file that marks a folder as that role's.
+// A store deletes the files in logs, but not those in a folder there.
+var sweptPaths = map[string]*regexp.Regexp{
+	"agent.lock":      regexp.MustCompile(`^(agents|memory)/|` + cachedBuilds),
+	"builder.lock":    regexp.MustCompile(`^(build-tmp|services)/`),
+	"fleetwave-store": regexp.MustCompile(`^logs/$|` + cachedBuilds),
+	"raft/log.db":     regexp.MustCompile(`^raft/(damaged|snapshots)/`),
 }
 
+// cachedBuilds matches a cache of builds, and the only names that it deletes.
+const cachedBuilds = `^builds/($|[0-9a-f]{64}/|trash-[A-Z2-7]{26,}/)`
+
 // keepFromPurge records a folder that a purge of the package might otherwise delete. The folder need not exist yet.
+// If it does, a disk that takes no record is no error: to stop the service would not make its files any safer.
 func keepFromPurge(dir string) error {
-	for _, name := range purgedFolders {
-		purged, err := filepath.EvalSymlinks(filepath.Join(machineRoot, name))
-		if err != nil {
-			purged = filepath.Join(machineRoot, name)
+	if isWithin(dir, onThisMachine(keptLinks)) {
+		return fmt.Errorf("%s is Fleetwave's own: choose another folder", onThisMachine(keptLinks))
+	}
+	if err := recordKept(dir); err != nil {
+		if _, missing := os.Lstat(dir); missing != nil {
+			return fmt.Errorf("cannot record that a purge must spare %s: %w", dir, err)
 		}
-		if !isWithin(dir, purged) {
+	}
+	return nil
+}
+
+// onThisMachine returns the real path of one of the package's folders, which need not exist.
+func onThisMachine(name string) string {
+	path := filepath.Join(machineRoot, name)
+	resolved, _ := contain.FollowTrustedLinks(path)
+	return cmp.Or(resolved, path)
+}
+
+func recordKept(dir string) error {
+	for _, name := range purgedFolders {
+		if !isWithin(dir, onThisMachine(name)) {
 			continue
 		}
 		link := filepath.Join(machineRoot, keptLinks, fmt.Sprintf("%.16x", sha256.Sum256([]byte(dir))))
 		if target, _ := os.Readlink(link); target == dir {
 			return nil
 		}
-		if err = atomicfile.MkdirAll(filepath.Dir(link), 0o700); err == nil {
+		err := atomicfile.MkdirAll(filepath.Dir(link), 0o700)
+		if err == nil {
 			err = os.Symlink(dir, link)
 		}
 		switch {
 		case errors.Is(err, fs.ErrPermission) && os.Geteuid() != 0:
 			return nil // The package's agent runs as root, so this one was installed in another way.
 		case err != nil && !errors.Is(err, fs.ErrExist):
-			return fmt.Errorf("cannot record that a purge must spare %s: %w", dir, err)
+			return err
 		}
 		return atomicfile.SyncDir(filepath.Dir(link))
 	}
@@ -62,12 +86,10 @@ func keepFromPurge(dir string) error {
 // refuseSwept returns an error if a role on this machine may delete a folder in its ordinary work.
 func refuseSwept(dir string) error {
 	for above := filepath.Dir(dir); ; above = filepath.Dir(above) {
-		for mark, names := range sweptFolders {
-			for _, name := range names {
-				swept := filepath.Join(above, name)
-				if isWithin(dir, swept) && isFile(filepath.Join(above, mark)) {
-					return fmt.Errorf("%s is in %s, where Fleetwave deletes what it does not need: choose another folder, and move any files there", dir, swept)
-				}
+		within, _ := filepath.Rel(above, dir)
+		for name, swept := range sweptPaths {
+			if mark := filepath.Join(above, name); swept.MatchString(within+"/") && isFile(mark) {
+				return fmt.Errorf("%s is where Fleetwave deletes what it does not need, to judge by %s: choose another folder, and move any files there", dir, mark)
 			}
 		}
 		if above == filepath.Dir(above) {

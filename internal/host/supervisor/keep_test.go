@@ -80,7 +80,9 @@ func TestADataFolderIsRefusedWhereARoleWouldDeleteIt(t *testing.T) {
 	_ = os.Symlink(root+"/b", root+"/link")
 	_ = os.Symlink(t.TempDir(), root+"/a/memory")
 	for dir, refused := range map[string]bool{
-		"a/agents/db": true, "a/builds": true, "a/memory/db": true, "b/services/web/db": true, "link/build-tmp/db": true, "s/logs/db": true,
+		"a/agents/db": true, "a/builds": true, "a/memory/db": true, "b/services/web/db": true, "link/build-tmp/db": true, "s/logs": true,
+		"a/builds/db": false, "s/builds/db/deep": false, "s/logs/db": false, "s/builds/" + strings.Repeat("0", 64) + "/db": true,
+		"a/builds/trash-" + strings.Repeat("A", 26): true, keptLinks: true,
 		"c/raft/snapshots/db": true, "a/services/db": false, "a/builds-db": false, "b/db": false, "srv/builds/db": false,
 	} {
 		if err := prepareAbsolute(filepath.Join(root, dir)); (err != nil) != refused {
@@ -89,5 +91,17 @@ func TestADataFolderIsRefusedWhereARoleWouldDeleteIt(t *testing.T) {
 	}
 	if _, err := os.Lstat(filepath.Join(root, keptLinks)); err == nil {
 		t.Error("a folder that no purge touches was recorded")
+	}
+}
+
+// A file in the place of the links' folder stands for a disk that is full or read-only.
+func TestAFolderThatIsInUseNeedsNoRecordForItsProgramToStart(t *testing.T) {
+	const data = "var/lib/fleetwave/agent/data/"
+	root := onMachine(t, keptLinks, data+"db/orders")
+	if err := prepareAbsolute(filepath.Join(root, data, "db")); err != nil {
+		t.Error(err)
+	}
+	if err := prepareAbsolute(filepath.Join(root, data, "services/new")); err == nil {
+		t.Error("a folder was made where a purge would delete it")
 	}
 }
