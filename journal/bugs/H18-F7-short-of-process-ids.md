@@ -32,4 +32,21 @@ program itself is not recognised.
 ## Attacked
 
 Somebody else saw the tests fail without the fix. A program that had itself used up the threads was never restarted or blamed if it had a health command, since that could not be forked. Such a check now
-fails (`TestAProgramThatLeavesNoThreadsForItsHealthCommandIsUnhealthy`). By reading, a program that leaks on a host where others hold over half of the limit is still excused. No fix of that has been tried.
+fails (`TestAProgramThatLeavesNoThreadsForItsHealthCommandIsUnhealthy`). A program that leaks on a host where others hold over half of the limit is still excused.
+
+## A fix that failed
+
+The excuse was kept only where others leave fewer than 100 threads, by taking the half of the limit out of `contain.CrowdedOut`. It was run with two builds, on a host where others hold 300 of some 500 threads.
+One is the leak of `knownbugs/run H18`. The other is the same, but is sound: it starts 240 workers, and no more. Each was run three times, with the same result.
+
+| | The leak | The sound build |
+|---|---|---|
+| As it is | excused | excused |
+| With the change | blamed | blamed |
+
+To blame the sound build is F7 again, which bars a good build and can revert its commit. So the change was dropped.
+
+No other threshold does better. Both builds take every thread that is left, are refused the next, write `Cannot fork`, and end by the same signal. They differ only in what they would have done with more room,
+which no crowded host can see. The earlier release's use does not tell either, since a sound commit may enlarge a pool. So if every host is crowded, a rule that blames the first blames the second.
+
+What tells them apart must come from elsewhere: a host with room, where the leak is blamed, or a `run.limits.processes` below what others leave, by which the service says what is too many.
