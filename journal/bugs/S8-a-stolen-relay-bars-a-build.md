@@ -52,7 +52,21 @@ The changes to `explore` only take an excuse away. The changed tests assert what
 On real processes, with nine hosts in three regions and a build that fails in one, the first rollout stalled. In the second a host of that region joined the wave, and the build was barred.
 In two other runs, on a busy machine, it was barred at once with one failing host. Probably a slow moment on a sound host served as the second proof, which a stolen relay could wait for too.
 
+## A conviction in a slow outage
+
+A relay could take `ignore_latency` out of a suspect's challenges ([X6](X6-a-slow-moment-in-a-trial.md)). In an outage that slowed every build, the suspect then seemed to fail by errors, so the parent's slowness was not counted, and a sound commit was convicted.
+The proof shows which question the host has answered. The leader now keeps that (`withLatency` in `rollout/proofs.go`), and excuses a slow parent only if some proof of the suspect's errors has left latency out.
+No format has changed. While a suspect's canaries run version 0.1.0, a slow moment of its parent spoils the trial as it did in that version, even if the parent's canaries are newer.
+The test is `rollout.TestAStolenRelayCannotTurnASlowOutageIntoAConviction`.
+
 ## What is left
 
-A stolen relay that meets a true outage can get a sound build barred, or [a sound commit convicted](X6-a-slow-moment-in-a-trial.md). That breaks the promise that no outage gets a sound commit blamed (D38), and
-`knownbugs/run S8` shows both. No fix of this has been tried: "Fix" says why a stricter challenge was not. The slow moment that serves as a second proof needed no thief, and is [X30](X30-a-slow-moment-as-a-second-proof.md).
+A stolen relay that meets a true outage can get a sound build barred, and `knownbugs/run S8` shows that. That the hosts on the stable build are well rests on its word alone.
+
+One attempt let the traffic bar a build only if two relays had reported on it, as with silence. That mended the reproduction, but a bad build was then never barred where one relay has the wave's hosts.
+`TestWhatAVerdictFromTheTrafficDoesToARollout`, `TestASecondHostTriesABuildWhoseTrafficIsWorseOnTheOnlyHostOfARegionInItsWave` and both tests of a build that harms its control failed, so it was dropped.
+
+Hosts on the stable build could be asked to prove that they are well. By reading, today's challenge would not do: such a host compares all of its release's requests with its most recent ones, so in an outage it would give the proof.
+A new challenge has not been tried. Agents of version 0.1.0 could not answer it, and a relay can pass any host off as one of those.
+
+The slow moment that serves as a second proof needed no thief, and is [X30](X30-a-slow-moment-as-a-second-proof.md).

@@ -40,4 +40,4 @@ every build could convict a sound commit. The hosts are swapped between the roun
 
 ## What is left
 
-The conviction by a stolen relay breaks D37 and D38, and `knownbugs/run S8` shows it. An undecided pass breaks no promise: a canary's pass is not a success, and the waves still judged that build and rolled it back (D51).
+The conviction by a stolen relay has since been [fixed](S8-a-stolen-relay-bars-a-build.md#a-conviction-in-a-slow-outage). An undecided pass breaks no promise: a canary's pass is not a success, and the waves still judged that build and rolled it back (D51).

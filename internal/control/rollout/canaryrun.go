@@ -348,9 +348,10 @@ func (r *canaryRun) provenFailures() *roaring.Bitmap {
 func (r *canaryRun) hostsJudgeTraffic() bool { return r.traffic.decides() && r.record.Round > 0 }
 
 // latencyCounts reports whether slow requests speak against the run. A slow control does not explain a suspect's crashes or errors.
+// A proof that has latency in it is no proof of errors.
 func (r *canaryRun) latencyCounts() bool {
 	s := r.suspect
-	return s == nil || s.failedAt != 0 && s.failure.proven.IsEmpty() && s.moreErrors.proven.IsEmpty()
+	return s == nil || s.failedAt != 0 && s.failure.proven.IsEmpty() && s.moreErrors.proven.Equals(s.moreErrors.withLatency)
 }
 
 func (r *canaryRun) describeFailure(failed *roaring.Bitmap) string {

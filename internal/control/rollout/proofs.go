@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/hmac"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -22,6 +21,8 @@ type proofs struct {
 	challenge *api.Challenge
 	// answered includes the hosts that declined to give a proof.
 	answered, proven *roaring.Bitmap
+	// withLatency has those of proven that were asked to leave latency out, and have not. They are old, or their relay has changed the question.
+	withLatency *roaring.Bitmap
 
 	// For a challenge to a few hosts: those whose proofs are wanted, and those that were last sent it, and when.
 	wanted, asked *roaring.Bitmap
@@ -34,7 +35,9 @@ func (t *term) newProofs(challenge *api.Challenge) *proofs {
 	if _, err := io.ReadFull(t.cfg.Entropy, challenge.Nonce); err != nil {
 		panic("rollout: no entropy: " + err.Error())
 	}
-	return &proofs{challenge: challenge, answered: roaring.New(), proven: roaring.New(), wanted: roaring.New(), asked: roaring.New()}
+	return &proofs{
+		challenge: challenge, answered: roaring.New(), proven: roaring.New(), withLatency: roaring.New(), wanted: roaring.New(), asked: roaring.New(),
+	}
 }
 
 // want says whose proofs are wanted now.
@@ -76,23 +79,23 @@ func (p *proofs) take(t *term, batch *api.ProofBatch) {
 		return
 	}
 	// A host of version 0.1.0 cannot leave latency out, and its answer has to do.
-	asked := []*api.Challenge{p.challenge}
-	if p.challenge.IgnoreLatency {
-		asked = append(asked, fleet.ShallowCopy(p.challenge))
-		asked[1].IgnoreLatency = false
-	}
+	withLatency := fleet.ShallowCopy(p.challenge)
+	withLatency.IgnoreLatency = false
 	for i, number := range batch.Hosts {
 		host := t.state.Host(number)
-		verifies := func(secret []byte) bool {
-			key := fleet.ProofKey(secret, host)
-			return slices.ContainsFunc(asked, func(c *api.Challenge) bool { return hmac.Equal(batch.Macs[i], fleet.Prove(key, c)) })
+		answers := func(c *api.Challenge) bool {
+			verifies := func(secret []byte) bool { return hmac.Equal(batch.Macs[i], fleet.Prove(fleet.ProofKey(secret, host), c)) }
+			return verifies(t.cfg.Secret) || t.cfg.FormerSecret != nil && verifies(t.cfg.FormerSecret)
 		}
 		switch {
 		case host == nil || p.proven.Contains(number):
 		case len(batch.Macs[i]) == 0:
 			p.answered.Add(number)
 		case t.state.Revoked(host.PublicKey):
-		case verifies(t.cfg.Secret) || t.cfg.FormerSecret != nil && verifies(t.cfg.FormerSecret):
+		case p.challenge.IgnoreLatency && answers(withLatency):
+			p.withLatency.Add(number)
+			fallthrough
+		case answers(p.challenge):
 			p.answered.Add(number)
 			p.proven.Add(number)
 		}

@@ -276,6 +276,31 @@ func TestSlowRequestsCountInATrialOnlyIfTheyLastAndAreWhatTheSuspectFailsBy(t *t
 	}
 }
 
+// Every build is slow. The relay takes ignore_latency out of the suspect's challenges, so that the suspect seems to fail by errors.
+func TestAStolenRelayCannotTurnASlowOutageIntoAConviction(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.Svc().Spec.Policy.Traffic = &api.TrafficPolicy{WarmUpMs: 1000}
+	r.crashes = is("sound")
+	r.land("sound")
+	r.runUntil("a first failure, by accident", func() bool { return len(r.runsOf("sound")) > 0 })
+	r.crashes = is()
+	r.afterStep = func() {
+		sums := &api.TrafficSums{}
+		for _, h := range r.hosts[:2] {
+			h.lags, h.released = true, h.serving.GetCommit() == "sound"
+			arm := traffic.NewArm()
+			arm.HostsByFailureScore[neutral], arm.HostsByLatencyScore[highest] = 1, 1
+			sums.Sums = append(sums.Sums, &api.TrafficSum{Rollout: h.serving.GetRollout(), Region: h.Region, Candidate: arm})
+		}
+		if err := r.leader.Summary("relay", &api.Summary{Traffic: sums}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if r.runFor(time.Minute); len(r.Culprits()) > 0 {
+		t.Errorf("the culprits are %v", r.Culprits())
+	}
+}
+
 func TestABuildThatHarmsItsControlIsBarredAlthoughRequestsAreRare(t *testing.T) {
 	r := newTrafficRig(t, 25, 100)
 	overloadsTheDatabase := func(h *host) bool { return h.serving.GetCommit() == "c2" }
