@@ -18,7 +18,13 @@ Builds had no network namespace, and the port filter had no hook on `connect`.
 
 ## What is left
 
-No fix has been tried for a builder without `pasta`. To refuse to build there would stop a builder that works with version 0.1.0.
+To refuse to build on a builder without `pasta` would stop one that works with version 0.1.0.
+
+One attempt had services take turns there: a build's command waited, before its timeout began, until no other service's was running, and git got no network. Since nothing outlives a command, nobody would be left to answer it.
+But one service's slow or hostile build then holds up every other service on that builder, for up to its `source.timeout` and for each of its commits. The waiting builds keep their claims, so no other builder takes them.
+With the default of 20 minutes, two such commits could break the promise of 30 minutes (D34). `TestABuildCannotTouchTheFilesOrProcessesOfAnotherService`, which needs two services to build at once, hung without `pasta`, where it passes today. So it was dropped.
+
+A filter on `connect` that knows which build listens on each port has not been tried. "Fix" says what it would cost.
 
 ## Cost
 

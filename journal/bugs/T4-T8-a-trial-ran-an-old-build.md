@@ -29,8 +29,7 @@ made again and again, on another builder if there is one. The first new build th
 
 If the parent can no longer be built, the suspect is named as the likely culprit, and is not reverted. The parent now always serves a whole bake in the second round.
 
-This replaces `onlyOldBuildsPass`, `NewRecipe`, `RecipeChangedMs` and `leastLife`. With builds from CI nobody can be asked for a pair, and LIMITS.md says so. No fix has been tried for those.
-Fleetwave could name such a culprit and not revert it, but then it would revert nothing that fails on hosts in those services.
+This replaces `onlyOldBuildsPass`, `NewRecipe`, `RecipeChangedMs` and `leastLife`. With builds from CI nobody can be asked for a pair, and LIMITS.md says so.
 
 ## Cost
 
@@ -56,3 +55,17 @@ A mirror that heals in the middle of a pair broke the first fix, which had no th
 
 The third build was attacked by reading only, and held: a build that fails, a control that is lost, a force push during the wait, and an old builder. A builder whose clock runs fast can make that build seem to have
 begun before the pair ended. The pair is then made again. The changed `Reproduce` and test assert what they did.
+
+## What is left
+
+With builds from CI, these two histories cannot be told apart. In each the parent's published build passes, the next commit's fails in every trial, and CI publishes nothing more.
+
+1. The commit is bad. D39 wants it reverted.
+2. The commit is sound, and a mirror spoilt its build, which has the same bytes as in the first history. D38 wants it left alone.
+
+Only a new build of the parent would differ, and Fleetwave cannot ask CI for one. The commit's diff does not say what a program will do. To wait for a later build that passes does not help either:
+in the first history every later commit has the fault, until the revert.
+
+One attempt named such a suspect as the likely culprit and did not revert it (`Conclusive` in `controlFor`). That mended the reproduction, but nothing that fails on hosts was reverted any more in those services.
+`TestWhateverCIPublishesTheNewestSoundBuildShips` failed for 19 of its 40 seeds, and `TestOfTwoFaultsThatOverlapTheSecondIsOnlyNamed` failed. `builds-from-ci` in `check/trains` demands that revert too. So it was dropped.
+A service whose CI is not hermetic can choose the same for itself, by not setting `on_culprit: revert`.
