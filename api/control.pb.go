@@ -1527,7 +1527,9 @@ type RegisterBuildRequest struct {
 	Bases []string `protobuf:"bytes,6,rep,name=bases,proto3" json:"bases,omitempty"`
 	// Shows that the caller has the build, and does not merely know its id: the state of SHA-256 after the manifest and before
 	// the padding, as Go marshals it. A role that is limited to some services needs it for a build that another service has had.
-	Proof         []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Set by the leader, whatever the caller has sent. See Build.unproven.
+	Unproven      bool `protobuf:"varint,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1611,13 @@ func (x *RegisterBuildRequest) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *RegisterBuildRequest) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
+	}
+	return false
 }
 
 type RegisterBuildResponse struct {
@@ -6867,7 +6876,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06frozen\x18\a \x01(\bR\x06frozen\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
-	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xc3\x01\n" +
+	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xdf\x01\n" +
 	"\x14RegisterBuildRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
@@ -6876,7 +6885,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06commit\x18\x05 \x01(\tR\x06commit\x12\x18\n" +
 	"\aattempt\x18\a \x01(\rR\aattempt\x12\x14\n" +
 	"\x05bases\x18\x06 \x03(\tR\x05bases\x12\x14\n" +
-	"\x05proof\x18\b \x01(\fR\x05proof\"\x86\x01\n" +
+	"\x05proof\x18\b \x01(\fR\x05proof\x12\x1a\n" +
+	"\bunproven\x18\t \x01(\bR\bunproven\"\x86\x01\n" +
 	"\x15RegisterBuildResponse\x12-\n" +
 	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
 	"\x06stores\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\x06stores\x12\x12\n" +

@@ -3238,7 +3238,11 @@ type Build struct {
 	// yet to check it after a restart.
 	AbsentStores []string `protobuf:"bytes,17,rep,name=absent_stores,json=absentStores,proto3" json:"absent_stores,omitempty"`
 	// When the last store that had the build lost it, if none has it now.
-	Lost          *Stamp `protobuf:"bytes,18,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost *Stamp `protobuf:"bytes,18,opt,name=lost,proto3" json:"lost,omitempty"`
+	// A limited role has registered it without a proof, and no store has had it since. The role may know nothing but the id.
+	Unproven bool `protobuf:"varint,19,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	// While it was unproven, somebody else registered the same id for another service. What the stores get is then not this service's.
+	Disputed      bool `protobuf:"varint,20,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3348,6 +3352,20 @@ func (x *Build) GetLost() *Stamp {
 		return x.Lost
 	}
 	return nil
+}
+
+func (x *Build) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
+	}
+	return false
+}
+
+func (x *Build) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
 }
 
 // A build and the way to run it. This is what a host activates.
@@ -5775,7 +5793,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0fpass_if_missing\x18\t \x01(\bR\rpassIfMissingB\x06\n" +
 	"\x04_maxB\f\n" +
 	"\n" +
-	"_max_ratio\"\x8f\x03\n" +
+	"_max_ratio\"\xc7\x03\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -5791,7 +5809,9 @@ const file_fleet_proto_rawDesc = "" +
 	"uploadBase\x121\n" +
 	"\trecovered\x18\x10 \x01(\v2\x13.fleetwave.v1.StampR\trecovered\x12#\n" +
 	"\rabsent_stores\x18\x11 \x03(\tR\fabsentStores\x12'\n" +
-	"\x04lost\x18\x12 \x01(\v2\x13.fleetwave.v1.StampR\x04lost\"\xa8\x02\n" +
+	"\x04lost\x18\x12 \x01(\v2\x13.fleetwave.v1.StampR\x04lost\x12\x1a\n" +
+	"\bunproven\x18\x13 \x01(\bR\bunproven\x12\x1a\n" +
+	"\bdisputed\x18\x14 \x01(\bR\bdisputed\"\xa8\x02\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +

@@ -32,7 +32,21 @@ The command of 0.1.0, with a limited role, cannot ship the very bytes that anoth
 A leader that had heard from no store, as just after a restore, accepted any forgotten id without a proof, and so did one whose stores were still hashing after a restart. It now refuses in both cases
 (`controller.TestALimitedRoleNeedsAProofWhileNoStoreCanSayWhoseABuildIs`, `rollout.TestABuildThatAStoreIsCheckingIsNeitherReadyNorLost`). By reading, an id that only hosts still have is accepted without a proof. X-guess has a related leak.
 
+## An id that nobody holds
+
+An id that no store or record had any more was accepted without a proof, and the registration stayed. When the owner shipped the same bytes again, they were the thief's too.
+To refuse every id without a proof would stop the command of 0.1.0 from shipping under a limited role.
+
+Such a registration is now *unproven* until a store has the build. If somebody else registers the id for another service before that, with a proof or with a role that needs none,
+it becomes *disputed* (`state/builds.go`). A disputed build is left out of its service's part of the stores' catalogue, so no store hands it over or uses it as a base. It never becomes ready, so that service cannot run it.
+Only a proof, or an unlimited role, ends the dispute. A rollout that never opened a wave no longer counts as having had the build, since anybody can order one.
+
+That costs three new fields. If the command of 0.1.0, under a limited role, is uploading the very bytes that another team then registers, its rollout waits in vain, and says why. Had it come second, it would have been refused.
+
+The tests are `state.TestAnUnprovenRegistrationDoesNotGetWhatAnotherServiceUploads` and `controller.TestAnIdThatWasRegisteredWithoutAProofNeedsOneOnceAnotherServiceShipsIt`.
+
 ## What is left
 
-An id that only hosts hold gives nothing at once, since only stores hand builds to deployers. But the registration stays, so if the owner ships the same bytes again, the thief may read them. That breaks D72.
-`knownbugs/run S2` shows the registration, and the download was only read (`mayRead`). To refuse every id without a proof would stop the command of 0.1.0 from shipping under a limited role. No fix of this has been tried.
+A backup that was made between the two registrations has only the thief's. After a restore from it the stores report the build, and that looks like the thief's own upload. That breaks D72, and `knownbugs/run S2` shows it.
+A restore could dispute whatever is unproven. That was not done: an honest build that was being uploaded during the backup, and may be serving by now, would then be lost to its service.
+Stores could instead report for which service each build was uploaded, which has not been tried. A registration that controllers of 0.1.0 took is not marked at all.

@@ -107,17 +107,25 @@ func (control) Publish(ctx context.Context, req *api.PublishRequest) (*api.Done,
 
 // checkPossession refuses a build that the caller may know only by its id. A service's deployers can read its builds, so
 // registering another service's would hand it over. Version 0.1.0 sends no proof, and may register what nobody else has had.
+// Such a request is marked as unproven.
 func checkPossession(ctx context.Context, req *api.RegisterBuildRequest) error {
 	who, t := caller(ctx), termOf(ctx)
-	if who.GetScope() == nil || artifact.Proves(req.Proof, req.Build) {
+	if req.Unproven = who.GetScope() != nil && !artifact.Proves(req.Proof, req.Build); !req.Unproven {
 		return nil
 	}
 	var own, foreign, storesHeard bool
 	_, err := readUnconfirmed(ctx, func(*term) (*api.Done, uint64, error) {
 		foreign, storesHeard = t.driver.Leader.InSomeStore(req.Build), t.driver.Leader.AnyStoreConnected()
 		for _, svc := range t.state.Services() {
-			if svc.HasHad(req.Build) {
-				foreign, own = true, own || fleet.RoleFor(who, svc.Name()) >= api.Role_ROLE_DEPLOY
+			switch b := svc.Build(req.Build); {
+			case fleet.RoleFor(who, svc.Name()) < api.Role_ROLE_DEPLOY:
+				foreign = foreign || svc.HasHad(req.Build)
+			case svc.Owns(req.Build):
+				own, req.Unproven = true, false
+			case b.GetDisputed():
+				foreign = true
+			case b != nil:
+				own = true // The caller is repeating itself.
 			}
 		}
 		return nil, 0, nil

@@ -116,3 +116,35 @@ func TestALimitedRoleNeedsAProofWhileNoStoreCanSayWhoseABuildIs(t *testing.T) {
 	succeeds(source, err)
 	succeeds(client.New(id).RegisterBuild(ctx, &api.RegisterBuildRequest{Service: "search", Build: source.Manifest.ID(), Proof: source.Manifest.Proof()}))
 }
+
+func TestAnIdThatWasRegisteredWithoutAProofNeedsOneOnceAnotherServiceShipsIt(t *testing.T) {
+	t.Parallel()
+	ctx, admin := t.Context(), client.New(load(t, devtest.Start(t).Admin()))
+	succeeds := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	source, err := artifact.Cut("scope_test.go")
+	succeeds(source, err)
+	for _, service := range []string{"search", "shop"} {
+		succeeds(admin.ApplyService(ctx, &api.ApplyServiceRequest{Service: &api.Service{Name: service, Run: &api.Run{Command: []string{"./run"}}}}))
+	}
+	token, err := admin.CreateToken(ctx, &api.CreateTokenRequest{Role: api.Role_ROLE_DEPLOY, Services: []string{"search"}})
+	succeeds(token, err)
+	id, err := client.Enrol(ctx, "", token.Token, &api.Node{Name: "search-ci"})
+	succeeds(id, err)
+	register := func(proof []byte) error {
+		_, err := client.New(id).RegisterBuild(ctx, &api.RegisterBuildRequest{Service: "search", Build: source.Manifest.ID(), Proof: proof})
+		return err
+	}
+	waittest.Poller(100*time.Millisecond, time.Minute)(t, "the stores to have reported", func() bool { return register(nil) == nil })
+	succeeds(nil, register(nil))
+	succeeds(admin.RegisterBuild(ctx, &api.RegisterBuildRequest{Service: "shop", Build: source.Manifest.ID()}))
+	if err := register(nil); connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("registering by the id alone gave %v", err)
+	}
+	succeeds(nil, register(source.Manifest.Proof()))
+	succeeds(nil, register(nil))
+}

@@ -34,6 +34,14 @@ func (svc *Service) HasHad(build string) bool {
 		slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.GetRelease().GetBuild() == build })
 }
 
+// Owns reports whether the service is known to have had a build's bytes, and not merely its id.
+func (svc *Service) Owns(build string) bool {
+	if b := svc.Build(build); b != nil {
+		return !b.Unproven
+	}
+	return slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.GetRelease().GetBuild() == build && len(r.Waves) > 0 })
+}
+
 func (svc *Service) registeredAt(build string) int64 {
 	return svc.Build(build).GetRegistered().GetFleetMs()
 }
@@ -72,7 +80,9 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 	// Registering a build again resets its age, so that it is not collected during the upload.
 	b := svc.Build(req.Build)
 	if b == nil {
-		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: svc.Name()}
+		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: svc.Name(), Unproven: req.Unproven}
+	} else if !req.Unproven {
+		b.Unproven, b.Disputed = false, false
 	}
 	b.Registered, b.RegisteredBy = s.data.Now, by
 	b.UploadBase = svc.chooseBase(req.Bases, b.Id)
@@ -80,7 +90,22 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 		c.Storing = b.Id
 	}
 	svc.Builds = append(slices.DeleteFunc(svc.Builds, func(old *api.Build) bool { return old == b }), b)
+	s.noteDisputes(b.Id)
 	return nil
+}
+
+// noteDisputes keeps an unproven registration from getting the bytes that another service is about to upload.
+func (s *State) noteDisputes(build string) {
+	for _, svc := range s.Services() {
+		b := svc.Build(build)
+		if !b.GetUnproven() || b.Disputed {
+			continue
+		}
+		b.Disputed = slices.ContainsFunc(s.Services(), func(other *Service) bool {
+			rival := other.Build(build)
+			return rival != nil && !rival.Unproven && rival.RegisteredBy != b.RegisteredBy
+		})
+	}
 }
 
 // MayRecover reports whether the service lacks a build that a store has kept for it, and has room for it.
@@ -111,6 +136,8 @@ func (s *State) buildStored(svc *Service, stored *api.BuildStored) error {
 	b := svc.Build(stored.Build)
 	if b == nil {
 		return reject(NotFound, "build %s is no longer kept", fleet.Short(stored.Build))
+	} else if b.Disputed {
+		return reject(Conflict, "build %s is another service's", fleet.Short(stored.Build))
 	}
 	s.setStores(b, stored.Stores, stored.AbsentStores)
 	return nil
@@ -141,7 +168,7 @@ func held(b *api.Build) bool { return len(b.Stores)+len(b.AbsentStores) > 0 }
 func (s *State) setStores(b *api.Build, stores, absent []string) {
 	wasHeld := held(b)
 	if b.Stores, b.AbsentStores = stores, absent; held(b) {
-		b.Lost = nil
+		b.Lost, b.Unproven = nil, false
 	} else if wasHeld {
 		b.Lost = s.data.Now
 	}
@@ -186,6 +213,7 @@ func (svc *Service) prefetchesInOrder() []*api.Stage {
 // Catalogue lists the builds that stores must keep: first those that hosts need, and then the rest, newest first.
 func (s *State) Catalogue() *api.Catalogue {
 	var needed, rest []*api.CatalogueEntry
+	disputed := map[[2]string]bool{} // by service and build
 	for _, svc := range s.Services() {
 		wanted, current := map[string]bool{}, svc.Base()
 		for _, prefetch := range svc.prefetchesInOrder() {
@@ -203,6 +231,9 @@ func (s *State) Catalogue() *api.Catalogue {
 		}
 		contender := true
 		for _, b := range slices.Backward(svc.Builds) {
+			if b.Disputed {
+				disputed[[2]string{svc.Name(), b.Id}] = true
+			}
 			contender = contender && b.Ready == nil
 			if !wanted[b.Id] {
 				prefetch := newPrefetch(b.Id, b.SizeBytes, svc.StoreBase(b.Id))
@@ -211,5 +242,7 @@ func (s *State) Catalogue() *api.Catalogue {
 			}
 		}
 	}
-	return &api.Catalogue{Version: s.data.Serial, History: s.data.History, Builds: append(needed, rest...)}
+	// A store hands a build to the deployers of every service that has an entry for it.
+	builds := slices.DeleteFunc(append(needed, rest...), func(e *api.CatalogueEntry) bool { return disputed[[2]string{e.Service, e.Stage.Build}] })
+	return &api.Catalogue{Version: s.data.Serial, History: s.data.History, Builds: builds}
 }
