@@ -84,7 +84,9 @@ func (p *proofs) take(t *term, batch *api.ProofBatch) {
 	for i, number := range batch.Hosts {
 		host := t.state.Host(number)
 		answers := func(c *api.Challenge) bool {
-			verifies := func(secret []byte) bool { return hmac.Equal(batch.Macs[i], fleet.Prove(fleet.ProofKey(secret, host), c)) }
+			verifies := func(secret []byte) bool {
+				return hmac.Equal(batch.Macs[i], fleet.Prove(fleet.ProofKey(secret, host), c))
+			}
 			return verifies(t.cfg.Secret) || t.cfg.FormerSecret != nil && verifies(t.cfg.FormerSecret)
 		}
 		switch {
