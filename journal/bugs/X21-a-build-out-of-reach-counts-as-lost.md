@@ -28,3 +28,15 @@ If a bucket is gone for good, its store must be given another or be revoked befo
 
 `rollout.TestABuildIsNotLostWhileAStoreThatHadItHasYetToListItsBucket` and `store.TestAStoreSaysThatItsInventoryIsIncompleteUntilItHasListedItsBucket` fail without the fix.
 The reproduction had given the leader only a failing store's inventory. These two show what a real store sends, and what the leader makes of it.
+
+## Attacked
+
+Somebody else attacked the fix, and it stays as it is. The leader's test fails without the leader's part. The store's fails without the mark, and in 7 runs of 8 without the second change.
+With both it passed 100 runs of 100, ten at a time on four busy cores. It is skipped where `versitygw` is missing.
+
+Only read:
+
+- A commit that Fleetwave builds itself is built again as before. That goes by the builds which the stores name, and ignores the mark.
+- The mark only makes a store absent for a build that it once held and does not name. Such a store did not count before either, so no build becomes ready later.
+- While the mark lasts, the status does not name a lost stable build. It names the store as failing, once an attempt on the bucket has failed.
+- A controller of version 0.1.0 refuses unknown fields in commands and in its saved state. An inventory goes into neither, so it ignores the field, as it does `unchecked` and `failing`.

@@ -30,3 +30,13 @@ By its source, a relay of that version passes the challenge on unchanged. A stol
 
 `rollout.TestASlowMomentDoesNotConfirmAnotherHostsFailedRequests` and `reconcile/testdata/traffic.txt` fail without the fix. It has not been tried on real processes.
 `knownbugs/run X30` shows what is left.
+
+## Attacked
+
+Somebody else attacked the fix, and it stays as it is. The leader's test fails without the leader's part, and the transcript without the host's. Both run in virtual time.
+
+Only read:
+
+- A build that is bad by its errors is still proved by two hosts' errors, and one that is bad by its latency is asked about as before. The only bar that is lost is the one under "Cost".
+- If `BadByLatency` changes, the proofs so far are dropped, but the five seconds that a verdict waits for them go on. A change just before their end stalls that rollout. The build is rolled back all the same, and can be barred in its next.
+- Canaries keep no running score, so the host's part changes nothing in a trial.

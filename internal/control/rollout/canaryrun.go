@@ -28,15 +28,8 @@ const (
 	nextFailurePatience = 15 * time.Second
 )
 
-// The reasons with which a parent's run ends, if the round counts for nothing because of the order of events.
-const (
-	startedTooLate  = "it had not been started yet when the suspect last failed"
-	readyTooLate    = "it was not running yet when the suspect failed"
-	suspectNotReady = "it was running already when the suspect failed to start"
-)
-
-// lateReadyRounds is how often a parent must have become ready too late before the suspect waits for it.
-const lateReadyRounds = 3
+// startedTooLate is the reason with which such a parent's run ends.
+const startedTooLate = "it had not been started yet when the suspect last failed"
 
 // An ending says how one run ends.
 type ending = api.EndCanaryRound_Side
@@ -57,8 +50,6 @@ type canaryRun struct {
 	hosts  *roaring.Bitmap
 	// suspect is the run that this one is the control of, or nil.
 	suspect *canaryRun
-	// awaited means that the suspect's run opens only once this control is healthy.
-	awaited bool
 	// live are the hosts that are reporting, and doubted are those whose failures are no evidence.
 	live, doubted *roaring.Bitmap
 
@@ -100,24 +91,11 @@ func newCanaryRound(t *term, svc *state.Service, record *api.CanaryRound) *canar
 		r.moreErrors = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id, ByTraffic: true, IgnoreLatency: true})
 		r.compared = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id})
 		if len(round.runs) > 0 {
-			r.suspect, r.awaited = round.runs[0], keepsGettingReadyTooLate(svc, side.Run.Commit)
+			r.suspect = round.runs[0]
 		}
 		round.runs = append(round.runs, r)
 	}
 	return round
-}
-
-// keepsGettingReadyTooLate reports whether a parent's slow start has spoilt several rounds, and waiting for it has spoilt none since.
-func keepsGettingReadyTooLate(svc *state.Service, parent string) bool {
-	rounds := 0
-	for _, run := range svc.CanaryRuns {
-		if run.Commit == parent && run.Reason == readyTooLate {
-			rounds++
-		} else if run.Commit == parent && run.Reason == suspectNotReady {
-			rounds = 0
-		}
-	}
-	return rounds >= lateReadyRounds
 }
 
 func (c *canaryRound) observe(doubted *roaring.Bitmap) {
@@ -250,24 +228,16 @@ func (c *canaryRound) nextToOpen(svc *state.Service) *canaryRun {
 		return run.Commit == control.record.Commit && run.Reason == startedTooLate
 	}
 	switch {
-	case control.record.Opened != nil && !control.isFarEnoughAhead():
+	case control.record.Opened != nil && !control.started.Intersects(control.live):
 		return nil
 	case control.record.Opened != nil:
 		return first
 	case !c.mayOpen(svc):
 		return nil
-	case control.awaited || control != first && slices.ContainsFunc(svc.CanaryRuns, wasLate):
+	case control != first && slices.ContainsFunc(svc.CanaryRuns, wasLate):
 		return control
 	}
 	return first
-}
-
-// isFarEnoughAhead reports whether the suspect may follow a control that has been opened first.
-func (r *canaryRun) isFarEnoughAhead() bool {
-	if r.awaited {
-		return r.needNotWaitBeyond(r.healthy, r.failed)
-	}
-	return r.started.Intersects(r.live)
 }
 
 // mayOpen reports whether the builds are ready. In a trial every host must also hold both, so that the two sides start together.
@@ -391,9 +361,6 @@ func (r *canaryRun) outlast(suspect *canaryRun, failed *roaring.Bitmap) *ending 
 		// The parent may only be slower to notice an outage. So before a conviction it serves a whole bake.
 		life = max(life, fleet.Millis(r.policy.BakeMs))
 	}
-	if r.awaited && r.now() < suspect.failedAt-lasted+life {
-		return nil // Its head start is no part of that time.
-	}
 	if r.outlasting == nil {
 		r.outlasting = r.askHealth(life)
 	}
@@ -413,10 +380,7 @@ func (r *canaryRun) outlast(suspect *canaryRun, failed *roaring.Bitmap) *ending 
 		end.Reason = startedTooLate
 	case lasted > 0 && r.healthySince[proven.Minimum()] > suspect.failedAt:
 		// Whatever made the suspect fail may also have kept this program from becoming ready.
-		end.Reason = readyTooLate
-	case lasted == 0 && r.awaited:
-		// An outage that spares running programs may have begun between the two starts.
-		end.Reason = suspectNotReady
+		end.Reason = "it was not running yet when the suspect failed"
 	default:
 		end.Reason, end.HealthyHosts = "it outlasted the suspect", fleet.EncodeHosts(proven)
 	}

@@ -654,54 +654,34 @@ func TestAnIncidentOfSpoiltBuildsEndsWhenABuildHasBytesThatHavePassed(t *testing
 	}
 }
 
-// raceSlowParent has a build crash a second after it is ready, while controls take so long to become ready. It returns a function
-// that says whether the suspect's run has been opened only after that.
-func (r *rig) raceSlowParent(build string, parentTakes time.Duration) (suspectHasWaited func() bool) {
+// A sound commit starts sooner than its parent. Each time that it has been ready for a second, an outage ends every program that is new.
+// To have the suspect wait until its parent is ready would put the parent out of such an outage's reach.
+func TestOutagesThatEndOnlyNewProgramsDoNotConvictACommitThatStartsSooner(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
 	r.afterStep = func() {
+		outage := false
 		for _, h := range r.hosts {
+			takes := 5 * time.Second
+			if is("sound")(h, h.serving.GetBuild()) {
+				takes = time.Second
+			}
 			notReady := func(c *api.CanaryRun) bool {
-				return c.Control && c.Id == h.serving.GetRollout() && r.Time < fleet.Millis(c.Opened.GetFleetMs())+parentTakes
+				return c.Id == h.serving.GetRollout() && r.Time < fleet.Millis(c.Opened.GetFleetMs())+takes
 			}
 			if slices.ContainsFunc(r.Svc().CurrentCanaryRuns(), notReady) {
 				h.serving = nil
-			} else if is(build)(h, h.serving.GetBuild()) && r.Time-h.since > time.Second {
+			}
+			outage = outage || is("sound")(h, h.serving.GetBuild()) && r.Time-h.since >= time.Second
+		}
+		for _, h := range r.hosts {
+			if outage && h.serving != nil && r.Time-h.since <= 1500*time.Millisecond {
 				h.fail(h.serving)
 			}
 		}
 	}
-	return func() bool {
-		return slices.ContainsFunc(r.Svc().CanaryRounds, func(c *api.CanaryRound) bool {
-			suspect, parent := c.Sides[0].Run.Opened, c.Sides[len(c.Sides)-1].Run.Opened
-			return parent != nil && fleet.Millis(suspect.GetFleetMs()-parent.FleetMs) >= parentTakes
-		})
+	r.land("sound")
+	r.runFor(3 * time.Minute)
+	if convicted, runs := r.Svc().Line().Head().Convicted, len(r.runsOf("sound")); convicted || runs < 7 {
+		t.Errorf("after %d runs, convicted is %t", runs, convicted)
 	}
-}
-
-func TestACulpritThatFailsBeforeItsParentIsReadyIsConvicted(t *testing.T) {
-	for _, parentTakes := range []time.Duration{3 * time.Second, 20 * time.Second} {
-		t.Run(parentTakes.String(), func(t *testing.T) {
-			r := newCanaryRig(t, 2, 2)
-			r.raceSlowParent("bad", parentTakes)
-			r.land("bad")
-			began := r.Time
-			r.runUntil("a conviction", func() bool { return r.Svc().Line().Head().Convicted || r.Time > began+10*time.Minute })
-			if !r.Svc().Line().Head().Convicted {
-				t.Errorf("there is no conviction; the service is waiting for %s", r.waitingFor())
-			}
-		})
-	}
-}
-
-// Such a failure may be that of an outage which has begun since the parent's start. If it is the build's, a later trial shows that.
-func TestASuspectThatHasWaitedForItsParentLosesNoRoundByFailingToStart(t *testing.T) {
-	r := newCanaryRig(t, 2, 2)
-	hasWaited := r.raceSlowParent("suspect", 3*time.Second)
-	r.land("suspect")
-	r.runUntil("a round in which the suspect has waited", hasWaited)
-	r.crashes = is("suspect")
-	r.runUntil("its end", func() bool { return !hasWaited() })
-	if r.Svc().Line().Head().Canaries.Last.Outlasted {
-		t.Errorf("the round has counted: %v", r.runsOf("suspect"))
-	}
-	r.runUntil("a conviction", func() bool { return r.Svc().Line().Head().Convicted })
 }
