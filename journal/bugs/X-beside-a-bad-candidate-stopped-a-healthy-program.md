@@ -26,4 +26,7 @@ By reasoning: one more failed start, if the healthy program really is in the way
 
 The transcript fails without the fix. One case was left: the candidate failed while the serving program was unhealthy, and that recovered before a permit came. It was then stopped, healthy, although the
 fallback had never been tried beside it. A candidate's failure now counts only for as long as the program is unhealthy. `reconcile/testdata/crowding-after-a-recovery.txt` fails without that mend,
-and also shows that a program which really is in the way still goes. Nobody else has attacked the mend, and seed 9402 was not run again.
+and also shows that a program which really is in the way still goes. Seed 9402 was not run again.
+
+A third reader saw that transcript fail without the mend, and by reading found no wrong stop that it causes. A candidate's failure can replace the note of a good release's. If the program then recovers,
+the good release must fail once more before it is stopped, which is the cost above. `wasInTheWay` still holds after a recovery, but that only affects a report, and makes a later start wait for the program's exit.

@@ -47,3 +47,24 @@ The first five elections have the timeouts that they had. After those, and only 
 
 `consensus.TestTheTimeoutOutgrowsItsLimitOnlyAfterASlowVote` and `TestAVoterThatTakesSecondsForEachWriteElectsALeader`.
 `knownbugs/run X20` shows the first two things that are left. Its first case had writes of 5 s, and now has 8 s.
+
+## Attacked
+
+A second reader looked for ordinary recoveries that have become slower. These are the median and the longest time from the healing until a leader, over 20 runs each in virtual time.
+In all but the first row, the third controller is dead.
+
+| Fault | Without the fix | With it |
+|---|---|---|
+| All are cut off from each other for 3 to 6 minutes | 0.7 s, 1.2 s | 0.7 s, 1.2 s |
+| One disk hangs for 20 to 40 s | 0.7 s, 3.4 s | 0.5 s, 2.2 s |
+| Both do | 0.4 s, 1.4 s | 0.5 s, 1.2 s |
+| Both do, and then the link flaps | 1.0 s, 8.4 s | 1.1 s, 7.5 s |
+| Writes take 4 s for 90 to 180 s | 2.1 s, 17.5 s | 2.5 s, 9.0 s |
+| That, and then a partition of 20 to 40 s | 0.9 s, 1.8 s | 1.3 s, **21.8 s** |
+| That, and then a partition of 3 to 6 minutes | 1.0 s, 1.8 s | 0.9 s, 2.0 s |
+
+The one slower case is the cost that is stated above. Raft does not shorten a timer that is running, so it can be up to 70 s. It takes a slow vote and six terms without a leader, and a partition alone begins no term.
+Frozen processes were only read: the call to a frozen voter fails after 3 s and is not measured. A frozen candidate may measure its own freeze, which likewise counts only from the sixth term.
+
+The test with a slow voter fails if the measurement, the longer timeout or the voter's longer wait is taken out, and passed 400 runs with them.
+The reproduction has kept its limit of 45 minutes. Its old form, with writes of 5 s, now passed 40 runs of 40, so it had to change. Both new cases failed 10 runs of 10, and pass with writes of 4 ms.

@@ -44,4 +44,19 @@ The count begins again if Raft does, and an entry that the winner was sent after
 `controller.TestTheFleetsClockRunsWhileALogIsReplayed` replaces the reproduction, which called `Apply` and so could not say that its entries were old.
 `consensus.TestAfterARestartOfAllTheLogIsReplayedAsOfTheStartOfRaft` and `TestAnEntryThatReplacesOneFromBeforeARestartIsNotReplayed` check which entries count as old.
 
-Seed 9407 has not been run again. `model/deadline.pml` and `explore` have clocks of their own, which do not follow the new rule. With the rule put into `explore` for one run, 300 seeds from 740000 had no violation.
+`model/deadline.pml` and `explore` have clocks of their own, which do not follow the new rule. With the rule put into `explore` for one run, 300 seeds from 740000 had no violation.
+
+Seed 9407 was run again once, at 63030c47, and passed, with 68 faults and 117 rollouts. (A start before that played no fault, because the binary was not static.)
+That says little about the fix: the faults of a seed vary with timing, and this run cut the power of all three controllers at second 27, but did not kill them at second 174, when the log is long.
+
+## Attacked
+
+A second reader found no way to put the clock ahead or to change an ending. This is by reading:
+
+- Only the last entry that was applied sets the clock. It counts as old only if it was on the disk before the boot clock was read, and every write to the log ends that for its index and all above.
+  So a truncated log, an old disk, a restore and a second start of Raft all leave the clock at or behind that of the entry's leader, had it run on. That is what `bounds.go` assumes.
+- A snapshot, and so a backup, sets the clock as before. A wait to be vouched for does not count. A freeze after Raft has started does, and has really passed.
+- A charge for lost entries is the difference from this same clock, so the election is not counted twice.
+
+Four parts of the fix were taken out in turn: `Replay`'s use of the start, noting the start, noting the old entries, and forgetting replaced ones. A test failed each time. The two in `consensus` passed 400 runs each.
+The new test is as strict as the reproduction: it asks for all of the time, where that asked for half, and also that the clock goes back. No test joins the two packages; the compiler checks that the machine is a `Replayer`.
