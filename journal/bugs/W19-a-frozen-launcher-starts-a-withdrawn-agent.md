@@ -27,4 +27,9 @@ In `launcher`, `TestAFrozenLauncherExecutesNoAgentAfterItsPermit` is the case th
 
 ## Attacked
 
-Nobody else has attacked it.
+Somebody else tried to break it, and found nothing.
+
+- Each of the four tests fails when its part of the fix is taken out, and passed 40 times with `-race` on busy cores. The package's tests also pass without root.
+- `fleetwave-lab upgrade` did `sound rollback` with launchers built from version 0.1.0 and agents of this one, and then the other way round. Each of the six hosts started the new agent once, and no client noticed.
+- The starter took about 50 ms of processor time, and 0.1 to 0.2 s on four busy cores, of a permit's 2 s. A host too slow for that keeps its old agent and tries again after a pause. No such host was run.
+- By reading, a first start, a reboot and the way back from a failed start need no permit, so they use no starter, and a starter that fails cannot leave a host without an agent.

@@ -63,4 +63,5 @@ The links and the refusal came later. Somebody else found three faults in them, 
   (`deploy.TestAPurgeDeletesNoFileAmongTheRecords`).
 
 By reading, no link makes the script delete more, and an agent that is not root is not held up. A deployer who names a role's `identity` as `run.data` is refused, but the link makes a purge leave the keys there.
-The rule about a service's own user (`deploy.TestAPurgeSparesAFolderOfAServicesOwnUserWithoutARecord`) came with that attack, and nobody else has attacked it.
+The rule about a service's own user (`deploy.TestAPurgeSparesAFolderOfAServicesOwnUserWithoutARecord`) came with that attack. A third person attacked it, and found nothing. Its test fails with the
+script before, and passed 20 times on busy cores. By reading, the rule can only keep more, and it keeps no secret: a program's secret files and a container's layers, which have such owners, are in memory.

@@ -20,3 +20,7 @@ There is one new metric, `fleetwave_recent_rollouts`. Whoever has copied `deploy
 ## Tests
 
 `deploy.TestARollbackRaisesAnAlertThoughItsLeaderWasLostBeforeAnyScrape` fails with the old rule.
+
+## Attacked
+
+Somebody else tried to break it, and found nothing. The test fails with the old rule, and passed 18 times with `-race` on busy cores. In the six runs that were timed, the alert came within 8 s of the 30 s allowed.
