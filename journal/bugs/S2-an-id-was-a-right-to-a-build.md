@@ -45,8 +45,19 @@ That costs three new fields. If the command of 0.1.0, under a limited role, is u
 
 The tests are `state.TestAnUnprovenRegistrationDoesNotGetWhatAnotherServiceUploads` and `controller.TestAnIdThatWasRegisteredWithoutAProofNeedsOneOnceAnotherServiceShipsIt`.
 
+Somebody else attacked this, and it stays. Both tests fail without `noteDisputes`, and the first also if the catalogue keeps a disputed build. The rest was only read:
+
+- A thief cannot take a build from its owner. Only a proof, an unlimited role or a service that owns the build starts a dispute, and a thief who comes second is refused.
+- Two teams with current commands send proofs, and are never marked. Nor is a build that a store has had, which every running or stable one is.
+- The leader puts the mark in the log entry, and the rest follows from the state, so controllers agree. Those of 0.1.0 stop at any entry of a newer leader already. Stores get only a shorter catalogue.
+- It found one more cost. Suppose that a service's old build is no longer kept, and ran only on canaries. A limited role with the command of 0.1.0 cannot register it again while a store or another service has it.
+- It found the store that is cut off, below.
+
 ## What is left
 
 A backup that was made between the two registrations has only the thief's. After a restore from it the stores report the build, and that looks like the thief's own upload. That breaks D72, and `knownbugs/run S2` shows it.
 A restore could dispute whatever is unproven. That was not done: an honest build that was being uploaded during the backup, and may be serving by now, would then be lost to its service.
 Stores could instead report for which service each build was uploaded, which has not been tried. A registration that controllers of 0.1.0 took is not marked at all.
+
+By reading, a store learns of a dispute only from its next catalogue, which the leader sends at once, and takes an upload on its signature alone. One that is cut off from the leader meanwhile hands the build to the thief
+until it is in touch again. There is no reproduction of that. Stores that knew for which service a build was uploaded could close this too.

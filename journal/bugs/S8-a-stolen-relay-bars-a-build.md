@@ -59,6 +59,10 @@ The proof shows which question the host has answered. The leader now keeps that 
 No format has changed. While a suspect's canaries run version 0.1.0, a slow moment of its parent spoils the trial as it did in that version, even if the parent's canaries are newer.
 The test is `rollout.TestAStolenRelayCannotTurnASlowOutageIntoAConviction`.
 
+Somebody else attacked this, and it stays. The test fails without the change to `latencyCounts`. By reading, the leader accepts exactly the proofs that it did, also those of [X30](X30-a-slow-moment-as-a-second-proof.md),
+and the change can only count more against a parent, never less against a suspect. In the leader's tests, a suspect with errors was tried in an outage that slowed every build. With current canaries it was convicted.
+With one or both on version 0.1.0 there was an incident and no culprit, both with the change and without it.
+
 ## What is left
 
 A stolen relay that meets a true outage can get a sound build barred, and `knownbugs/run S8` shows that. That the hosts on the stable build are well rests on its word alone.

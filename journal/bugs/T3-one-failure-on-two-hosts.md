@@ -41,6 +41,8 @@ In the other the build has a fault that only traffic brings out. Every report is
 `rollout.TestABuildThatFailsOnlyUnderTrafficStallsOnceAndIsThenBarred` does, and demands the opposite. A third rollout would move the limit, and give a bad build clients once more.
 Never to bar would do that for ever.
 
+Without canaries the commit is also named as the likely culprit, if its parent has succeeded (`parentOutdid`). The leader's tests showed that, and no revert.
+
 ## Cost
 
 Measured on real processes, from `ship` to the committed rollback, with four hosts, a first wave of two and a `start_timeout` of 5 s. Each figure is the mean of two runs.

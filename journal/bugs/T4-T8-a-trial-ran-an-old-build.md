@@ -69,3 +69,6 @@ in the first history every later commit has the fault, until the revert.
 One attempt named such a suspect as the likely culprit and did not revert it (`Conclusive` in `controlFor`). That mended the reproduction, but nothing that fails on hosts was reverted any more in those services.
 `TestWhateverCIPublishesTheNewestSoundBuildShips` failed for 19 of its 40 seeds, and `TestOfTwoFaultsThatOverlapTheSecondIsOnlyNamed` failed. `builds-from-ci` in `check/trains` demands that revert too. So it was dropped.
 A service whose CI is not hermetic can choose the same for itself, by not setting `on_culprit: revert`.
+
+Somebody else read the two histories, and agrees: the bytes, the hosts' reports and what CI publishes are the same in both, and a mirror that stays broken spoils later builds just as an inherited fault does.
+The argument holds only while Fleetwave has no way to ask CI for a build. Such a way would tell them apart, and would be a new feature.

@@ -15,6 +15,7 @@ Since the fix of H5, the second loss of a host made it an accuser like any other
 A host now reports that it has gone down twice. The leader counts it as an accuser only if a second host has done so too, or if it is the service's only host, or once a third loss has made it give up.
 
 Two power cuts on each of two hosts of a small wave still bar a sound build, as two crashes on each do. Nothing tells them from a build that takes its hosts down.
+Without canaries the commit is also named as the likely culprit, if its parent has succeeded. The leader's tests showed that, and no revert.
 
 ## Cost
 
