@@ -124,3 +124,32 @@ pull requests, a forge's own webhooks, comparisons on canaries, two services in 
 At bfd1b84d, which has the fix of X6, `slow-moment-in-a-trial`, `errors-on-canaries`, `bad-build-in-a-traffic-outage` and `three-culprits-in-a-row` (51 s) were played once more:
 
     PASS: 0 of 4 scenarios failed, 0 violations, 0 harness errors; 11 commits, 6 reverts, 9 rollouts, 1 faults, 182 starts, 26831 requests, 2190 answers of where, 113 s, seed 9108
+
+## At 9238ae9d
+
+Somebody who wrote none of the product ran both checks, whole and unchanged, with the seeds 10101 and 10102. They ran at the same time on twelve cores, which were 5 to 30% idle.
+The binary was built with a plain `go build`, and so was linked dynamically, unlike the one that `make` builds.
+
+    FAIL: 1 violations in 1 of 47 scenarios, 1 conflicts, 0 harness errors; 293 rollouts, 913 faults, 631 orders, 2879 starts, 107132 requests, 583 s, seed 10101
+    FAIL: 1 of 73 scenarios failed, 1 violations, 0 harness errors; 532 commits, 33 reverts, 439 rollouts, 165 faults, 5461 starts, 147919 requests, 42055 answers of where, 587 s, seed 10102
+
+| Check | Scenario | Promise | Bug | What happened |
+|---|---|---|---|---|
+| `check/fleet` | `rollback-without-stores` | P5 | [F4](bugs/F4-no-rollback-without-stores.md) | Every host obeyed the rollback within 0.3 s, but four tries of the order were each answered with "unknown". The ending was shown 38 s after the order, as out of time. |
+| `check/trains` | `second-culprit-without-canaries` | D39 | [T20](bugs/T20-a-second-culprit-without-canaries.md) | The second culprit was never named. The train gave a range of three commits. |
+
+Both are among the README's known issues. The judges caught all of their doctored records (25 and 28), and the conflict is the usual one in `withdrawn-cut-off`.
+
+All the further scenarios ran with the seed 10103, the same binary, and version 0.1.0 as the previous one.
+
+    FAIL: 1 violations in 1 of 23 scenarios, 0 conflicts, 0 harness errors; 282 rollouts, 642 faults, 786 orders, 2329 starts, 83149 requests, 438 s, seed 10103
+    PASS: 0 of 6 scenarios failed, 0 violations, 0 harness errors; 34 commits, 5 reverts, 32 rollouts, 78 faults, 383 starts, 14237 requests, 3628 answers of where, 137 s, seed 10103
+
+The failure is `containers`, and the mistake was the checker's: every host refused the first build, saying that "containers need a static fleetwave". So that scenario was played again, with the binary of `make build`:
+
+    PASS: 0 violations in 0 of 1 scenarios, 0 conflicts, 0 harness errors; 11 rollouts, 31 faults, 33 orders, 97 starts, 4225 requests, 123 s, seed 10103
+
+The first reproductions of the bugs of version 0.1.0, but for those of F and T, ran with that static binary too. Of 101 bugs the same two show as before. H16 is a known issue: the host served after 46 s.
+The reproduction of C11 still multiplies one service's size, and so cannot see the shared budget. Those of O and S ran twice, and did not show either time.
+
+047f7d2c, which undoes the fix of X39, came after this commit, so these runs say nothing of it.
