@@ -26,6 +26,7 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 | The lab's `TestChaosWithEverythingMixed` | Not found. At the same load, a rollout ran to its deadline of 20 s, and the last build of `cache` never succeeded. The history was not kept. [A stalled disk is the likely cause](fault-tests-after-the-fixes.md#the-unexplained-failure-of-testchaoswitheverythingmixed). | The same. |
 | `consensus.TestOnRealSocketsAndDisks`, again | It used up its two minutes while other fleets on the machine reported that the disk did not answer. | None. |
 | The same test, a third time, and `deploy.TestAlertsFireInARealPrometheus` | Six other checkouts were being compiled from nothing beside CI, and a synced write hung for over 5 s. The second failure is a bug in an alert. | X20 has since let elections succeed on slower disks, and X42 mends the alert. Neither test has changed, and the first still needs a disk that answers. |
+| The script `blame-supervisor` | A bug: a second host that was slow to blame the build was taken to have run it well. | X43. |
 | The tests of `supervisor` in `hoarding_test.go` | The start that was to fail counted as ready if it took over 20 ms to exit. | It has a health check that never passes. |
 | `supervisor.TestAFailedStartShows...` | The program that was to fail its start counted as ready if it took 20 ms to exit. | It can no longer get ready. |
 | `supervisor.TestAProcessThatLeavesItsCgroupIsStillStopped` | A bug: a program that died just before its adoption left its other processes running. | See H3. |

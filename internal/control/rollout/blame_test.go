@@ -99,6 +99,32 @@ func TestASecondHostRunsTheBuildForAsLongAsTheFirstDid(t *testing.T) {
 	wantCause(t, v1.Ending, api.Cause_CAUSE_VERDICT)
 }
 
+// A host excuses a build twice for killing its supervisor, and is healthy in between.
+func TestASecondHostsTimeStartsAgainAtEachFailureThatItExcuses(t *testing.T) {
+	r, v2 := secondRollout(t, 3, time.Minute)
+	first := r.awaitBake(v2)
+	r.crashes = func(h *host, build string) bool { return is("v2")(h, build) && h == first }
+	first.fail(v2.Release)
+	r.runUntil("a second host", func() bool { return len(r.exposed(v2)) == 2 })
+	second := r.exposed(v2)[1-slices.Index(r.exposed(v2), first)]
+
+	var excused uint32
+	r.lie = func(a *api.Aggregate) {
+		for _, f := range a.Facts {
+			if f.Fact.Kind == api.Fact_KIND_FAILURES && f.Fact.Subject == v2.Id && f.Fact.Count == excused {
+				f.Hosts = fleet.EncodeHosts(roaring.BitmapOf(second.Number))
+			}
+		}
+	}
+	for excused = range 3 {
+		r.runFor(2 * time.Second)
+	}
+	excused, r.crashes = 0, is("v2")
+	second.fail(v2.Release)
+	r.wantEnd(v2, api.Cause_CAUSE_VERDICT, 15*time.Second)
+	r.wantExposed(v2, 2)
+}
+
 func TestABuildThatFailsOnOneHostAloneEndsSoonAndIsNotBarred(t *testing.T) {
 	r, v2 := secondRollout(t, 24, 5*time.Second)
 	first := r.awaitBake(v2)

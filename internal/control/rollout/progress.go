@@ -58,7 +58,8 @@ type progress struct {
 func newProgress(t *term, svc *state.Service, r *api.Rollout) *progress {
 	return &progress{
 		bake: newBake(t, r.Service, r.Release, cmp.Or(svc.PolicyWithLogins, r.Policy)), Rollout: r, tried: roaring.New(), evidence: newEvidence(),
-		firstHost: firstHost{startedAt: map[uint32]time.Duration{}}, accusation: accusation{startedAt: map[string]*roaring.Bitmap{}},
+		firstHost:  firstHost{startedAt: map[uint32]time.Duration{}, lastFailure: map[uint32]time.Duration{}},
+		accusation: accusation{startedAt: map[string]*roaring.Bitmap{}},
 	}
 }
 

@@ -23,6 +23,9 @@ const (
 type firstHost struct {
 	startedAt map[uint32]time.Duration // when each host was first seen to have started the build
 	failedAt  time.Duration            // zero if no host has failed
+	// A host does not blame the build for every failure. But its time as a second host starts again at each.
+	failures    failureCounts
+	lastFailure map[uint32]time.Duration
 }
 
 func (p *progress) timeFirstHost() {
@@ -34,6 +37,10 @@ func (p *progress) timeFirstHost() {
 			p.firstHost.startedAt[host] = p.now()
 		}
 	}
+	for host := range roaring.Values(p.failures.since(p.firstHost.failures)) {
+		p.firstHost.lastFailure[host] = p.now()
+	}
+	p.firstHost.failures = p.failures
 	if p.firstHost.failedAt == 0 && !p.failed.IsEmpty() {
 		p.firstHost.failedAt = p.now()
 	}
@@ -72,14 +79,14 @@ func (p *progress) needsSecondHost(second *roaring.Bitmap) bool {
 	return others.IsEmpty() || noneCanTry || p.outlastedFailure(others)
 }
 
-// outlastedFailure reports whether one of these hosts is healthy, and has run the build for longer than the failed host did.
+// outlastedFailure reports whether one of these hosts is healthy, and has run the build without a failure for longer than the failed host did.
 func (p *progress) outlastedFailure(hosts *roaring.Bitmap) bool {
 	if hosts.IsEmpty() {
 		return false
 	}
 	lasted := p.firstHost.failedAt - p.firstHost.startedAt[p.failed.Minimum()]
 	for host := range roaring.Values(roaring.And(hosts, p.healthy)) {
-		if p.now() >= p.firstHost.startedAt[host]+lasted+secondHostMargin {
+		if p.now() >= max(p.firstHost.startedAt[host], p.firstHost.lastFailure[host])+lasted+secondHostMargin {
 			return true
 		}
 	}
