@@ -21,3 +21,25 @@ After such a failure, the next wave or the stall comes later, by at most the tim
 ## Tests
 
 `rollout.TestASecondHostsTimeStartsAgainAtEachFailureThatItExcuses` fails without the fix, with the same reason. The script is unchanged.
+
+## An attack on the fix
+
+Someone who did not write the fix tried to break it. Its test fails without it. A real host does count an excused loss of its supervisor among the failures that it reports (`reconcile.noteFailure`).
+
+Sixty cases ran on the leader with a fake clock: an early wave, a last wave and turns, each with counts that flap or keep rising, hosts that reconnect, and changes of leader.
+
+- **One fault.** Failures are counted only for hosts that are present. So a second host with one old failure seemed to fail anew each time that it reconnected. With a reconnection every 10 s, a sound build that
+  had succeeded after 43 s ran to its deadline of 44 minutes. A relay whose counts flap did the same.
+- No case barred a sound build, or ended after its deadline. A relay that invents ever higher counts can delay a rollout, as it already could by hiding a host's health.
+- A new leader has missed the true times, and waits only three seconds after a failure. That is as before the fix.
+
+The script was run again, in many copies at once on four cores of a busy machine. No run ended with "no other host has failed on it".
+
+| Copies at once | Passed | Failed |
+|---|---|---|
+| 4 | 4 | 0 |
+| 8 | 8 | 0 |
+| 16, twice | 1 | 31 |
+
+Two of the 31 had no leader while the disk did not answer. In the other 29 the build was blamed, but had reached three hosts and not two. In 23 of those, the second wave opened before any failure was shown:
+the bake of 3 s was over before the host had reported the loss of its supervisor. The fix has no part in that, since it acts only after a host has blamed the build. The other six were not traced.
