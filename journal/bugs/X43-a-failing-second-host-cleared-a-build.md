@@ -30,6 +30,7 @@ Sixty cases ran on the leader with a fake clock: an early wave, a last wave and 
 
 - **One fault.** Failures are counted only for hosts that are present. So a second host with one old failure seemed to fail anew each time that it reconnected. With a reconnection every 10 s, a sound build that
   had succeeded after 43 s ran to its deadline of 44 minutes. A relay whose counts flap did the same.
+  The leader now keeps each host's highest count, and that build succeeds after 43 s again. `rollout.TestASecondHostsTimeDoesNotStartAgainWhenItReconnects` fails without this.
 - No case barred a sound build, or ended after its deadline. A relay that invents ever higher counts can delay a rollout, as it already could by hiding a host's health.
 - A new leader has missed the true times, and waits only three seconds after a failure. That is as before the fix.
 

@@ -125,6 +125,28 @@ func TestASecondHostsTimeStartsAgainAtEachFailureThatItExcuses(t *testing.T) {
 	r.wantExposed(v2, 2)
 }
 
+// A host that is between relays has no failures to its name. Those that it brings back are not new.
+func TestASecondHostsTimeDoesNotStartAgainWhenItReconnects(t *testing.T) {
+	r, v2 := secondRollout(t, 3, 20*time.Second)
+	first := r.awaitBake(v2)
+	r.runFor(10 * time.Second)
+	r.crashes = func(h *host, build string) bool { return is("v2")(h, build) && h == first }
+	first.fail(v2.Release)
+	r.runUntil("a second host", func() bool { return len(r.exposed(v2)) == 2 })
+	second := r.exposed(v2)[1-slices.Index(r.exposed(v2), first)]
+
+	r.lie = func(a *api.Aggregate) {
+		for _, f := range a.Facts {
+			if f.Fact.Kind == api.Fact_KIND_FAILURES && f.Fact.Subject == v2.Id && f.Fact.Count == 1 {
+				f.Hosts = fleet.EncodeHosts(roaring.BitmapOf(second.Number))
+			}
+		}
+	}
+	r.afterStep = func() { second.dead = r.Time%(5*time.Second) == 0 }
+	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 30*time.Second)
+	r.wantExposed(v2, 2)
+}
+
 func TestABuildThatFailsOnOneHostAloneEndsSoonAndIsNotBarred(t *testing.T) {
 	r, v2 := secondRollout(t, 24, 5*time.Second)
 	first := r.awaitBake(v2)

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -24,7 +25,7 @@ type firstHost struct {
 	startedAt map[uint32]time.Duration // when each host was first seen to have started the build
 	failedAt  time.Duration            // zero if no host has failed
 	// A host does not blame the build for every failure. But its time as a second host starts again at each.
-	failures    failureCounts
+	failures    failureCounts // the most ever reported, so that a host that was away is not taken to have failed again
 	lastFailure map[uint32]time.Duration
 }
 
@@ -40,7 +41,9 @@ func (p *progress) timeFirstHost() {
 	for host := range roaring.Values(p.failures.since(p.firstHost.failures)) {
 		p.firstHost.lastFailure[host] = p.now()
 	}
-	p.firstHost.failures = p.failures
+	for i, hosts := range p.failures {
+		p.firstHost.failures[i] = roaring.Or(hosts, cmp.Or(p.firstHost.failures[i], hosts))
+	}
 	if p.firstHost.failedAt == 0 && !p.failed.IsEmpty() {
 		p.firstHost.failedAt = p.now()
 	}
