@@ -31,6 +31,8 @@ type crowding struct {
 	knownUnder uint64
 	// successor is how the last program that was started beside it failed, if it did.
 	successor api.Program_Fault
+	// missedStart says that a start beside it has come to nothing before the program ran.
+	missedStart bool
 	// byCandidate says that this successor was a candidate. Its failure counts only while the program is unhealthy.
 	byCandidate bool
 	// stoppedHealthy says that the program was healthy when it was stopped, and inVain is the rollout whose release then failed alone.
@@ -92,6 +94,10 @@ func (m *Machine) noteCrowding(p *api.Program) (crowdedOut bool) {
 	}
 	if (good || !sick(old)) && !includes(m.good(), p.Release) {
 		return false // A candidate may simply be bad, so only a good release shows that a good or healthy program is in the way.
+	}
+	if !sick(old) && p.Fault == api.Program_FAULT_HOST && !p.Ran && !m.crowding.missedStart {
+		m.crowding.missedStart = true
+		return false // Once may be an accident, such as a freeze that outlasts the permit.
 	}
 	m.crowding.successor, m.crowding.byCandidate = p.Fault, !includes(m.good(), p.Release)
 	return !good && sick(old)

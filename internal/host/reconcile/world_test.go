@@ -125,7 +125,7 @@ func (w *world) do(words []string) {
 		w.damaged[args[0]] = true
 	case "reads-take": // DURATION, all of which passes in the event that sets one off
 		w.readTakes = w.duration(args[0])
-	case "habit": // BUILD is slow | needs-room | crashes | never-ready | port-in-use | loses-port | fine, when it is started
+	case "habit": // BUILD is slow | needs-room | crashes | never-ready | port-in-use | loses-port | late-once | fine, when it is started
 		w.habits[args[0]] = args[1]
 	case "disk", "controllers", "supervisor": // disk slow | full | fine; controllers down | holding | revoking | empty | old | up; supervisor frozen | unresponsive | old | fine
 		w.set[verb] = args[0]
@@ -428,6 +428,10 @@ func (w *world) obey(order *api.SupervisorOrder) {
 		}
 		switch habit {
 		case "slow":
+		case "late-once":
+			delete(w.habits, p.Release.Build)
+			w.now += 20 * time.Minute
+			w.end(p, api.Program_FAULT_HOST, "was not started: its permit ran out")
 		case "refused":
 			w.end(p, api.Program_FAULT_HOST, "was not started: the supervisor is shutting down")
 		case "needs-room":
