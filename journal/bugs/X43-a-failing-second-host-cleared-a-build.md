@@ -44,3 +44,6 @@ The script was run again, in many copies at once on four cores of a busy machine
 
 Two of the 31 had no leader while the disk did not answer. In the other 29 the build was blamed, but had reached three hosts and not two. In 23 of those, the second wave opened before any failure was shown:
 the bake of 3 s was over before the host had reported the loss of its supervisor. The fix has no part in that, since it acts only after a host has blamed the build. The other six were not traced.
+
+Someone else then read the change that keeps the highest counts, and found no fault. The shared sets are not changed, and a failure during an absence still counts on the host's return.
+It has one limit: a host's time does not start again while its count is at or below its highest, as after its data folder is emptied or a relay overstates it. That host is then timed as before X43.
