@@ -10,7 +10,7 @@ A rolled-back program is stopped first if another has failed to start beside it,
 
 ## Fix
 
-Beside a healthy program, the first start that comes to nothing before its program runs shows nothing. The second counts, since a program that has used up the host's threads has that effect too.
+Beside a healthy program, the first start whose permit runs out shows nothing. The second counts, since a program that has used up the host's threads has that effect too.
 
 ## Cost
 
@@ -29,3 +29,4 @@ Each start failed within 5 s, and the rolled-back program went at the same time 
 
 - **One fault.** A start can fail slowly. If the old program leaves no threads for the health command, the new one fails only at its `start_timeout`, and the host is blamed. That too was taken for an accident,
   and cost a second timeout. With the default of 60 s and a deadline of 90 s, the old program went after 120 s, and without the fix after 60 s.
+  Now only a start whose permit ran out is passed over. The transcript `crowding-and-a-slow-failure.txt` fails without this.

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -22,6 +23,9 @@ const sickPatience, outagePatience = 20 * time.Second, 5 * time.Minute
 // are turnStride turns apart, which leaves time for that in a small service too.
 const turnStride = 7
 
+// permitRanOut is in the supervisor's reason for a start that came too late. Its tests hold it to these words.
+const permitRanOut = "permit ran out"
+
 // crowding is what the host knows of one serving program.
 type crowding struct {
 	program uint64
@@ -31,7 +35,7 @@ type crowding struct {
 	knownUnder uint64
 	// successor is how the last program that was started beside it failed, if it did.
 	successor api.Program_Fault
-	// missedStart says that a start beside it has come to nothing before the program ran.
+	// missedStart says that the permit of a start beside it has run out.
 	missedStart bool
 	// byCandidate says that this successor was a candidate. Its failure counts only while the program is unhealthy.
 	byCandidate bool
@@ -95,9 +99,9 @@ func (m *Machine) noteCrowding(p *api.Program) (crowdedOut bool) {
 	if (good || !sick(old)) && !includes(m.good(), p.Release) {
 		return false // A candidate may simply be bad, so only a good release shows that a good or healthy program is in the way.
 	}
-	if !sick(old) && p.Fault == api.Program_FAULT_HOST && !p.Ran && !m.crowding.missedStart {
+	if !sick(old) && p.Fault == api.Program_FAULT_HOST && !p.Ran && strings.Contains(p.Why, permitRanOut) && !m.crowding.missedStart {
 		m.crowding.missedStart = true
-		return false // Once may be an accident, such as a freeze that outlasts the permit.
+		return false // Once may be an accident, such as a freeze. Other failures can take a whole start timeout, and there may be no time for two.
 	}
 	m.crowding.successor, m.crowding.byCandidate = p.Fault, !includes(m.good(), p.Release)
 	return !good && sick(old)

@@ -146,6 +146,8 @@ func (w *world) do(words []string) {
 		w.program(args[0]).AwaitsPermit = true
 	case "crash":
 		w.end(w.program(args[0]), api.Program_FAULT_CRASHED, "crashed")
+	case "starve": // BUILD, for whose health command there has been no thread
+		w.end(w.program(args[0]), api.Program_FAULT_HOST, "could not be checked in time")
 	case "kill-supervisor":
 		w.supervisor.Programs, w.supervisor.Exiting = nil, false
 	case "terminate-supervisor": // which refuses to start anything until kill-supervisor ends it
