@@ -153,3 +153,31 @@ The first reproductions of the bugs of version 0.1.0, but for those of F and T, 
 The reproduction of C11 still multiplies one service's size, and so cannot see the shared budget. Those of O and S ran twice, and did not show either time.
 
 047f7d2c, which undoes the fix of X39, came after this commit, so these runs say nothing of it.
+
+## At 7548bf68
+
+Somebody who wrote none of the product ran both checks once, whole and unchanged, with the seeds 10201 and 10202 and the static binary of `make build`. They ran at the same time on twelve cores.
+Other work shared the machine and its disk. For about 90 s at the start, synced writes were very slow: all twelve scenarios of `check/trains` that were running lost a leader, and in ten a controller said that a write had hung for over 5 s.
+
+    FAIL: 1 violations in 1 of 47 scenarios, 1 conflicts, 0 harness errors; 309 rollouts, 947 faults, 660 orders, 3360 starts, 111918 requests, 634 s, seed 10201
+    FAIL: 3 of 73 scenarios failed, 3 violations, 1 harness errors; 492 commits, 32 reverts, 373 rollouts, 135 faults, 4563 starts, 171871 requests, 46985 answers of where, 490 s, seed 10202
+
+| Check | Scenario | Promise | Bug | What happened |
+|---|---|---|---|---|
+| `check/fleet` | `rollback-without-stores` | P5 | [F4](bugs/F4-no-rollback-without-stores.md) | The rollback was committed, but could not be confirmed. |
+| `check/trains` | `second-culprit-without-canaries` | D39 | [T20](bugs/T20-a-second-culprit-without-canaries.md) | The second culprit was never named. The train gave a range of three commits. |
+| `check/trains` | `three-culprits-in-a-row` | D39 | Put down to the slow disk, as in [X20](bugs/X20-no-leader-on-very-slow-disks.md) | Nothing was reverted in the 120 s allowed. There was no leader for 54 of them, and for 40 more the leader stalled or took seconds for each write. The first culprit's trial had reached its second round when the time ran out, so the record does not show how it would have ended. |
+| `check/trains` | `random-day-without-canaries` | D34 | The same | While the disk was slow and controllers were being frozen and killed, seven tries of `secret set` were refused or left unknown, and the scenario's admin gave up. That is the harness error. The scenario then waited for that secret, which no log shows as committed. Every host served the tip of the branch, with the secret that had been confirmed. |
+
+F4, T20 and X20 are among the README's known issues. No ending changed, nothing confirmed was lost, and no sound commit was barred or reverted. The judges caught all of their doctored records (25 and 28),
+and the conflict is the usual one in `withdrawn-cut-off`. No scenario was played again. Since its admin stopped early, that random day says nothing of settings and secrets.
+
+All the further scenarios ran with the seed 10203, and with a static build of version 0.1.0 as the previous one. The conflict, in `cold-mixed`, is of the same kind.
+
+    PASS: 0 violations in 0 of 23 scenarios, 1 conflicts, 0 harness errors; 292 rollouts, 644 faults, 835 orders, 2659 starts, 84812 requests, 455 s, seed 10203
+    PASS: 0 of 6 scenarios failed, 0 violations, 0 harness errors; 34 commits, 5 reverts, 31 rollouts, 73 faults, 405 starts, 14390 requests, 3670 answers of where, 162 s, seed 10203
+
+The first reproductions of the bugs of version 0.1.0 ran beside them, but for those of F and T. Of 101 bugs the same two show as before. H16 is a known issue: the host served after 58 s.
+The reproduction of C11 still multiplies one service's size, and so cannot see the shared budget.
+
+The fix of X44 (ec46b8a5, 44af38ee) and the mend of X43's (aa4c5b37) came after this commit, so these runs say nothing of them.
