@@ -97,3 +97,22 @@ Somebody who wrote none of them read these. Two excused too much, and are now na
 
 None of them can make a test fail only now and then where it did not before. The tests of `explore` play fixed seeds in virtual time, and the other two changes only excuse more than the lab did at first.
 With both mends, the 500 seeds of `explore` from 95100000 had no violation. The narrower operator has not been run on real processes, and nobody else has read the two mends.
+
+## With the last fixes
+
+These are first runs.
+
+| Run | At | Result |
+|---|---|---|
+| `make planted` | 9238ae9d | All 32 were caught. |
+| `explore`, 9,000 seeds from 105000000 | 7548bf68 | **One violation**, in 105004862. A bug, [X44](bugs/X44-a-freeze-stopped-a-healthy-program.md), which is fixed. |
+| `explore`, the next 11,000 seeds | 44af38ee, and 2,000 of them just before | **One violation**, in 105016045: see below. |
+| `chaos --mixed --minutes 3 --hosts-per-region 2`, seeds 10600 to 10604 | 44af38ee | Four passed. **10603 failed**, P1: an ending came 2.7 s late. A second case of [X40](bugs/X40-a-restart-of-all-controllers-loses-time.md#a-second-case), which is fixed. |
+
+In seed 105016045, a host that was cut off, and had nothing healthy, started its last good build again, as P5 allows. That build was then rolled back. The host ordered the switch to the new process 3 ms after the
+old one, of the same build, had recovered, and 5 ms before it was told so. The checker goes by the program's true health. No host can, since that may change after any reading. The checker is unchanged, so this seed fails.
+
+`explore` excuses a bar on a sound build if something outside made that build fail on two hosts, or on the only one. Its outages are dense, and the first 1,000 of these seeds had 331 such bars, and one sound commit named.
+The excuse is wider than the known issues T3 and X5, so these runs do not show that all of those bars are cases of them.
+
+Not run on this code: `swell --hosts 120000`, `incidents --count 1000`, and 2,000 faults of `chaos`.

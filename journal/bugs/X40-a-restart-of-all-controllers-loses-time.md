@@ -37,7 +37,15 @@ None in speed, and no format or protocol has changed. If the majority goes again
 
 ## What is left
 
-The count begins again if Raft does, and an entry that the winner was sent after its restart counts from when it was applied. Both err on the late side.
+The count begins again if Raft does, and a snapshot counts from when it was restored. Both err on the late side.
+
+## A second case
+
+At first, an entry that was sent after the restart still counted from when it was applied. In seed 10603 of `chaos --mixed`, a wiped controller won an election some six seconds after it had begun to fetch 1,800 entries,
+and began to lead about four seconds later. An ending was shown 2.7 s late. That those seconds went on applying the log is again inferred.
+
+Now there is one rule: every entry counts from when it reached the controller (`consensus/arrivals.go`). That is after it was stamped, so the clock still cannot run ahead.
+`consensus.TestAFollowerThatIsSlowToApplyCountsFromEachEntrysArrival` fails without it. `Replay` is now `ApplyAsOf`, and the two older tests in `consensus` compare the times that it is given.
 
 ## Tests
 

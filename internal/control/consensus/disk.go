@@ -311,7 +311,7 @@ func (d raftDisk) StoreLogs(entries []*raft.Log) error {
 	if d.r.leads(entries[0].Term) && d.r.behind() {
 		return errBehind
 	}
-	d.r.inherited.Store(min(d.r.inherited.Load(), entries[0].Index-1))
+	d.r.arrivals.note(entries[0].Index, d.r.boot())
 	return d.append(d.r.ctx, entries...)
 }
 

@@ -27,11 +27,11 @@ type tag struct {
 
 type stateHeader struct{ Format, LastCommandTerm uint64 }
 
-// A Replayer is an FSM that needs to know how old an entry is.
-type Replayer interface {
-	// Replay is called in place of Apply for an entry that was on this controller's disk when Raft started, which was at this
-	// reading of the boot clock.
-	Replay(entry *raft.Log, started time.Duration) any
+// A TimedFSM needs to know how old an entry is.
+type TimedFSM interface {
+	// ApplyAsOf is called in place of Apply, with the reading of the boot clock at which the entry reached this controller.
+	// For one that was on its disk, that is when Raft started.
+	ApplyAsOf(entry *raft.Log, arrived time.Duration) any
 }
 
 // An fsmAdapter wraps the caller's FSM. It passes each result to the Term that proposed the command, and records the
@@ -89,8 +89,9 @@ func (m *fsmAdapter) Apply(entry *raft.Log) any {
 }
 
 func (m *fsmAdapter) apply(entry *raft.Log) any {
-	if fsm, ok := m.fsm.(Replayer); ok && entry.Index <= m.replica.inherited.Load() {
-		return fsm.Replay(entry, m.replica.began)
+	arrived := m.replica.arrivals.take(entry.Index)
+	if fsm, ok := m.fsm.(TimedFSM); ok {
+		return fsm.ApplyAsOf(entry, arrived)
 	}
 	return m.fsm.Apply(entry)
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
@@ -17,9 +16,9 @@ func TestAfterARestartOfAllTheLogIsReplayedAsOfTheStartOfRaft(t *testing.T) {
 		w.mustMakeDurable("later")
 		w.mustAgree()
 		first := w.controllers[0].alive()
-		replayed, started := first.fsm.replays()
-		if !slices.Contains(replayed, "first") || slices.Contains(replayed, "later") {
-			t.Errorf("it replayed %v", replayed)
+		started := first.fsm.arrivalOf("first")
+		if later := first.fsm.arrivalOf("later"); later <= started {
+			t.Errorf("Raft started at %v, and an entry after the election counts from %v", started, later)
 		}
 		// The time without a majority does not count, and that of the election does.
 		if now := first.node.boot(); started < alone || started > now-heartbeatTimeout {
@@ -43,8 +42,27 @@ func TestAnEntryThatReplacesOneFromBeforeARestartIsNotReplayed(t *testing.T) {
 		w.heal()
 		w.start(a)
 		w.mustAgree()
-		if replayed, _ := a.alive().fsm.replays(); !slices.Contains(replayed, "first") || slices.Contains(replayed, "instead") {
-			t.Errorf("it replayed %v", replayed)
+		if started, instead := a.alive().fsm.arrivalOf("first"), a.alive().fsm.arrivalOf("instead"); instead <= started {
+			t.Errorf("Raft started at %v, and the entry that came afterwards counts from %v", started, instead)
+		}
+	})
+}
+
+func TestAFollowerThatIsSlowToApplyCountsFromEachEntrysArrival(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, standard, func(t *testing.T, w *world) {
+		_, b, _, _, _ := w.cast()
+		w.mustAgree()
+		follower := b.alive()
+		resume := follower.fsm.stall()
+		w.mustMakeDurable("stalls")
+		ordered := follower.node.boot()
+		w.mustMakeDurable("waits")
+		time.Sleep(2 * time.Minute)
+		resume()
+		w.mustAgree()
+		if got := follower.fsm.arrivalOf("waits") - ordered; got < 0 || got > time.Minute {
+			t.Errorf("the entry counts from %v after it was ordered", got)
 		}
 	})
 }

@@ -49,9 +49,7 @@ type replica struct {
 	caughtUp  atomic.Bool // the log has reached catchUpTo at some time during this run
 	voting    atomic.Bool // a candidate that has reached catchUpTo has asked for its vote since watch last looked
 
-	// The entries up to inherited were on the disk when this run began, by the boot clock, and have not been replaced.
-	began     time.Duration
-	inherited atomic.Uint64
+	arrivals arrivals // the entries that were on the disk count as having arrived when this run began
 
 	abstainsUntil atomic.Pointer[time.Time] // until when it does not stand for election: see MakeWay
 	stood         atomic.Int64              // when it last stood for election, by the boot clock
@@ -72,8 +70,7 @@ func (n *Node) startReplica(v bootDecision) (*replica, error) {
 		inbox: make(chan raft.RPC, 1), appending: wait.NewMutex()}
 	r.ctx, r.end = context.WithCancelCause(n.ctx)
 	r.elections.term = r.bootTerm
-	r.inherited.Store(n.disk.last().index)
-	r.began = n.boot()
+	r.arrivals.note(0, n.boot())
 	store := raftDisk{n.disk, r}
 	var err error
 	if v.by == byFounders && n.disk.last().below(genesis) {

@@ -14,9 +14,9 @@ import (
 type words struct {
 	mu   sync.Mutex
 	list []string
-	// What Replay was given.
-	replayed []string
-	started  time.Duration
+	// arrived has the time that each word was applied as of.
+	arrived map[string]time.Duration
+	stalled chan struct{}
 }
 
 func (w *words) all() []string {
@@ -34,17 +34,33 @@ func (w *words) Apply(entry *raft.Log) any {
 	return len(w.list)
 }
 
-func (w *words) Replay(entry *raft.Log, started time.Duration) any {
+func (w *words) ApplyAsOf(entry *raft.Log, arrived time.Duration) any {
 	w.mu.Lock()
-	w.replayed, w.started = append(w.replayed, string(entry.Data)), started
+	if w.arrived == nil {
+		w.arrived = map[string]time.Duration{}
+	}
+	w.arrived[string(entry.Data)] = arrived
+	stalled := w.stalled
 	w.mu.Unlock()
+	if stalled != nil {
+		<-stalled
+	}
 	return w.Apply(entry)
 }
 
-func (w *words) replays() (replayed []string, started time.Duration) {
+// stall keeps entries from being applied until its result is called.
+func (w *words) stall() (resume func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.Clone(w.replayed), w.started
+	stalled := make(chan struct{})
+	w.stalled = stalled
+	return func() { close(stalled) }
+}
+
+func (w *words) arrivalOf(word string) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.arrived[word]
 }
 
 func (w *words) Snapshot() (raft.FSMSnapshot, error) { return wordList(w.all()), nil }

@@ -66,15 +66,13 @@ func (m *machine) memberListVersion() uint64 {
 }
 
 // Apply applies one committed log entry, and returns a state.Result.
-func (m *machine) Apply(entry *raft.Log) any { return m.apply(entry, clock.Boot()) }
+func (m *machine) Apply(entry *raft.Log) any { return m.ApplyAsOf(entry, clock.Boot()) }
 
-var _ consensus.Replayer = (*machine)(nil)
+var _ consensus.TimedFSM = (*machine)(nil)
 
-// Replay applies an entry from before a restart. The fleet's clock has run since Raft started, through the election and the replay.
-func (m *machine) Replay(entry *raft.Log, started time.Duration) any { return m.apply(entry, started) }
-
-// apply takes a reading of the boot clock by which the entry had arrived.
-func (m *machine) apply(entry *raft.Log, arrived time.Duration) any {
+// ApplyAsOf takes a reading of the boot clock by which the entry had arrived. The fleet's clock has run since, through any election,
+// and while the entries before it were applied.
+func (m *machine) ApplyAsOf(entry *raft.Log, arrived time.Duration) any {
 	cmd := &api.Command{}
 	if err := proto.Unmarshal(entry.Data, cmd); err != nil {
 		// Going on without the entry would let this controller disagree with the others.

@@ -147,8 +147,8 @@ func TestTheFleetsClockRunsWhileALogIsReplayed(t *testing.T) {
 		m, started := newMachine(), clock.Boot()-replaying
 		cmd := &api.Command{Rules: rules, At: &api.Stamp{FleetMs: stamped.Milliseconds()}, Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{}}}
 		data, _ := proto.Marshal(cmd)
-		m.Replay(&raft.Log{Index: 1, Data: data}, started)
-		m.Replay(&raft.Log{Index: 2, Data: data}, started)
+		m.ApplyAsOf(&raft.Log{Index: 1, Data: data}, started)
+		m.ApplyAsOf(&raft.Log{Index: 2, Data: data}, started)
 		if got := m.clock.Read(started + replaying); got != stamped+replaying {
 			t.Errorf("by rules %d, the clock has counted %v of %v", rules, got-stamped, replaying)
 		}
