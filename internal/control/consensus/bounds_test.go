@@ -134,6 +134,7 @@ func TestATermIsOverBeforeItsControllerAppliesALaterOnesEntries(t *testing.T) {
 		m, deposed := must(newFSMAdapter(new(words))), &Term{Number: 2}
 		deposed.ctx, deposed.end = context.WithCancelCause(t.Context())
 		m.replica = new(replica)
+		m.replica.arrivals.note(0, 0) // as startReplica does
 		m.replica.term.Store(deposed)
 		if apply(m); deposed.ctx.Err() == nil {
 			t.Errorf("the term has outlasted %s of a later one", name)
