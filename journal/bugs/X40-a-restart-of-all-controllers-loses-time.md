@@ -68,3 +68,11 @@ A second reader found no way to put the clock ahead or to change an ending. This
 
 Four parts of the fix were taken out in turn: `Replay`'s use of the start, noting the start, noting the old entries, and forgetting replaced ones. A test failed each time. The two in `consensus` passed 400 runs each.
 The new test is as strict as the reproduction: it asks for all of the time, where that asked for half, and also that the clock goes back. No test joins the two packages; the compiler checks that the machine is a `Replayer`.
+
+### The second case
+
+Another reader found no way to put the clock ahead, again by reading. An entry's time is noted before each write of it, so a failed write errs on the late side. A leader stamps an entry before it writes it.
+Each run of Raft has its own list, which is never empty, and the next command that is applied shortens it. Both kinds of charge for lost entries are differences from this clock.
+
+- `TestATermIsOverBeforeItsControllerAppliesALaterOnesEntries` panicked, since it makes a replica by hand, with an empty list. It now notes the start, as `startReplica` does, and asserts what it did before.
+- Five faults were planted. The three tests in `fsm_test.go` caught four, but not a `note` that keeps the times of replaced entries, which would put the clock ahead. `TestEachEntryCountsFromItsLastWrite` catches that.
