@@ -108,11 +108,18 @@ These are first runs.
 | `explore`, 9,000 seeds from 105000000 | 7548bf68 | **One violation**, in 105004862. A bug, [X44](bugs/X44-a-freeze-stopped-a-healthy-program.md), which is fixed. |
 | `explore`, the next 11,000 seeds | 44af38ee, and 2,000 of them just before | **One violation**, in 105016045: see below. |
 | `chaos --mixed --minutes 3 --hosts-per-region 2`, seeds 10600 to 10604 | 44af38ee | Four passed. **10603 failed**, P1: an ending came 2.7 s late. A second case of [X40](bugs/X40-a-restart-of-all-controllers-loses-time.md#a-second-case), which is fixed. |
+| The same, seed 10603 again and 10605 to 10609 | 2b0c45c4 | Four passed. **10603 and 10605 failed**: see below. The eleven runs had 715 faults. |
+
+- **10603, P3.** No ending was late this time, but the faults of a seed vary with timing. In an outage that failed every start, a canary stopped a healthy program that it was no longer assigned, because the stable build
+  did not start beside it. It then served nothing for 20 s, and every controller was killed meanwhile. That is the known issue H14, on a canary.
+- **10605, P9.** A commit waited behind a build that never got ready, as [in seed 9302](#a-commit-behind-a-build-that-never-gets-ready).
+- **10605, P10.** A sound build was shown as barred just after a restore. It had been barred under a wrong secret, in the second in which the backup was taken, and the checker excused that verdict.
+  So it seems not to connect a restored bar with a rollout that ended during the backup. That is inferred from the logs, and **the checker is not mended.**
 
 In seed 105016045, a host that was cut off, and had nothing healthy, started its last good build again, as P5 allows. That build was then rolled back. The host ordered the switch to the new process 3 ms after the
 old one, of the same build, had recovered, and 5 ms before it was told so. The checker goes by the program's true health. No host can, since that may change after any reading. The checker is unchanged, so this seed fails.
 
-`explore` excuses a bar on a sound build if something outside made that build fail on two hosts, or on the only one. Its outages are dense, and the first 1,000 of these seeds had 331 such bars, and one sound commit named.
+`explore` excuses a bar on a sound build if something outside made that build fail on two hosts, or on the only one. Its outages are dense, and these 20,000 seeds had 5,752 such bars, and 31 sound commits named. None was reverted.
 The excuse is wider than the known issues T3 and X5, so these runs do not show that all of those bars are cases of them.
 
 Not run on this code: `swell --hosts 120000`, `incidents --count 1000`, and 2,000 faults of `chaos`.

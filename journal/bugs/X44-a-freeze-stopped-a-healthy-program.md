@@ -30,3 +30,5 @@ Each start failed within 5 s, and the rolled-back program went at the same time 
 - **One fault.** A start can fail slowly. If the old program leaves no threads for the health command, the new one fails only at its `start_timeout`, and the host is blamed. That too was taken for an accident,
   and cost a second timeout. With the default of 60 s and a deadline of 90 s, the old program went after 120 s, and without the fix after 60 s.
   Now only a start whose permit ran out is passed over. The transcript `crowding-and-a-slow-failure.txt` fails without this.
+
+A third person read that mend, and found no fault. A freeze that fails a start in another way still counts against the old program, as it did before.

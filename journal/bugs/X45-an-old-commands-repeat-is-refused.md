@@ -18,7 +18,7 @@ The command looks up the service's newest rollout, and sends its id. Only this v
 1. The same command is run again. It must get the first answer, and exit with 0.
 2. Somebody runs `abort` with the second rollout's id and that key. To exit with 0 would say that the rollout had been aborted, while it goes on. That is O2.
 
-The command of 0.1.0 sends the same bytes in both. The refusal does less harm, and its words are true. Upgrading the command ends this.
+The command of 0.1.0 sends the same bytes in both. The refusal does less harm, and its words are true. Upgrading the command ends this. A second reader agreed that the two cannot be told apart.
 
 ## Tests
 
