@@ -202,7 +202,8 @@ All the further scenarios ran with the seed 10303, and with a static build of ve
     FAIL: 1 violations in 1 of 23 scenarios, 0 conflicts, 0 harness errors; 301 rollouts, 632 faults, 820 orders, 2569 starts, 83808 requests, 410 s, seed 10303
     PASS: 0 of 6 scenarios failed, 0 violations, 0 harness errors; 34 commits, 5 reverts, 31 rollouts, 75 faults, 376 starts, 14234 requests, 3707 answers of where, 138 s, seed 10303
 
-**The failure is `new-version`, and it is a new bug (P8, D31).** The controllers had been upgraded, and the command line was still that of 0.1.0, as the order of an upgrade requires. `resume app` was carried out.
+**The failure is `new-version`, and it is a new bug (P8, D31).** It is now the known issue [X45](bugs/X45-an-old-commands-repeat-is-refused.md).
+The controllers had been upgraded, and the command line was still that of 0.1.0, as the order of an upgrade requires. `resume app` was carried out.
 Another rollout began, and the same command with the same key was then refused with exit code 4: the key "belongs to a different order (steer, for app), which was carried out". It should have got the first answer.
 The old command line fills in the service's latest rollout and does not send `by_service`, so the digest that [the fix of O2](bugs/O2-F1-one-key-two-orders.md) added covers a rollout that the operator never named.
 By the code, `pause`, `promote` and `abort` do the same. The order did not run twice. The scenario was not played again.
@@ -213,3 +214,21 @@ The first reproductions of the bugs of version 0.1.0 ran too, but for those of F
     1 of 44 bugs show: C11; not tried: none
 
 H16 is a known issue: the host served after 56 s. The reproduction of C11 still multiplies one service's size, and so cannot see the shared budget.
+
+## At 2b0c45c4
+
+This commit has the last fix of [X40](bugs/X40-a-restart-of-all-controllers-loses-time.md), to the controllers' clock. Somebody who wrote none of the product ran both checks once, whole and unchanged, with the seeds 10401 and 10402
+and the static binary of `make build`. They ran at the same time on twelve cores. Other work shared the machine, whose load reached about 270.
+
+    FAIL: 1 violations in 1 of 47 scenarios, 1 conflicts, 0 harness errors; 288 rollouts, 839 faults, 603 orders, 2764 starts, 100651 requests, 585 s, seed 10401
+    FAIL: 1 of 73 scenarios failed, 1 violations, 0 harness errors; 494 commits, 34 reverts, 406 rollouts, 153 faults, 5576 starts, 145654 requests, 33676 answers of where, 508 s, seed 10402
+
+| Check | Scenario | Promise | Bug | What happened |
+|---|---|---|---|---|
+| `check/fleet` | `rollback-without-stores` | P5 | [F4](bugs/F4-no-rollback-without-stores.md) | Every host started the earlier build within 0.2 s, but four tries of the order were each answered with "unknown". The ending was shown 38 s after the order. |
+| `check/trains` | `second-culprit-without-canaries` | D39 | [T20](bugs/T20-a-second-culprit-without-canaries.md) | The second culprit was never named. The train gave a range of three commits. |
+
+Both are among the README's known issues, and nothing new showed. The judges caught all of their doctored records (25 and 28), and the conflict is the usual one in `withdrawn-cut-off`. No scenario was played again.
+
+The further scenarios and the reproductions of the bugs of version 0.1.0 were not run again, so these runs say nothing of upgrades from that version, or of restores.
+The bug that `new-version` found at 02dddbc9 is still open, as the known issue [X45](bugs/X45-an-old-commands-repeat-is-refused.md).
