@@ -6313,6 +6313,9 @@ type RevertJob struct {
 	// they are known already.
 	LastChance    string   `protobuf:"bytes,6,opt,name=last_chance,json=lastChance,proto3" json:"last_chance,omitempty"`
 	PossibleFixes []string `protobuf:"bytes,7,rep,name=possible_fixes,json=possibleFixes,proto3" json:"possible_fixes,omitempty"`
+	// It is to do the same for the commits after that one. Older controllers do not ask for that, and would refuse the report.
+	WantsLateFixes bool     `protobuf:"varint,8,opt,name=wants_late_fixes,json=wantsLateFixes,proto3" json:"wants_late_fixes,omitempty"`
+	LateFixes      []string `protobuf:"bytes,9,rep,name=late_fixes,json=lateFixes,proto3" json:"late_fixes,omitempty"`
 	// Set if the revert is to be proposed: the branch for it, and what has been pushed there so far.
 	Proposal      *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6398,6 +6401,20 @@ func (x *RevertJob) GetPossibleFixes() []string {
 	return nil
 }
 
+func (x *RevertJob) GetWantsLateFixes() bool {
+	if x != nil {
+		return x.WantsLateFixes
+	}
+	return false
+}
+
+func (x *RevertJob) GetLateFixes() []string {
+	if x != nil {
+		return x.LateFixes
+	}
+	return nil
+}
+
 func (x *RevertJob) GetProposal() *Proposal {
 	if x != nil {
 		return x.Proposal
@@ -6414,6 +6431,10 @@ type FinishRevertRequest struct {
 	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// In place of either: the newest few commits, up to the job's last chance, that touch a file of the culprit or name it.
 	PossibleFixes []string `protobuf:"bytes,5,rep,name=possible_fixes,json=possibleFixes,proto3" json:"possible_fixes,omitempty"`
+	// With those or by themselves: the oldest few such commits after the last chance.
+	LateFixes []string `protobuf:"bytes,6,rep,name=late_fixes,json=lateFixes,proto3" json:"late_fixes,omitempty"`
+	// In place of all those, from the leader: the search for what may hide a fix is to go on past the second culprit.
+	SearchOn bool `protobuf:"varint,7,opt,name=search_on,json=searchOn,proto3" json:"search_on,omitempty"`
 	// In place of either: the revert that is on the proposal's branch.
 	Proposal      *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6483,6 +6504,20 @@ func (x *FinishRevertRequest) GetPossibleFixes() []string {
 		return x.PossibleFixes
 	}
 	return nil
+}
+
+func (x *FinishRevertRequest) GetLateFixes() []string {
+	if x != nil {
+		return x.LateFixes
+	}
+	return nil
+}
+
+func (x *FinishRevertRequest) GetSearchOn() bool {
+	if x != nil {
+		return x.SearchOn
+	}
+	return false
 }
 
 func (x *FinishRevertRequest) GetProposal() *Proposal {
@@ -7309,7 +7344,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"R\n" +
 	"\x12ClaimRevertRequest\x12<\n" +
-	"\bbranches\x18\x01 \x01(\v2 .fleetwave.v1.ClaimCommitRequestR\bbranches\"\xb6\x02\n" +
+	"\bbranches\x18\x01 \x01(\v2 .fleetwave.v1.ClaimCommitRequestR\bbranches\"\xff\x02\n" +
 	"\tRevertJob\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12.\n" +
 	"\aculprit\x18\x02 \x01(\v2\x14.fleetwave.v1.ChangeR\aculprit\x12\x18\n" +
@@ -7318,14 +7353,20 @@ const file_control_proto_rawDesc = "" +
 	"\x05later\x18\x05 \x03(\tR\x05later\x12\x1f\n" +
 	"\vlast_chance\x18\x06 \x01(\tR\n" +
 	"lastChance\x12%\n" +
-	"\x0epossible_fixes\x18\a \x03(\tR\rpossibleFixes\x123\n" +
-	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\xd7\x01\n" +
+	"\x0epossible_fixes\x18\a \x03(\tR\rpossibleFixes\x12(\n" +
+	"\x10wants_late_fixes\x18\b \x01(\bR\x0ewantsLateFixes\x12\x1d\n" +
+	"\n" +
+	"late_fixes\x18\t \x03(\tR\tlateFixes\x123\n" +
+	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\x93\x02\n" +
 	"\x13FinishRevertRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\aculprit\x18\x02 \x01(\tR\aculprit\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12%\n" +
-	"\x0epossible_fixes\x18\x05 \x03(\tR\rpossibleFixes\x123\n" +
+	"\x0epossible_fixes\x18\x05 \x03(\tR\rpossibleFixes\x12\x1d\n" +
+	"\n" +
+	"late_fixes\x18\x06 \x03(\tR\tlateFixes\x12\x1b\n" +
+	"\tsearch_on\x18\a \x01(\bR\bsearchOn\x123\n" +
 	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\x98\x01\n" +
 	"\x12ExtendClaimRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +

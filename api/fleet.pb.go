@@ -3242,7 +3242,10 @@ type Build struct {
 	// A limited role has registered it without a proof, and no store has had it since. The role may know nothing but the id.
 	Unproven bool `protobuf:"varint,19,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// While it was unproven, somebody else registered the same id for another service. What the stores get is then not this service's.
-	Disputed      bool `protobuf:"varint,20,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Disputed bool `protobuf:"varint,20,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// Entries were lost while it was unproven, and a dispute may have been among them. It is treated as disputed until a store
+	// says that it has kept the build for this service, or it is registered again.
+	Questioned    bool `protobuf:"varint,21,opt,name=questioned,proto3" json:"questioned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3364,6 +3367,13 @@ func (x *Build) GetUnproven() bool {
 func (x *Build) GetDisputed() bool {
 	if x != nil {
 		return x.Disputed
+	}
+	return false
+}
+
+func (x *Build) GetQuestioned() bool {
+	if x != nil {
+		return x.Questioned
 	}
 	return false
 }
@@ -4373,7 +4383,7 @@ type Ending struct {
 	Ignored []string `protobuf:"bytes,160,rep,name=ignored,proto3" json:"ignored,omitempty"`
 	// For a stall: on some hosts the release failed while it had the traffic, and then did well without any.
 	FailedOnlyUnderTraffic bool `protobuf:"varint,161,opt,name=failed_only_under_traffic,json=failedOnlyUnderTraffic,proto3" json:"failed_only_under_traffic,omitempty"`
-	// For a stall: the traffic went worse, and there was no control to tell the build from an outage.
+	// For a stall: the traffic or a comparison went worse, and there was no control to tell the build from an outage.
 	WorseWithoutControl bool `protobuf:"varint,162,opt,name=worse_without_control,json=worseWithoutControl,proto3" json:"worse_without_control,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -5205,6 +5215,10 @@ type Commit struct {
 	Results []*BuildResult `protobuf:"bytes,67,rep,name=results,proto3" json:"results,omitempty"`
 	// For a culprit: the newest few later commits that touch one of its files or name it, oldest first. Its revert waits for them.
 	PossibleFixes []string `protobuf:"bytes,68,rep,name=possible_fixes,json=possibleFixes,proto3" json:"possible_fixes,omitempty"`
+	// The same for the commits that were merged after its conviction: the oldest few that touch one of its files, and that name it.
+	LateFixes []string `protobuf:"bytes,69,rep,name=late_fixes,json=lateFixes,proto3" json:"late_fixes,omitempty"`
+	// For a culprit: a second one has been found before a possible fix, and the search has gone on for a third.
+	SearchOn bool `protobuf:"varint,70,opt,name=search_on,json=searchOn,proto3" json:"search_on,omitempty"`
 	// The commits that a merge commit brought in.
 	Merged []string `protobuf:"bytes,15,rep,name=merged,proto3" json:"merged,omitempty"`
 	// The id, subject and author of the newest 50 of those.
@@ -5419,6 +5433,20 @@ func (x *Commit) GetPossibleFixes() []string {
 		return x.PossibleFixes
 	}
 	return nil
+}
+
+func (x *Commit) GetLateFixes() []string {
+	if x != nil {
+		return x.LateFixes
+	}
+	return nil
+}
+
+func (x *Commit) GetSearchOn() bool {
+	if x != nil {
+		return x.SearchOn
+	}
+	return false
 }
 
 func (x *Commit) GetMerged() []string {
@@ -5793,7 +5821,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0fpass_if_missing\x18\t \x01(\bR\rpassIfMissingB\x06\n" +
 	"\x04_maxB\f\n" +
 	"\n" +
-	"_max_ratio\"\xc7\x03\n" +
+	"_max_ratio\"\xe7\x03\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -5811,7 +5839,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\rabsent_stores\x18\x11 \x03(\tR\fabsentStores\x12'\n" +
 	"\x04lost\x18\x12 \x01(\v2\x13.fleetwave.v1.StampR\x04lost\x12\x1a\n" +
 	"\bunproven\x18\x13 \x01(\bR\bunproven\x12\x1a\n" +
-	"\bdisputed\x18\x14 \x01(\bR\bdisputed\"\xa8\x02\n" +
+	"\bdisputed\x18\x14 \x01(\bR\bdisputed\x12\x1e\n" +
+	"\n" +
+	"questioned\x18\x15 \x01(\bR\n" +
+	"questioned\"\xa8\x02\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +
@@ -6004,7 +6035,7 @@ const file_fleet_proto_rawDesc = "" +
 	" \x01(\bR\rcontrolFailed\x12\x12\n" +
 	"\x04pair\x18\v \x01(\bR\x04pair\x12#\n" +
 	"\rcontrol_build\x18\f \x01(\tR\fcontrolBuild\x12#\n" +
-	"\rafter_control\x18\r \x01(\bR\fafterControl\"\xbd\t\n" +
+	"\rafter_control\x18\r \x01(\bR\fafterControl\"\xf9\t\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -6031,7 +6062,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\awithout\x18A \x03(\tR\awithout\x12.\n" +
 	"\x13first_valid_attempt\x18B \x01(\rR\x11firstValidAttempt\x123\n" +
 	"\aresults\x18C \x03(\v2\x19.fleetwave.v1.BuildResultR\aresults\x12%\n" +
-	"\x0epossible_fixes\x18D \x03(\tR\rpossibleFixes\x12\x16\n" +
+	"\x0epossible_fixes\x18D \x03(\tR\rpossibleFixes\x12\x1d\n" +
+	"\n" +
+	"late_fixes\x18E \x03(\tR\tlateFixes\x12\x1b\n" +
+	"\tsearch_on\x18F \x01(\bR\bsearchOn\x12\x16\n" +
 	"\x06merged\x18\x0f \x03(\tR\x06merged\x12;\n" +
 	"\x0emerged_commits\x18\x15 \x03(\v2\x14.fleetwave.v1.CommitR\rmergedCommits\x12\x18\n" +
 	"\astoring\x18\x10 \x01(\tR\astoring\x12\x1b\n" +

@@ -463,6 +463,7 @@ type SupervisorOrder struct {
 	//	*SupervisorOrder_Stop
 	//	*SupervisorOrder_Exit
 	//	*SupervisorOrder_Renew
+	//	*SupervisorOrder_HandOver
 	Order isSupervisorOrder_Order `protobuf_oneof:"order"`
 	// Set on a stop order whose purpose is to let another program start.
 	MakeWay       *MakeWay `protobuf:"bytes,6,opt,name=make_way,json=makeWay,proto3" json:"make_way,omitempty"`
@@ -559,6 +560,15 @@ func (x *SupervisorOrder) GetRenew() *RenewPermit {
 	return nil
 }
 
+func (x *SupervisorOrder) GetHandOver() string {
+	if x != nil {
+		if x, ok := x.Order.(*SupervisorOrder_HandOver); ok {
+			return x.HandOver
+		}
+	}
+	return ""
+}
+
 func (x *SupervisorOrder) GetMakeWay() *MakeWay {
 	if x != nil {
 		return x.MakeWay
@@ -592,6 +602,11 @@ type SupervisorOrder_Renew struct {
 	Renew *RenewPermit `protobuf:"bytes,7,opt,name=renew,proto3,oneof"`
 }
 
+type SupervisorOrder_HandOver struct {
+	// Give way to a supervisor of the sender's binary, with this origin, if that can be done soon without breaking a connection.
+	HandOver string `protobuf:"bytes,8,opt,name=hand_over,json=handOver,proto3,oneof"`
+}
+
 func (*SupervisorOrder_Start) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_Switch) isSupervisorOrder_Order() {}
@@ -601,6 +616,8 @@ func (*SupervisorOrder_Stop) isSupervisorOrder_Order() {}
 func (*SupervisorOrder_Exit) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_Renew) isSupervisorOrder_Order() {}
+
+func (*SupervisorOrder_HandOver) isSupervisorOrder_Order() {}
 
 type MakeWay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1194,7 +1211,9 @@ type Program struct {
 	// When a new supervisor last took it over from one that had been killed. Zero if that has not happened.
 	AdoptedNs int64 `protobuf:"varint,24,opt,name=adopted_ns,json=adoptedNs,proto3" json:"adopted_ns,omitempty"`
 	// What it was seen to keep from other programs, such as a lock, when one last failed to start beside it.
-	Hoards        string `protobuf:"bytes,25,opt,name=hoards,proto3" json:"hoards,omitempty"`
+	Hoards string `protobuf:"bytes,25,opt,name=hoards,proto3" json:"hoards,omitempty"`
+	// Its command has not been executed yet. A supervisor of version 0.1.0 never says so.
+	Preparing     bool `protobuf:"varint,26,opt,name=preparing,proto3" json:"preparing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,6 +1365,13 @@ func (x *Program) GetHoards() string {
 		return x.Hoards
 	}
 	return ""
+}
+
+func (x *Program) GetPreparing() bool {
+	if x != nil {
+		return x.Preparing
+	}
+	return false
 }
 
 // What an agent keeps on disk about one service.
@@ -1654,14 +1680,15 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"ProgramLog\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12+\n" +
-	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\xae\x02\n" +
+	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\xcd\x02\n" +
 	"\x0fSupervisorOrder\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.fleetwave.v1.StartProgramH\x00R\x05start\x125\n" +
 	"\x06switch\x18\x03 \x01(\v2\x1b.fleetwave.v1.SwitchProgramH\x00R\x06switch\x12\x14\n" +
 	"\x04stop\x18\x04 \x01(\x04H\x00R\x04stop\x12\x14\n" +
 	"\x04exit\x18\x05 \x01(\bH\x00R\x04exit\x121\n" +
-	"\x05renew\x18\a \x01(\v2\x19.fleetwave.v1.RenewPermitH\x00R\x05renew\x120\n" +
+	"\x05renew\x18\a \x01(\v2\x19.fleetwave.v1.RenewPermitH\x00R\x05renew\x12\x1d\n" +
+	"\thand_over\x18\b \x01(\tH\x00R\bhandOver\x120\n" +
 	"\bmake_way\x18\x06 \x01(\v2\x15.fleetwave.v1.MakeWayR\amakeWayB\a\n" +
 	"\x05order\"F\n" +
 	"\aMakeWay\x12\x13\n" +
@@ -1714,7 +1741,7 @@ const file_host_proto_rawDesc = "" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\x8a\x06\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xa8\x06\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -1735,7 +1762,8 @@ const file_host_proto_rawDesc = "" +
 	"\rwhy_unchecked\x18\x17 \x01(\tR\fwhyUnchecked\x12\x1d\n" +
 	"\n" +
 	"adopted_ns\x18\x18 \x01(\x03R\tadoptedNs\x12\x16\n" +
-	"\x06hoards\x18\x19 \x01(\tR\x06hoards\"{\n" +
+	"\x06hoards\x18\x19 \x01(\tR\x06hoards\x12\x1c\n" +
+	"\tpreparing\x18\x1a \x01(\bR\tpreparing\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +
@@ -1878,6 +1906,7 @@ func file_host_proto_init() {
 		(*SupervisorOrder_Stop)(nil),
 		(*SupervisorOrder_Exit)(nil),
 		(*SupervisorOrder_Renew)(nil),
+		(*SupervisorOrder_HandOver)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

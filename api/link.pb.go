@@ -64,6 +64,10 @@ const (
 	Fact_KIND_FAILS_ALONE Fact_Kind = 16
 	// The subject is a rollout: the host has gone down more than once while its release was running.
 	Fact_KIND_WENT_DOWN_TWICE Fact_Kind = 17
+	// The subject is a canary run: KIND_STARTED holds, but the program is still being prepared, and none of its code runs.
+	Fact_KIND_PREPARING Fact_Kind = 18
+	// The host has nothing healthy and cannot fetch its build. This release is its last good one, and the goal does not name it.
+	Fact_KIND_LEFT_BEHIND Fact_Kind = 19
 	// These are about the host, and not about a service. The subject is a processor, by Go's name for it, or a version of Fleetwave.
 	Fact_KIND_PROCESSOR          Fact_Kind = 30
 	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
@@ -91,6 +95,8 @@ var (
 		15: "KIND_WELL_WITHOUT_TRAFFIC",
 		16: "KIND_FAILS_ALONE",
 		17: "KIND_WENT_DOWN_TWICE",
+		18: "KIND_PREPARING",
+		19: "KIND_LEFT_BEHIND",
 		30: "KIND_PROCESSOR",
 		31: "KIND_AGENT_VERSION",
 		32: "KIND_SUPERVISOR_VERSION",
@@ -114,6 +120,8 @@ var (
 		"KIND_WELL_WITHOUT_TRAFFIC": 15,
 		"KIND_FAILS_ALONE":          16,
 		"KIND_WENT_DOWN_TWICE":      17,
+		"KIND_PREPARING":            18,
+		"KIND_LEFT_BEHIND":          19,
 		"KIND_PROCESSOR":            30,
 		"KIND_AGENT_VERSION":        31,
 		"KIND_SUPERVISOR_VERSION":   32,
@@ -971,6 +979,9 @@ type Challenge struct {
 	ByTraffic bool `protobuf:"varint,70,opt,name=by_traffic,json=byTraffic,proto3" json:"by_traffic,omitempty"`
 	// With by_traffic: only failed requests count, and not slow ones. A host of version 0.1.0 answers as if it were not set.
 	IgnoreLatency bool `protobuf:"varint,104,opt,name=ignore_latency,json=ignoreLatency,proto3" json:"ignore_latency,omitempty"`
+	// With failed_in: the proof says when. With by_traffic only the requests count that the host has served since it was first sent this challenge,
+	// and otherwise healthy_for_ms is the limit. A host of version 0.1.0 answers as if it were not set, which shows that it has not looked at the time.
+	Dated         bool `protobuf:"varint,105,opt,name=dated,proto3" json:"dated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1064,6 +1075,13 @@ func (x *Challenge) GetByTraffic() bool {
 func (x *Challenge) GetIgnoreLatency() bool {
 	if x != nil {
 		return x.IgnoreLatency
+	}
+	return false
+}
+
+func (x *Challenge) GetDated() bool {
+	if x != nil {
+		return x.Dated
 	}
 	return false
 }
@@ -2181,11 +2199,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xb6\x04\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xe0\x04\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xd0\x03\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xfa\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2207,6 +2225,8 @@ const file_link_proto_rawDesc = "" +
 	"\x19KIND_WELL_WITHOUT_TRAFFIC\x10\x0f\x12\x14\n" +
 	"\x10KIND_FAILS_ALONE\x10\x10\x12\x18\n" +
 	"\x14KIND_WENT_DOWN_TWICE\x10\x11\x12\x12\n" +
+	"\x0eKIND_PREPARING\x10\x12\x12\x14\n" +
+	"\x10KIND_LEFT_BEHIND\x10\x13\x12\x12\n" +
 	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
 	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
 	"\x17KIND_SUPERVISOR_VERSION\x10 \"\x8a\x01\n" +
@@ -2236,7 +2256,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"\x98\x02\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\xae\x02\n" +
 	"\tChallenge\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -2247,7 +2267,8 @@ const file_link_proto_rawDesc = "" +
 	"\rno_failure_in\x18g \x01(\tR\vnoFailureIn\x12\x1d\n" +
 	"\n" +
 	"by_traffic\x18F \x01(\bR\tbyTraffic\x12%\n" +
-	"\x0eignore_latency\x18h \x01(\bR\rignoreLatency\"/\n" +
+	"\x0eignore_latency\x18h \x01(\bR\rignoreLatency\x12\x14\n" +
+	"\x05dated\x18i \x01(\bR\x05dated\"/\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"\x84\x02\n" +

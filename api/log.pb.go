@@ -69,7 +69,7 @@ func (x SettingsChange_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SettingsChange_State.Descriptor instead.
 func (SettingsChange_State) EnumDescriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18, 0}
+	return file_log_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // One entry of the log. With no kind, it only carries the fleet's clock forward.
@@ -163,6 +163,7 @@ type Command struct {
 	//	*Command_RegroupStages
 	//	*Command_RestartSoak
 	//	*Command_BranchRead
+	//	*Command_NameOldRelease
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -807,6 +808,15 @@ func (x *Command) GetBranchRead() *Done {
 	return nil
 }
 
+func (x *Command) GetNameOldRelease() *NameOldRelease {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_NameOldRelease); ok {
+			return x.NameOldRelease
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1050,6 +1060,10 @@ type Command_BranchRead struct {
 	BranchRead *Done `protobuf:"bytes,174,opt,name=branch_read,json=branchRead,proto3,oneof"`
 }
 
+type Command_NameOldRelease struct {
+	NameOldRelease *NameOldRelease `protobuf:"bytes,176,opt,name=name_old_release,json=nameOldRelease,proto3,oneof"`
+}
+
 func (*Command_BeginTerm) isCommand_Kind() {}
 
 func (*Command_MergeMemberList) isCommand_Kind() {}
@@ -1162,6 +1176,8 @@ func (*Command_RestartSoak) isCommand_Kind() {}
 
 func (*Command_BranchRead) isCommand_Kind() {}
 
+func (*Command_NameOldRelease) isCommand_Kind() {}
+
 // A leader's first command.
 type BeginTerm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1176,9 +1192,11 @@ type BeginTerm struct {
 	// With lost entries: the stores vouched for the log, and no operator did.
 	ByStores bool `protobuf:"varint,5,opt,name=by_stores,json=byStores,proto3" json:"by_stores,omitempty"`
 	// With lost entries: the most by which the fleet's clock is behind that of a lost leader. Absent if only the wall clock can tell.
-	BehindMs      *int64 `protobuf:"varint,6,opt,name=behind_ms,json=behindMs,proto3,oneof" json:"behind_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BehindMs *int64 `protobuf:"varint,6,opt,name=behind_ms,json=behindMs,proto3,oneof" json:"behind_ms,omitempty"`
+	// With lost entries: unproven builds become questioned. Leaders always set this, but older entries lack it, and keep their results.
+	QuestionsBuilds bool `protobuf:"varint,7,opt,name=questions_builds,json=questionsBuilds,proto3" json:"questions_builds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BeginTerm) Reset() {
@@ -1253,6 +1271,13 @@ func (x *BeginTerm) GetBehindMs() int64 {
 	return 0
 }
 
+func (x *BeginTerm) GetQuestionsBuilds() bool {
+	if x != nil {
+		return x.QuestionsBuilds
+	}
+	return false
+}
+
 type Enrolments struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Enrolments    []*Enrolment           `protobuf:"bytes,1,rep,name=enrolments,proto3" json:"enrolments,omitempty"`
@@ -1298,9 +1323,11 @@ func (x *Enrolments) GetEnrolments() []*Enrolment {
 }
 
 type Enrolment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TokenHash     []byte                 `protobuf:"bytes,1,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
-	Node          *Node                  `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	TokenHash []byte                 `protobuf:"bytes,1,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	Node      *Node                  `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// A new name counts towards the bounds of its token. Leaders always set this, but older entries lack it, and keep their results.
+	Bounded       bool `protobuf:"varint,3,opt,name=bounded,proto3" json:"bounded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1349,6 +1376,13 @@ func (x *Enrolment) GetNode() *Node {
 	return nil
 }
 
+func (x *Enrolment) GetBounded() bool {
+	if x != nil {
+		return x.Bounded
+	}
+	return false
+}
+
 type Token struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Hash    []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
@@ -1366,7 +1400,11 @@ type Token struct {
 	// Hosts that enrol before the fleet's first success do not count towards max_hosts.
 	FoundingIsFree bool `protobuf:"varint,9,opt,name=founding_is_free,json=foundingIsFree,proto3" json:"founding_is_free,omitempty"`
 	// The set of hosts that count towards max_hosts unless they have been retired.
-	Hosts         []byte `protobuf:"bytes,10,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Hosts []byte `protobuf:"bytes,10,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// What the names that it has enrolled take in the state.
+	EnrolledBytes uint64 `protobuf:"varint,11,opt,name=enrolled_bytes,json=enrolledBytes,proto3" json:"enrolled_bytes,omitempty"`
+	// The relays or stores that it has enrolled, but for some that have been retired.
+	Servers       []string `protobuf:"bytes,12,rep,name=servers,proto3" json:"servers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1481,6 +1519,20 @@ func (x *Token) GetFoundingIsFree() bool {
 func (x *Token) GetHosts() []byte {
 	if x != nil {
 		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Token) GetEnrolledBytes() uint64 {
+	if x != nil {
+		return x.EnrolledBytes
+	}
+	return 0
+}
+
+func (x *Token) GetServers() []string {
+	if x != nil {
+		return x.Servers
 	}
 	return nil
 }
@@ -1798,9 +1850,11 @@ type Succeed struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	// The hosts whose proofs the leader verified and, by host number, why each of the others gave none.
-	ProvenHosts   []byte            `protobuf:"bytes,2,opt,name=proven_hosts,json=provenHosts,proto3" json:"proven_hosts,omitempty"`
-	Reasons       map[uint32]string `protobuf:"bytes,3,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Findings      []string          `protobuf:"bytes,4,rep,name=findings,proto3" json:"findings,omitempty"`
+	ProvenHosts []byte            `protobuf:"bytes,2,opt,name=proven_hosts,json=provenHosts,proto3" json:"proven_hosts,omitempty"`
+	Reasons     map[uint32]string `protobuf:"bytes,3,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Findings    []string          `protobuf:"bytes,4,rep,name=findings,proto3" json:"findings,omitempty"`
+	// The success is to be noted in StageRecord.standing. Every leader sets this, but old entries lack it.
+	Remember      bool `protobuf:"varint,5,opt,name=remember,proto3" json:"remember,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1863,6 +1917,66 @@ func (x *Succeed) GetFindings() []string {
 	return nil
 }
 
+func (x *Succeed) GetRemember() bool {
+	if x != nil {
+		return x.Remember
+	}
+	return false
+}
+
+// Has the goal name an old success again, for hosts of one stage that have nothing newer.
+type NameOldRelease struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Release       string                 `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameOldRelease) Reset() {
+	*x = NameOldRelease{}
+	mi := &file_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameOldRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameOldRelease) ProtoMessage() {}
+
+func (x *NameOldRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameOldRelease.ProtoReflect.Descriptor instead.
+func (*NameOldRelease) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *NameOldRelease) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *NameOldRelease) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
 type Fail struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
@@ -1881,7 +1995,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2007,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2020,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fail) GetRollout() string {
@@ -1970,7 +2084,7 @@ type SettleEnding struct {
 
 func (x *SettleEnding) Reset() {
 	*x = SettleEnding{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2096,7 @@ func (x *SettleEnding) String() string {
 func (*SettleEnding) ProtoMessage() {}
 
 func (x *SettleEnding) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2109,7 @@ func (x *SettleEnding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleEnding.ProtoReflect.Descriptor instead.
 func (*SettleEnding) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SettleEnding) GetRollout() string {
@@ -2024,7 +2138,7 @@ type GroupCanaries struct {
 
 func (x *GroupCanaries) Reset() {
 	*x = GroupCanaries{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2150,7 @@ func (x *GroupCanaries) String() string {
 func (*GroupCanaries) ProtoMessage() {}
 
 func (x *GroupCanaries) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2163,7 @@ func (x *GroupCanaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCanaries.ProtoReflect.Descriptor instead.
 func (*GroupCanaries) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupCanaries) GetGroups() [][]byte {
@@ -2076,7 +2190,7 @@ type StartCanaryRound struct {
 
 func (x *StartCanaryRound) Reset() {
 	*x = StartCanaryRound{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2202,7 @@ func (x *StartCanaryRound) String() string {
 func (*StartCanaryRound) ProtoMessage() {}
 
 func (x *StartCanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2215,7 @@ func (x *StartCanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCanaryRound.ProtoReflect.Descriptor instead.
 func (*StartCanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StartCanaryRound) GetSides() []*StartCanaryRound_Side {
@@ -2124,7 +2238,7 @@ type EndCanaryRound struct {
 
 func (x *EndCanaryRound) Reset() {
 	*x = EndCanaryRound{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2250,7 @@ func (x *EndCanaryRound) String() string {
 func (*EndCanaryRound) ProtoMessage() {}
 
 func (x *EndCanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2263,7 @@ func (x *EndCanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCanaryRound.ProtoReflect.Descriptor instead.
 func (*EndCanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EndCanaryRound) GetRun() string {
@@ -2185,7 +2299,7 @@ type CanaryRound struct {
 
 func (x *CanaryRound) Reset() {
 	*x = CanaryRound{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2311,7 @@ func (x *CanaryRound) String() string {
 func (*CanaryRound) ProtoMessage() {}
 
 func (x *CanaryRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2324,7 @@ func (x *CanaryRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRound.ProtoReflect.Descriptor instead.
 func (*CanaryRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CanaryRound) GetSides() []*CanaryRound_Side {
@@ -2246,7 +2360,7 @@ type CanaryGroup struct {
 
 func (x *CanaryGroup) Reset() {
 	*x = CanaryGroup{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2372,7 @@ func (x *CanaryGroup) String() string {
 func (*CanaryGroup) ProtoMessage() {}
 
 func (x *CanaryGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2385,7 @@ func (x *CanaryGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryGroup.ProtoReflect.Descriptor instead.
 func (*CanaryGroup) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CanaryGroup) GetHosts() []byte {
@@ -2339,7 +2453,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2465,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2478,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SettingsChange) GetRevision() uint32 {
@@ -2484,7 +2598,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2610,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2623,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Snapshot) GetFormat() uint32 {
@@ -2760,7 +2874,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2886,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2899,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ServiceRecord) GetSpec() *Service {
@@ -3091,7 +3205,7 @@ type ForgeRecord struct {
 
 func (x *ForgeRecord) Reset() {
 	*x = ForgeRecord{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3217,7 @@ func (x *ForgeRecord) String() string {
 func (*ForgeRecord) ProtoMessage() {}
 
 func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3230,7 @@ func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeRecord.ProtoReflect.Descriptor instead.
 func (*ForgeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForgeRecord) GetSinceIndex() uint64 {
@@ -3163,7 +3277,7 @@ type ForgeReport struct {
 
 func (x *ForgeReport) Reset() {
 	*x = ForgeReport{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3289,7 @@ func (x *ForgeReport) String() string {
 func (*ForgeReport) ProtoMessage() {}
 
 func (x *ForgeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3302,7 @@ func (x *ForgeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeReport.ProtoReflect.Descriptor instead.
 func (*ForgeReport) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ForgeReport) GetSinceIndex() uint64 {
@@ -3227,14 +3341,19 @@ type StageRecord struct {
 	// The releases at the stage's gate, oldest first. One stays here until it, or a newer one, has succeeded in the stage.
 	Waiting []*WaitingRelease `protobuf:"bytes,3,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	// The sequences of the good releases that have a commit which had been reverted by the time of the last success here.
-	Reverted      []uint64 `protobuf:"varint,4,rep,packed,name=reverted,proto3" json:"reverted,omitempty"`
+	Reverted []uint64 `protobuf:"varint,4,rep,packed,name=reverted,proto3" json:"reverted,omitempty"`
+	// The sequences of the releases that succeeded here and have been neither withdrawn nor barred since, oldest first.
+	Standing []uint64 `protobuf:"varint,5,rep,packed,name=standing,proto3" json:"standing,omitempty"`
+	// Those of them that the goal names because a host had nothing newer, in the order of naming, and the fleet time of the last naming.
+	Named         []*Release `protobuf:"bytes,6,rep,name=named,proto3" json:"named,omitempty"`
+	NamedMs       int64      `protobuf:"varint,7,opt,name=named_ms,json=namedMs,proto3" json:"named_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageRecord) Reset() {
 	*x = StageRecord{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3365,7 @@ func (x *StageRecord) String() string {
 func (*StageRecord) ProtoMessage() {}
 
 func (x *StageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3378,7 @@ func (x *StageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRecord.ProtoReflect.Descriptor instead.
 func (*StageRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StageRecord) GetHosts() []byte {
@@ -3290,6 +3409,27 @@ func (x *StageRecord) GetReverted() []uint64 {
 	return nil
 }
 
+func (x *StageRecord) GetStanding() []uint64 {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+func (x *StageRecord) GetNamed() []*Release {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+func (x *StageRecord) GetNamedMs() int64 {
+	if x != nil {
+		return x.NamedMs
+	}
+	return 0
+}
+
 type WaitingRelease struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
@@ -3308,7 +3448,7 @@ type WaitingRelease struct {
 
 func (x *WaitingRelease) Reset() {
 	*x = WaitingRelease{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3460,7 @@ func (x *WaitingRelease) String() string {
 func (*WaitingRelease) ProtoMessage() {}
 
 func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3473,7 @@ func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRelease.ProtoReflect.Descriptor instead.
 func (*WaitingRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WaitingRelease) GetRelease() *Release {
@@ -3389,7 +3529,7 @@ type EnterStage struct {
 
 func (x *EnterStage) Reset() {
 	*x = EnterStage{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3541,7 @@ func (x *EnterStage) String() string {
 func (*EnterStage) ProtoMessage() {}
 
 func (x *EnterStage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3554,7 @@ func (x *EnterStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterStage.ProtoReflect.Descriptor instead.
 func (*EnterStage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EnterStage) GetStage() uint32 {
@@ -3447,7 +3587,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3599,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3612,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Turns) GetWaiting() []byte {
@@ -3529,7 +3669,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3681,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3694,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Recall) GetRollout() string {
@@ -3615,7 +3755,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3767,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3780,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Notice) GetId() string {
@@ -3713,7 +3853,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3725,7 +3865,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3738,7 +3878,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Bar) GetBuild() string {
@@ -3820,7 +3960,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3832,7 +3972,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3845,7 +3985,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -3914,7 +4054,7 @@ type KeyRecords struct {
 
 func (x *KeyRecords) Reset() {
 	*x = KeyRecords{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +4066,7 @@ func (x *KeyRecords) String() string {
 func (*KeyRecords) ProtoMessage() {}
 
 func (x *KeyRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +4079,7 @@ func (x *KeyRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
 func (*KeyRecords) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeyRecords) GetLastSerial() uint64 {
@@ -3982,7 +4122,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3994,7 +4134,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4007,7 +4147,7 @@ func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartCanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*StartCanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14, 0}
+	return file_log_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *StartCanaryRound_Side) GetCommit() string {
@@ -4046,7 +4186,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4198,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4211,7 @@ func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*EndCanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15, 0}
+	return file_log_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *EndCanaryRound_Side) GetResult() CanaryRun_Result {
@@ -4131,7 +4271,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4283,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4296,7 @@ func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRound_Side.ProtoReflect.Descriptor instead.
 func (*CanaryRound_Side) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16, 0}
+	return file_log_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *CanaryRound_Side) GetRun() *CanaryRun {
@@ -4198,7 +4338,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xac\x1d\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xf7\x1d\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -4282,8 +4422,9 @@ const file_log_proto_rawDesc = "" +
 	"\x0eregroup_stages\x18\xac\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\rregroupStages\x12$\n" +
 	"\frestart_soak\x18\xad\x01 \x01(\rH\x00R\vrestartSoak\x126\n" +
 	"\vbranch_read\x18\xae\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\n" +
-	"branchReadB\x06\n" +
-	"\x04kind\"\x85\x02\n" +
+	"branchRead\x12I\n" +
+	"\x10name_old_release\x18\xb0\x01 \x01(\v2\x1c.fleetwave.v1.NameOldReleaseH\x00R\x0enameOldReleaseB\x06\n" +
+	"\x04kind\"\xb0\x02\n" +
 	"\tBeginTerm\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
 	"\n" +
@@ -4292,18 +4433,20 @@ const file_log_proto_rawDesc = "" +
 	"\vmember_list\x18\x04 \x01(\v2\x18.fleetwave.v1.MemberListR\n" +
 	"memberList\x12\x1b\n" +
 	"\tby_stores\x18\x05 \x01(\bR\bbyStores\x12 \n" +
-	"\tbehind_ms\x18\x06 \x01(\x03H\x00R\bbehindMs\x88\x01\x01B\f\n" +
+	"\tbehind_ms\x18\x06 \x01(\x03H\x00R\bbehindMs\x88\x01\x01\x12)\n" +
+	"\x10questions_builds\x18\a \x01(\bR\x0fquestionsBuildsB\f\n" +
 	"\n" +
 	"_behind_ms\"E\n" +
 	"\n" +
 	"Enrolments\x127\n" +
 	"\n" +
 	"enrolments\x18\x01 \x03(\v2\x17.fleetwave.v1.EnrolmentR\n" +
-	"enrolments\"R\n" +
+	"enrolments\"l\n" +
 	"\tEnrolment\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12&\n" +
-	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\"\xfd\x02\n" +
+	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x18\n" +
+	"\abounded\x18\x03 \x01(\bR\abounded\"\xbe\x03\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x12\n" +
@@ -4317,7 +4460,9 @@ const file_log_proto_rawDesc = "" +
 	"\tmax_hosts\x18\b \x01(\rR\bmaxHosts\x12(\n" +
 	"\x10founding_is_free\x18\t \x01(\bR\x0efoundingIsFree\x12\x14\n" +
 	"\x05hosts\x18\n" +
-	" \x01(\fR\x05hosts\"`\n" +
+	" \x01(\fR\x05hosts\x12%\n" +
+	"\x0eenrolled_bytes\x18\v \x01(\x04R\renrolledBytes\x12\x18\n" +
+	"\aservers\x18\f \x03(\tR\aservers\"`\n" +
 	"\vBuildStored\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\tR\x06stores\x12#\n" +
@@ -4341,15 +4486,19 @@ const file_log_proto_rawDesc = "" +
 	"\tReachWave\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x12\n" +
 	"\x04wave\x18\x02 \x01(\rR\x04wave\x12\x1a\n" +
-	"\bfailures\x18\x03 \x01(\rR\bfailures\"\xdc\x01\n" +
+	"\bfailures\x18\x03 \x01(\rR\bfailures\"\xf8\x01\n" +
 	"\aSucceed\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12!\n" +
 	"\fproven_hosts\x18\x02 \x01(\fR\vprovenHosts\x12<\n" +
 	"\areasons\x18\x03 \x03(\v2\".fleetwave.v1.Succeed.ReasonsEntryR\areasons\x12\x1a\n" +
-	"\bfindings\x18\x04 \x03(\tR\bfindings\x1a:\n" +
+	"\bfindings\x18\x04 \x03(\tR\bfindings\x12\x1a\n" +
+	"\bremember\x18\x05 \x01(\bR\bremember\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x98\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
+	"\x0eNameOldRelease\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\x98\x02\n" +
 	"\x04Fail\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -4506,12 +4655,15 @@ const file_log_proto_rawDesc = "" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x1a<\n" +
 	"\x0eChecksumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\"\xa2\x01\n" +
+	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\"\x86\x02\n" +
 	"\vStageRecord\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12)\n" +
 	"\x04good\x18\x02 \x03(\v2\x15.fleetwave.v1.ReleaseR\x04good\x126\n" +
 	"\awaiting\x18\x03 \x03(\v2\x1c.fleetwave.v1.WaitingReleaseR\awaiting\x12\x1a\n" +
-	"\breverted\x18\x04 \x03(\x04R\breverted\"\x82\x02\n" +
+	"\breverted\x18\x04 \x03(\x04R\breverted\x12\x1a\n" +
+	"\bstanding\x18\x05 \x03(\x04R\bstanding\x12+\n" +
+	"\x05named\x18\x06 \x03(\v2\x15.fleetwave.v1.ReleaseR\x05named\x12\x19\n" +
+	"\bnamed_ms\x18\a \x01(\x03R\anamedMs\"\x82\x02\n" +
 	"\x0eWaitingRelease\x12/\n" +
 	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12)\n" +
 	"\x05since\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x05since\x12\x1f\n" +
@@ -4589,7 +4741,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -4603,199 +4755,202 @@ var file_log_proto_goTypes = []any{
 	(*OpenWave)(nil),                // 9: fleetwave.v1.OpenWave
 	(*ReachWave)(nil),               // 10: fleetwave.v1.ReachWave
 	(*Succeed)(nil),                 // 11: fleetwave.v1.Succeed
-	(*Fail)(nil),                    // 12: fleetwave.v1.Fail
-	(*SettleEnding)(nil),            // 13: fleetwave.v1.SettleEnding
-	(*GroupCanaries)(nil),           // 14: fleetwave.v1.GroupCanaries
-	(*StartCanaryRound)(nil),        // 15: fleetwave.v1.StartCanaryRound
-	(*EndCanaryRound)(nil),          // 16: fleetwave.v1.EndCanaryRound
-	(*CanaryRound)(nil),             // 17: fleetwave.v1.CanaryRound
-	(*CanaryGroup)(nil),             // 18: fleetwave.v1.CanaryGroup
-	(*SettingsChange)(nil),          // 19: fleetwave.v1.SettingsChange
-	(*Snapshot)(nil),                // 20: fleetwave.v1.Snapshot
-	(*ServiceRecord)(nil),           // 21: fleetwave.v1.ServiceRecord
-	(*ForgeRecord)(nil),             // 22: fleetwave.v1.ForgeRecord
-	(*ForgeReport)(nil),             // 23: fleetwave.v1.ForgeReport
-	(*StageRecord)(nil),             // 24: fleetwave.v1.StageRecord
-	(*WaitingRelease)(nil),          // 25: fleetwave.v1.WaitingRelease
-	(*EnterStage)(nil),              // 26: fleetwave.v1.EnterStage
-	(*Turns)(nil),                   // 27: fleetwave.v1.Turns
-	(*Recall)(nil),                  // 28: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 29: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 30: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 31: fleetwave.v1.OrderReceipt
-	(*KeyRecords)(nil),              // 32: fleetwave.v1.KeyRecords
-	nil,                             // 33: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 34: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 35: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 36: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 37: fleetwave.v1.CanaryRound.Side
-	nil,                             // 38: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 39: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 40: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 41: fleetwave.v1.Node
-	(*MemberList)(nil),              // 42: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 43: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 44: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 45: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 46: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 47: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 48: fleetwave.v1.Keys
-	(*Service)(nil),                 // 49: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 50: fleetwave.v1.ServiceOrder
-	(*Secret)(nil),                  // 51: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 52: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 53: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 54: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 55: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 56: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 57: fleetwave.v1.RebuildRequest
-	(*PublishRequest)(nil),          // 58: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 59: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 60: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 61: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 62: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 63: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 64: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 65: fleetwave.v1.Done
-	(Role)(0),                       // 66: fleetwave.v1.Role
-	(*Selector)(nil),                // 67: fleetwave.v1.Selector
-	(Cause)(0),                      // 68: fleetwave.v1.Cause
-	(*Run)(nil),                     // 69: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 70: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 71: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 72: fleetwave.v1.Access
-	(*Goal)(nil),                    // 73: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 74: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 75: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 76: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 77: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 78: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 79: fleetwave.v1.Proposal
-	(*Release)(nil),                 // 80: fleetwave.v1.Release
-	(CanaryRun_Result)(0),           // 81: fleetwave.v1.CanaryRun.Result
+	(*NameOldRelease)(nil),          // 12: fleetwave.v1.NameOldRelease
+	(*Fail)(nil),                    // 13: fleetwave.v1.Fail
+	(*SettleEnding)(nil),            // 14: fleetwave.v1.SettleEnding
+	(*GroupCanaries)(nil),           // 15: fleetwave.v1.GroupCanaries
+	(*StartCanaryRound)(nil),        // 16: fleetwave.v1.StartCanaryRound
+	(*EndCanaryRound)(nil),          // 17: fleetwave.v1.EndCanaryRound
+	(*CanaryRound)(nil),             // 18: fleetwave.v1.CanaryRound
+	(*CanaryGroup)(nil),             // 19: fleetwave.v1.CanaryGroup
+	(*SettingsChange)(nil),          // 20: fleetwave.v1.SettingsChange
+	(*Snapshot)(nil),                // 21: fleetwave.v1.Snapshot
+	(*ServiceRecord)(nil),           // 22: fleetwave.v1.ServiceRecord
+	(*ForgeRecord)(nil),             // 23: fleetwave.v1.ForgeRecord
+	(*ForgeReport)(nil),             // 24: fleetwave.v1.ForgeReport
+	(*StageRecord)(nil),             // 25: fleetwave.v1.StageRecord
+	(*WaitingRelease)(nil),          // 26: fleetwave.v1.WaitingRelease
+	(*EnterStage)(nil),              // 27: fleetwave.v1.EnterStage
+	(*Turns)(nil),                   // 28: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 29: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 30: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 31: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 32: fleetwave.v1.OrderReceipt
+	(*KeyRecords)(nil),              // 33: fleetwave.v1.KeyRecords
+	nil,                             // 34: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 35: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 36: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 37: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 38: fleetwave.v1.CanaryRound.Side
+	nil,                             // 39: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 40: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 41: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 42: fleetwave.v1.Node
+	(*MemberList)(nil),              // 43: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 44: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 45: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 46: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 47: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 48: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 49: fleetwave.v1.Keys
+	(*Service)(nil),                 // 50: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 51: fleetwave.v1.ServiceOrder
+	(*Secret)(nil),                  // 52: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 53: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 54: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 55: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 56: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 57: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 58: fleetwave.v1.RebuildRequest
+	(*PublishRequest)(nil),          // 59: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 60: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 61: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 62: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 63: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 64: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 65: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 66: fleetwave.v1.Done
+	(Role)(0),                       // 67: fleetwave.v1.Role
+	(*Selector)(nil),                // 68: fleetwave.v1.Selector
+	(Cause)(0),                      // 69: fleetwave.v1.Cause
+	(*Run)(nil),                     // 70: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 71: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 72: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 73: fleetwave.v1.Access
+	(*Goal)(nil),                    // 74: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 75: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 76: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 77: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 78: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 79: fleetwave.v1.Incident
+	(*Proposal)(nil),                // 80: fleetwave.v1.Proposal
+	(*Release)(nil),                 // 81: fleetwave.v1.Release
+	(CanaryRun_Result)(0),           // 82: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	39,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	39,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	40,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	41,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	40,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	40,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	41,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	42,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
 	2,   // 5: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	42,  // 6: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	43,  // 6: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 7: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	41,  // 8: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	41,  // 9: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	43,  // 10: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	42,  // 8: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	42,  // 9: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	44,  // 10: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 11: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	44,  // 12: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	45,  // 13: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	46,  // 14: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	47,  // 15: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	48,  // 16: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	49,  // 17: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	50,  // 18: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	50,  // 19: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	50,  // 20: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	51,  // 21: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	52,  // 22: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	53,  // 23: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	45,  // 12: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	46,  // 13: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	47,  // 14: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	48,  // 15: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	49,  // 16: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	50,  // 17: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	51,  // 18: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	51,  // 19: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	51,  // 20: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	52,  // 21: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	53,  // 22: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	54,  // 23: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 24: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	54,  // 25: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	55,  // 26: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	56,  // 27: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	55,  // 25: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	56,  // 26: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	57,  // 27: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	8,   // 28: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	8,   // 29: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	57,  // 30: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	58,  // 31: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	12,  // 32: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	59,  // 33: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	23,  // 34: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	60,  // 35: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	58,  // 30: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	59,  // 31: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	13,  // 32: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	60,  // 33: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	24,  // 34: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	61,  // 35: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	9,   // 36: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	10,  // 37: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	11,  // 38: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	13,  // 39: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	12,  // 40: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	61,  // 41: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	62,  // 42: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	63,  // 43: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	14,  // 44: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	15,  // 45: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	16,  // 46: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	41,  // 47: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	64,  // 48: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	26,  // 49: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	65,  // 50: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	65,  // 51: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	41,  // 52: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	42,  // 53: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 54: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	41,  // 55: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	66,  // 56: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	39,  // 57: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	67,  // 58: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	33,  // 59: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	39,  // 60: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	34,  // 61: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	68,  // 62: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	35,  // 63: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	36,  // 64: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	15,  // 65: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	37,  // 66: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	39,  // 67: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	39,  // 68: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	69,  // 69: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	70,  // 70: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 71: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	39,  // 72: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	41,  // 73: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 74: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	42,  // 75: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	21,  // 76: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	31,  // 77: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	71,  // 78: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	71,  // 79: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	51,  // 80: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	72,  // 81: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 82: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	32,  // 83: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	49,  // 84: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	73,  // 85: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	74,  // 86: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	75,  // 87: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	54,  // 88: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	30,  // 89: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	76,  // 90: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 91: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	29,  // 92: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	19,  // 93: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	28,  // 94: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	18,  // 95: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	77,  // 96: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	17,  // 97: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	78,  // 98: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	27,  // 99: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	24,  // 100: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	22,  // 101: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	79,  // 102: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	38,  // 103: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	79,  // 104: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	80,  // 105: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	25,  // 106: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	80,  // 107: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	39,  // 108: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	77,  // 109: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	78,  // 110: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	68,  // 111: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	39,  // 112: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	81,  // 113: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	77,  // 114: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	80,  // 115: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	116, // [116:116] is the sub-list for method output_type
-	116, // [116:116] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	14,  // 39: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	13,  // 40: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	62,  // 41: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	63,  // 42: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	64,  // 43: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	15,  // 44: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	16,  // 45: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	17,  // 46: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	42,  // 47: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	65,  // 48: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	27,  // 49: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	66,  // 50: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	66,  // 51: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	12,  // 52: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	42,  // 53: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	43,  // 54: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 55: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	42,  // 56: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	67,  // 57: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	40,  // 58: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	68,  // 59: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	34,  // 60: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	40,  // 61: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	35,  // 62: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	69,  // 63: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	36,  // 64: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	37,  // 65: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	16,  // 66: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	38,  // 67: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	40,  // 68: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	40,  // 69: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	70,  // 70: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	71,  // 71: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 72: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	40,  // 73: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	42,  // 74: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 75: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	43,  // 76: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	22,  // 77: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	32,  // 78: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	72,  // 79: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	72,  // 80: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	52,  // 81: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	73,  // 82: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 83: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	33,  // 84: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	50,  // 85: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	74,  // 86: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	75,  // 87: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	76,  // 88: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	55,  // 89: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	31,  // 90: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	77,  // 91: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 92: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	30,  // 93: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	20,  // 94: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	29,  // 95: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 96: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	78,  // 97: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 98: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	79,  // 99: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	28,  // 100: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	25,  // 101: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	23,  // 102: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	80,  // 103: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	39,  // 104: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	80,  // 105: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	81,  // 106: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	26,  // 107: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	81,  // 108: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	81,  // 109: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	40,  // 110: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	78,  // 111: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	79,  // 112: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	69,  // 113: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	40,  // 114: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	82,  // 115: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	78,  // 116: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	81,  // 117: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	118, // [118:118] is the sub-list for method output_type
+	118, // [118:118] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -4863,6 +5018,7 @@ func file_log_proto_init() {
 		(*Command_RegroupStages)(nil),
 		(*Command_RestartSoak)(nil),
 		(*Command_BranchRead)(nil),
+		(*Command_NameOldRelease)(nil),
 	}
 	file_log_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
@@ -4871,7 +5027,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,7 +9,7 @@ build differs from its base by a fifth at most, and a store never reads most bui
 ## One mechanism
 
 What is durable is the files or a link, and a link's files are a cache. Stores and hosts differ in two settings: where those files go
-(nowhere, or memory), and how many links a base may have under it before it is assembled on disk (1, or 16). The writer that orders writes
+(nowhere, or memory), and how many links a base may have under it before it is assembled on disk (1, or 16, which became 4 with [H16](bugs/H16-reboot-with-build-memory.md)). The writer that orders writes
 and syncs is the same for both forms, so there is no second account of when a build is whole.
 
 Only the choices marked as measured were built both ways. The others were decided on paper.

@@ -70,7 +70,7 @@ No failed seed has been run again.
 - **9405, P9.** A sound commit failed on the canaries under bad settings. An operator's rollback and thaw followed, after which no older commit ships by itself, and every later commit was unsound.
   The lab would have merged a sound one at the end, but stopped at the refused settings. This is read from the record and the code.
 - **9405, P4.** A host was said to have started a build that no rollout had assigned to it. Rollout db928a5b90c1 had: the leader's log and the lab's readings show it two seconds earlier. Every controller
-  was wiped before the lab could list it, and the checker knows only the rollouts that were listed. **That gap in the checker is not mended.**
+  was wiped before the lab could list it, and the checker knows only the rollouts that were listed. That gap has been [mended since](#three-mends-of-the-checkers).
 - **9502.** The checker took a supervisor's death to end its program. This one was adopted, and answered every probe for another 44 s. The checker now lets the bake stand if the same process answers
   a probe after the ending, and passes the same history.
 
@@ -114,12 +114,109 @@ These are first runs.
   did not start beside it. It then served nothing for 20 s, and every controller was killed meanwhile. That is the known issue H14, on a canary.
 - **10605, P9.** A commit waited behind a build that never got ready, as [in seed 9302](#a-commit-behind-a-build-that-never-gets-ready).
 - **10605, P10.** A sound build was shown as barred just after a restore. It had been barred under a wrong secret, in the second in which the backup was taken, and the checker excused that verdict.
-  So it seems not to connect a restored bar with a rollout that ended during the backup. That is inferred from the logs, and **the checker is not mended.**
+  So it seems not to connect a restored bar with a rollout that ended during the backup. That is inferred from the logs. The checker has been [mended since](#three-mends-of-the-checkers).
 
 In seed 105016045, a host that was cut off, and had nothing healthy, started its last good build again, as P5 allows. That build was then rolled back. The host ordered the switch to the new process 3 ms after the
-old one, of the same build, had recovered, and 5 ms before it was told so. The checker goes by the program's true health. No host can, since that may change after any reading. The checker is unchanged, so this seed fails.
+old one, of the same build, had recovered, and 5 ms before it was told so. The checker goes by the program's true health. No host can, since that may change after any reading. The checker has been [mended since](#three-mends-of-the-checkers).
 
-`explore` excuses a bar on a sound build if something outside made that build fail on two hosts, or on the only one. Its outages are dense, and these 20,000 seeds had 5,752 such bars, and 31 sound commits named. None was reverted.
-The excuse is wider than the known issues T3 and X5, so these runs do not show that all of those bars are cases of them.
+`explore` excused a bar on a sound build if something outside made that build fail on two hosts, or on the only one. Its outages are dense, and these 20,000 seeds had 5,752 such bars, and 31 sound commits named. None was reverted.
+The excuse was wider than the known issues T3 and X5, so these runs do not show that all of those bars are cases of them.
 
-Not run on this code: `swell --hosts 120000`, `incidents --count 1000`, and 2,000 faults of `chaos`.
+`swell --hosts 120000` was run later ([SCALE.md](../docs/SCALE.md#the-control-plane)), and so were 2,000 faults of `chaos`: see below.
+
+## Three mends of the checkers
+
+The records of the two runs of `chaos` are gone, so each history was written as a story. Both stories gave their false violation before the mend.
+
+| Case | The checker now | Still a violation |
+|---|---|---|
+| 9405, P4 | knows a rollout from the leader's status, if that first showed it between a backup and its restore, and no call did. | A start of another build, or one before the rollout, after its rollback, outside its waves or with no permit. A barred build, or one that skipped a stage. |
+| 10605, P10 | accepts a bar after a restore, if the era before shows that build's rejection, and that can have come before the backup was done. The verdict is judged in that era. | A rejection after the backup, or one of another build. |
+| 105016045, P5 | takes a host to have nothing healthy until its agent has been told of the recovery. | Any order after that. |
+
+The status does not give a rollout's settings, so those are not checked for such a start. In 10605 the lab should have listed the rollout again after the restore. We do not know why it would not have, so that run may have had another cause.
+In 105016045 the system was right. The checker already went by the moment of the agent's order, but by a health that the agent could not yet know.
+
+## What `explore` excused
+
+Each excused verdict was printed with every start and failure on its hosts, and sorted. These ran at a12d05ce.
+
+| Cause | 600 seeds from 205000000 | 2,000 first storms from 206000000, with outages | Excused now |
+|---|---|---|---|
+| The build was rolled out with bad settings. | 161 bars | 277 bars | The bar, which P5 and P9 allow. No naming. |
+| An outage in a rollout with no stable release. | 38 bars | 266 bars, 3 namings | Only after five minutes. A bug, [X50](bugs/X50-an-outage-bars-a-first-build.md), which is partly fixed. |
+| Two separate accidents on each of two hosts. | none | 10 bars, 3 namings | Yes, as X5. They were kills, short outages or one of each, and the README now says so. |
+| Accidents in two rollouts in a row. | none | none | Yes, as T3. |
+
+`explore` has no clients, so T11 and S16 cannot occur in it, and its thief does not tell the lie of S8. Those excuse nothing. The other excuses are unchanged, such as that for a build which came after a rejected one.
+
+With the narrower excuses and the fix of X50, the 400 seeds from 207000000, with outages, had no violation. Verdicts barred 38 sound builds there: 35 under bad settings, and 3 as in X5. The fix changes how seeds play, and `make planted` has not been run since.
+
+## The mends, read by another
+
+Three excuses were too wide. Each is now narrower, and has a case in its test.
+
+| Rule | It excused | Now |
+|---|---|---|
+| A rollout that is known only from the status | Its starts, even if a later list of rollouts had left it out. No other rule looks for such a rollout before a restore. | A list that was asked for afterwards, and lacks it, ends the excuse. |
+| Two power cuts (X5) | Cuts after the verdict, which mattered when a commit was named later. | Only those before the rollback count. |
+| No stable release (X50) | One outage, if the earlier rollout had stalled under bad settings. That hid [a fault of the fix](bugs/X50-an-outage-bars-a-first-build.md#attacked). | Such a stall is no accident. |
+
+The others stand. The replaced test of verdicts refuses all that the old one did, and more. `knowsOfHealth` departs from the true health only while the agent's last word of that same program is that it has failed, and the
+host must still be cut off. `mayHaveRestoredBar` needs a rejection of the same build that can have come before the backup was done, and that rejection is judged in its own era.
+A power cut still counts towards X5 although the build may not have been running just then, if the host had started it in that rollout.
+
+## More runs of `chaos`, on full cores
+
+These are first runs of `chaos --mixed --minutes 3 --hosts-per-region 2`, with `--chores all` for the seeds that 3 divides. Seeds 11200 to 11219 ran at 0bf39301, and the others at e0dd5c95.
+The 32 runs had 2,009 faults, and 13 failed. Three or four ran at once on 10 to 12 cores, which were mostly over 95% busy. An agent took a median of 0.7 to 1.7 s to log that a program had exited. No failed seed has been run again.
+
+| Seed | Faults | Result |
+|---|---|---|
+| 11200, 11202, 11203, 11206, 11208, 11209, 11210, 11211, 11213, 11215 | 53 to 72 each | Passed. |
+| 11220, 11221, 11223, 11224, 11225, 11227, 11228, 11230, 11231 | 51 to 72 each | Passed. |
+| 11201 | 57 | **Failed**, P5: canaries stayed on the build of a rollout that was overtaken. The checker was wrong: the entry that overtook it made that build stable again. |
+| 11204, 11207 | 57, 65 | **Failed**, P9: commits were under 1 s late, behind rollouts in later stages. A bug, [X80](bugs/X80-later-stages-kept-commits-waiting.md), which is fixed. |
+| 11204 | | **Failed**, P5 too: a verdict was committed 17.7 s after the first crash, where 15.1 s are allowed. See below. |
+| 11205 | 73 | **Failed**, P5: a late verdict. P6: a host did not reach its goal. See below. |
+| 11212, 11214, 11218 | 63, 59, 68 | **Failed**, P9: commits were 1 to 6 s late, of 40 s. Probably load. Each waited behind one or two rollouts, which took 12 to 19 s with two bakes of 1 s. In 11214 a builder first saw the commit after 14 s. |
+| 11216 | 74 | **Failed**, P3: a request timed out. The known issue H14: a host stopped a rolled-back program, because the earlier build did not start beside it in an outage. |
+| 11217 | 59 | **Failed**, P1: an ending was shown 1.3 s late. See below. |
+| 11219 | 66 | **Failed**, P9: commits waited 36 s behind a build that never got ready, as [in seed 9302](#a-commit-behind-a-build-that-never-gets-ready). |
+| 11222 | 59 | **Failed**, P6: a host stayed on its fallback for the three minutes that the lab waits. A bug, [X91](bugs/X91-two-outages-leave-a-host-on-its-fallback.md), which is **open**. No pause was running, and no start as a fallback had failed: the service is stop-first, and the host would not have tried again. |
+| 11226 | 65 | **Failed**, P4: a host was borrowed with no true incident. A bug, [X81](bugs/X81-old-failures-made-an-incident.md), which is fixed. |
+| 11229 | 70 | **Failed**, P4 and P5: three canaries started builds during a restore. The checker was wrong twice: see below. |
+
+- **11204, P5.** The service is stop-first, so since T3 a verdict takes three failed starts and a start of the fallback on each of two hosts. Each exit took 1 to 2 s to be noticed.
+  The leader was frozen just after the verdict, and the majority was lost until the deadline. So the ending was shown as out of time, 22 s later, as in F4.
+- **11205.** A build that hung its supervisor took five tries of about 2.7 s on each of two hosts in turn, so its verdict came after 24 s, where 16 s are allowed. That is a cost of T3 and H4.
+  The other host had given up on the stable build in two outages. It served its fallback for the documented two minutes, counted from a restart of its agent, and was watching the stable build's new program when the lab stopped waiting. Neither is mended.
+  The pause and the probation break no promise: P4 allows the fallback, and P6 and P9 set no time for such a host. The three minutes are the lab's.
+- **11217.** The leader gave up on time. Then the retirement of old keys cut its links, and the two entries of the ending took 3.1 and 2.7 s. The lab's deadline has 5 s of slack, and the default has 60 s.
+  The majority was up, and the leader stayed, so the service's own deadline of 20 s was really missed. P1's 45 minutes were not at risk, since a delay of 6 s is a tenth of their margin.
+  The retirement is not the only cause: on cores that were 97% busy, the leader logged no commit for 1.5 s before it, too. Nothing was changed, and there is no reproduction without that load.
+- **11229.** All controllers were wiped. One canary started its fallback 3 s later, within the life of a permit, but 0.2 s after the restore had begun. Two others had stopped
+  their programs as in H14, and then started their last good build without a permit, as P4 allows. Their clients waited and none failed, so the checker took the stopped programs to be serving.
+
+The checker has three mends. With them it passes the histories of 11201 and 11229.
+
+| It now allows | Still a violation |
+|---|---|
+| Staying on an overtaken rollout's build, if the same entry withdrew that build's successor. | Staying on any other build, or on a barred one. |
+| A start for the lost goal during a restore, if the majority was gone when that began, but had been there within a permit's life. | One after the restore, with no permit left, or that the lost goal forbade. |
+| P4's exception, if the program that last answered was stopped 5 s before, and there were later ones, which have all crashed. | An earlier start, or one while a later program lives. A failed request still breaks P3. |
+
+Another read these three mends, the three narrowings above and W30's change to the checker. The first mend let the withdrawal of a success in any stage excuse the hosts of another, and now asks for the same stage.
+That condition has no case of its own. The others stand. The second still needs the lost goal to allow the start. The third still needs the host to be cut off, and it then has no healthy program, which is all that P4 asks.
+W30's still needs a success that was not withdrawn, and no newer build that the host could run.
+
+## On the last code
+
+These are first runs at fcd27638, at the lowest priority on a busy machine. The product has not changed since.
+
+| Run | Result |
+|---|---|
+| `explore`, 4,000 seeds from 115000000 | No violation, with the narrower excuses. |
+| `make planted` | 31 of 32 were caught. **`skip-the-permit` was missed:** since the mend of H16 its edit kept every host from starting anything. With a second edit, which removes that wait too, it is caught. |
+
+`chaos` was not run after the fixes that its own runs led to. `incidents --count 1000`, at a12d05ce, had not finished after 15 core-hours.

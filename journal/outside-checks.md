@@ -232,3 +232,64 @@ Both are among the README's known issues, and nothing new showed. The judges cau
 
 The further scenarios and the reproductions of the bugs of version 0.1.0 were not run again, so these runs say nothing of upgrades from that version, or of restores.
 The bug that `new-version` found at 02dddbc9 is still open, as the known issue [X45](bugs/X45-an-old-commands-repeat-is-refused.md).
+
+## At a12d05ce
+
+Somebody who wrote none of the product ran both checks once, whole and unchanged, with the seeds 11101 and 11102 and the static binary of `make build`. They ran at the same time on twelve cores,
+and `check/trains` had its data in memory. Other work kept the machine's load at about 100.
+
+    FAIL: 1 violations in 1 of 47 scenarios, 1 conflicts, 0 harness errors; 288 rollouts, 894 faults, 607 orders, 2942 starts, 101522 requests, 578 s, seed 11101
+    FAIL: 1 of 73 scenarios failed, 1 violations, 0 harness errors; 531 commits, 34 reverts, 421 rollouts, 154 faults, 5472 starts, 146818 requests, 37758 answers of where, 460 s, seed 11102
+
+All the further scenarios then ran with the seed 11103, and with a static build of version 0.1.0 as the previous one.
+
+    FAIL: 1 violations in 1 of 23 scenarios, 0 conflicts, 0 harness errors; 295 rollouts, 680 faults, 816 orders, 2772 starts, 82862 requests, 430 s, seed 11103
+    PASS: 0 of 6 scenarios failed, 0 violations, 0 harness errors; 34 commits, 5 reverts, 34 rollouts, 78 faults, 409 starts, 14217 requests, 3723 answers of where, 137 s, seed 11103
+
+| Check | Scenario | Promise | Bug | What happened |
+|---|---|---|---|---|
+| `check/fleet` | `rollback-without-stores` | P5 | [F4](bugs/F4-no-rollback-without-stores.md) | Every host started the earlier build within 0.2 s, but four tries of the order were each answered with "unknown". The ending was shown 38 s after the order, as out of time. |
+| `check/trains` | `second-culprit-without-canaries` | D39 | [T20](bugs/T20-a-second-culprit-without-canaries.md) | The second culprit was never named. The train gave a range of three commits. |
+| `check/fleet` | `new-version` | P8, D31 | [X45](bugs/X45-an-old-commands-repeat-is-refused.md) | The command of 0.1.0 carried out `abort app` on upgraded controllers. Another rollout began, and the repeat with the same key exited with 4. |
+
+All three were among the README's known issues, and nothing new showed. The judges caught all of their doctored records, and the conflict is the usual one in `withdrawn-cut-off`. No scenario was played again.
+The reproductions of the bugs of version 0.1.0 were not run.
+
+The documents of that commit were also read against [the promises](../check/PROMISED.md). The eleven promises in GUARANTEES.md are word for word those of version 0.1.0. By reading only:
+
+- LIMITS.md says that the README has the full list of open bugs. But two of its own known failures have no row there: a sound commit that is reverted because it
+  uncovers a second fault (D38, W34), and one outage that fails a comparison in a last wave (D38). Nor has the outage that bars a sound agent in an upgrade from 0.1.0 (W37).
+- GUARANTEES.md lists further ways in which an outage gets a sound commit reverted, and does not call them bugs: a dependency that flaps, a commit that notices the outage sooner, and one that is the first to use what is down (D38).
+- Its P1 gives F4 as a limit, without saying that it is a bug. Its P3 calls a stop before the successor is ready a bug only if it was in vain, although the promise has `stop-first` as its one exception (B13).
+- The changelog says without a condition that a stolen relay can no longer get a build barred, that a late report cannot disguise a trial's order, and that lost time no longer delays an ending. S8, X9 and N1 are open.
+- Controllers of 0.1.0 stop once a newer one has led, and some commands and service files that worked are now refused. The changelog records both as costs, but they are less than D74 promised.
+
+The documents now say all of that. The bugs that had no row are [X70](bugs/X70-an-outage-bars-the-agent-after-0.1.0.md) and [X71](bugs/X71-an-outage-fails-a-comparison.md), which are partly fixed,
+and [X72](bugs/X72-a-commit-uncovers-an-older-fault.md) and [X73](bugs/X73-an-outage-that-only-the-suspect-feels.md).
+
+## At fcd27638
+
+Somebody who wrote none of the product ran both checks once, whole and unchanged, with the seeds 11301 and 11302 and the static binary of `make build`, and the further scenarios with the seed 11303 and version 0.1.0 as the previous one.
+All four ran at the same time, at a low priority, beside a CI. **That was too much:** for some minutes about 1,000 threads waited for 32 cores.
+
+    FAIL: 5 violations in 4 of 47 scenarios, 1 conflicts, 0 harness errors; 264 rollouts, 719 faults, 561 orders, 2606 starts, 84350 requests, 669 s, seed 11301
+    FAIL: 6 of 73 scenarios failed, 7 violations, 0 harness errors; 487 commits, 32 reverts, 361 rollouts, 142 faults, 4909 starts, 159471 requests, 31600 answers of where, 590 s, seed 11302
+    FAIL: 4 violations in 2 of 23 scenarios, 0 conflicts, 1 harness errors; 243 rollouts, 504 faults, 697 orders, 1896 starts, 82326 requests, 535 s, seed 11303
+    FAIL: 1 of 6 scenarios failed, 1 violations, 0 harness errors; 34 commits, 5 reverts, 31 rollouts, 72 faults, 395 starts, 16399 requests, 2188 answers of where, 304 s, seed 11303
+
+| Scenario | Promise | Cause | What happened |
+|---|---|---|---|
+| `rollback-without-stores` | P5 | [F4](bugs/F4-no-rollback-without-stores.md) | The rollback was committed, but could not be confirmed. |
+| `second-culprit-without-canaries` | D39 | [T20](bugs/T20-a-second-culprit-without-canaries.md) | The second culprit was never named. |
+| `permits`, `chaos`, `partitions`, `inherit`, `new-keys` | P1, P5, P9, P10 | Put down to the load | No leader lasted. A rollback was refused, a sound rollout ran out of time, three had no ending 28 to 56 s after their deadlines, and twice no controller answered in time. |
+| `traffic`, `broken-canaries`, `full-canary-disks`, `busy-day`, `database-takes-turns`, `webhooks-and-a-forge` | D34 | Put down to the load | The branch was not live within the 90 s allowed. |
+| `database-takes-turns` | B16 | Follows from that delay | Two commits shipped together, so the rollback rightly went to the build before both. The scenario expected the one between them. |
+| `new-keys` | P4 | The judge, by reading | A wave of two started three hosts, because an operator excluded one and it was replaced. `extra_hosts` leaves out excluded hosts, and the judge does not. |
+| `data` | Harness error | Probably the harness | `drain` found the folder locked about 60 ms after an upgraded agent's launcher was killed. The harness waits only until the agent's command line is gone. The rest of the scenario was not played. |
+
+In each scenario that is put down to the load, leaders stepped down for want of a quorum 4 to 11 times, in the same few minutes. That is like [X20](bugs/X20-no-leader-on-very-slow-disks.md), but for want of cores, which X20 does not cover.
+That cause is inferred. No judge found a changed ending, a lost decision or a start of a withdrawn build, beyond the usual conflict.
+The judges caught all of their doctored records. The reproductions of the bugs of version 0.1.0 were not run.
+
+One of the product's authors then played the six scenarios of `check/trains` a second time, with the same binary and seeds and no CI beside them. All passed.
+**The five of `check/fleet`, and `data`, had not been played again** when this was written.

@@ -177,11 +177,12 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 
 // reportPossibleFixes returns errMustWait if it has told the controllers of possible fixes that they did not know.
 func (b *builder) reportPossibleFixes(ctx context.Context, m *mirror, job *api.RevertJob, later []commit) error {
-	fixes, err := m.possibleFixes(ctx, job, later)
-	if err != nil || len(fixes) == 0 || slices.Equal(fixes, job.PossibleFixes) {
+	fixes, late, err := m.possibleFixes(ctx, job, later)
+	known := func(found, told []string) bool { return len(found) == 0 || slices.Equal(found, told) }
+	if err != nil || known(fixes, job.PossibleFixes) && known(late, job.LateFixes) {
 		return err
 	}
-	report := &api.FinishRevertRequest{Service: job.Service.Name, Culprit: job.Culprit.Commit, PossibleFixes: fixes}
+	report := &api.FinishRevertRequest{Service: job.Service.Name, Culprit: job.Culprit.Commit, PossibleFixes: fixes, LateFixes: late}
 	_, err = call(ctx, b.controllers.FinishRevert, report)
 	return cmp.Or(err, errMustWait)
 }

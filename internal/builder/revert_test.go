@@ -479,3 +479,30 @@ func TestCommitsThatTouchOrNameACulpritAreReportedBeforeItIsReverted(t *testing.
 		}
 	}
 }
+
+func TestTheOldestCommitsAfterTheLastChanceThatTouchOrNameACulpritAreReportedToo(t *testing.T) {
+	w := newRevertWorld(t)
+	const between = "\n1\n2\n3\n4\n"
+	w.change("code", "sound"+between+"old")
+	culprit := w.change("code", "bad"+between+"old")
+	job := w.job(culprit)
+	job.LastChance, job.WantsLateFixes = w.change("b.txt", "last"), true
+	var touch []string
+	for _, word := range []string{"a", "b", "c", "d", "e"} {
+		touch = append(touch, w.change("code", "bad"+between+word))
+	}
+	w.write("forgotten", "code")
+	w.commit("Add what " + culprit[:8] + " needs")
+	names := w.git("rev-parse", "HEAD")
+
+	for _, reported := range [][]string{append(touch[:4:4], names), nil} {
+		w.change("code", "bad"+between+fmt.Sprint(len(reported))) // One more is no news.
+		if err := w.builder(Config{}).runRevert(t.Context(), job); err != nil {
+			t.Fatal(err)
+		}
+		last := w.reverts[len(w.reverts)-1]
+		if job.LateFixes = last.LateFixes; !slices.Equal(last.LateFixes, reported) || (last.Commit == "") != (reported != nil) {
+			t.Fatalf("the builder reported %v, want the late fixes %v", last, reported)
+		}
+	}
+}

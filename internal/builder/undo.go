@@ -64,17 +64,21 @@ func (m *mirror) commitsAfter(ctx context.Context, job *api.RevertJob, tip strin
 	return later, nil
 }
 
-// possibleFixes returns the newest few commits, up to a job's last chance, that touch a file of its culprit or name it. The oldest is first.
-func (m *mirror) possibleFixes(ctx context.Context, job *api.RevertJob, later []commit) (fixes []string, err error) {
-	later = later[:slices.IndexFunc(later, func(c commit) bool { return c.Id == job.LastChance })+1]
+// possibleFixes returns commits that touch a file of a job's culprit or name it, oldest first. Up to the last chance, those are the newest few.
+// The late ones are the oldest few of each kind, so that a file which everybody changes cannot put the revert off for ever.
+func (m *mirror) possibleFixes(ctx context.Context, job *api.RevertJob, later []commit) (fixes, late []string, err error) {
+	inTime := slices.IndexFunc(later, func(c commit) bool { return c.Id == job.LastChance }) + 1
+	if !job.WantsLateFixes {
+		later = later[:inTime]
+	}
 	if len(later) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	files, err := m.changedFiles(ctx, job.Service.Source.Paths, job.Culprit.Before, job.Culprit.Commit)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	since := []string{"rev-list", job.LastChance, "^" + job.Culprit.Commit}
+	since := []string{"rev-list", later[len(later)-1].Id, "^" + job.Culprit.Commit}
 	naming, err := m.git(ctx, append(since, "--fixed-strings", "--grep="+job.Culprit.Commit[:shortestName], "--")...)
 	var touching string
 	if err == nil && len(files) > 0 {
@@ -84,13 +88,24 @@ func (m *mirror) possibleFixes(ctx context.Context, job *api.RevertJob, later []
 		}
 		touching, err = m.git(ctx, args...)
 	}
-	found := setOf(strings.Fields(naming + " " + touching))
-	for _, c := range later {
+	fixes = listedIn(naming+" "+touching, later[:inTime])
+	oldest := func(list string) []string {
+		ids := listedIn(list, later[inTime:])
+		return ids[:min(len(ids), fleet.MaxPossibleFixes)]
+	}
+	late = listedIn(strings.Join(slices.Concat(oldest(naming), oldest(touching)), " "), later[inTime:])
+	return fixes[max(0, len(fixes)-fleet.MaxPossibleFixes):], late, err
+}
+
+// listedIn returns the ids of those commits that are in a list which git has printed, or have merged one that is.
+func listedIn(list string, commits []commit) (ids []string) {
+	found := setOf(strings.Fields(list))
+	for _, c := range commits {
 		if found[c.Id] || slices.ContainsFunc(c.Merged, func(id string) bool { return found[id] }) {
-			fixes = append(fixes, c.Id)
+			ids = append(ids, c.Id)
 		}
 	}
-	return fixes[max(0, len(fixes)-fleet.MaxPossibleFixes):], err
+	return ids
 }
 
 // undoCulprit returns the tree of the tip without a culprit, and the changes that this takes out: the culprit's, and then

@@ -26,6 +26,9 @@ func Prove(proofKey []byte, c *api.Challenge) []byte {
 	if c.GetIgnoreLatency() {
 		terms = append(terms, 1)
 	}
+	if c.GetDated() {
+		terms = append(terms, 2)
+	}
 	return mac(proofKey, []byte(c.GetService()), []byte(c.GetRelease()), c.GetNonce(),
 		[]byte(c.GetFailedIn()), []byte(c.GetNoFailureIn()), terms)[:ProofBytes]
 }

@@ -31,6 +31,8 @@ host saw it taken away or the goal lists it as withdrawn, since it may have succ
 
 ## What is left
 
+Every such stop breaks P3, even if the successor then starts, since neither program runs in between and the service has not asked for `stop-first`. Where the two cannot run together, P3 and P5 cannot both be kept.
+
 A healthy program has been rolled back, and the stable build exits beside it. In one history the program holds a lock, and P5 requires that it be stopped. In the other it has
 migrated the database, and P3 requires that it be kept. The host sees the same in both until it has stopped the program, and then P4 and P5 forbid starting that again. So some host
 must try, and so do those whose turns come less than one failed start after it. A service of one host has no other, which is X3.
@@ -65,3 +67,20 @@ Now, if all healthy hosts share one, each grant names the lowest in a new field,
 `rollout.TestPermitsGiveOneHostAnotherTurnIfAllHealthyHostsShareOne`). On real processes it took a relay that was slowed by up to 0.4 s, since otherwise the leader
 heard of the first stop within milliseconds. Both hosts then went down in one run of two, and in neither of two with the mend.
 A further reader saw both tests fail without that mend, reran the reproduction, and by reading found no fault with three hosts. A relay of version 0.1.0 passes the signed grant on whole. An agent of that version stops no healthy program.
+
+## On a canary
+
+In [seed 10603 of `chaos`](../fault-tests-after-the-fixes.md), a canary stopped a healthy program in an outage that failed every start. A canary run has a release of its own, which leaves the goal when the run ends,
+and the host took that for a rollback.
+
+It no longer does if the program has the build and the settings of a good release: after a run of the stable build, or once the build that it tried has succeeded. Such a program is kept like that release's own, and P5 asks
+nothing of it. If the success is undone, its time begins then. The test is `crowding-on-a-canary.txt`, in which nothing serves without this. The cost is that such a canary stays on its run's release
+for as long as no start succeeds beside it. Which build the canary had in that seed is not known, so this may not cover it.
+
+For any other build nothing has changed. Two ways were considered, and neither was built:
+
+- **Keep a program while the goal has its build fetched.** A build whose rollout has been rolled back without a bar can be the next to ship at once, so the host may see no change. It would then keep that build past P5's deadline.
+- **Start it again after stopping it in vain.** That needs a goal which assigns it (P4), and clients would still have been turned away in between.
+
+**Attacked.** Somebody else saw `crowding-on-a-canary.txt` fail without this, and tried to make a canary keep a withdrawn build: one that was barred after its run, and one that had succeeded, had become the fallback, and
+was then withdrawn. Both were stopped within the deadline. By reading, a copy is kept only while the release that it copies would be, and other settings of the same build do not count.

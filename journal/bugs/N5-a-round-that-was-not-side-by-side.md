@@ -57,4 +57,4 @@ five builders can finish, and in none without the change. It could happen withou
 The other three were read by the same attacker. They change when a trial is held, and not what convicts.
 
 Another attacker found that `line.go` and `fixes.go` are just as they were before the change, and played the 40 branches of `bad`, `bad2`, `needs`, `fix` and one sound commit in 25 orders each. Every search ended with a commit that could ship.
-In 35 only `bad2` was reverted. In five, with `needs` before `bad2` and `fix` after both, all four were, in every order. That is a case of [T5](T5-reverted-after-its-fix.md), which the undoing does not touch.
+In 35 only `bad2` was reverted. In five, with `needs` before `bad2` and `fix` after both, all four were, in every order. That was a case of [T5](T5-reverted-after-its-fix.md#two-commits-in-the-way), which has been mended since.

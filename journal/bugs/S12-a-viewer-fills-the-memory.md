@@ -1,6 +1,6 @@
 # S12. Anybody with `view` could run a controller or a host out of memory
 
-Partly fixed: whoever has a token can still enrol any number of names, and each is kept in the state.
+Partly fixed: the links of the 32 relays or stores that one token can enrol have no bound in common.
 
 ## How it showed
 
@@ -30,10 +30,29 @@ So do large answers that add up to over 128 MiB while they wait to be taken. An 
 `breakin.TestAViewerWhoSignsInManyTimesHasOneQuota` and `breakin.TestAnswersThatNobodyReadsTakeLittleOfAHostsMemory`. In `breakin.TestAStolenTokenForViewersCannotFillTheLeadersMemory`, 25 names make the leader grow by 184 MB.
 `breakin.TestARollbackGetsThroughWhileThievesTakeAllThatTheyCan` keeps every controller's pool full, and `wire/pool_test.go` has the rule. The pool of hosts is tested only there.
 
+## The names of one token
+
+Each name is a record of up to 9 KB, which is never removed, and one token enrolled any number. So did a token for one host with `--may-leave`, since a host that has left keeps its record.
+
+A token now has a budget for the names that it adds (`state/names.go`): 16 MiB, with each name counted as 160 bytes at least. One for hosts has 64 MiB, and 1 KiB for each of its `--hosts`.
+It also has at most 32 relays or stores that are not retired, where the design's 120,000 hosts need 27 relays. The leader marks each enrolment as bounded, so older entries keep their results, and tokens that
+exist are bounded from the upgrade on. Records were not made to expire: a key that is on record can renew its lapsed certificate, and only such a key can be revoked.
+
+That costs three new fields, at which a controller that lacks them stops. A script needs a second token for its 33rd relay or store, and the refusal says so. One that enrols each CI job gets about 100,000 from a token.
+A new fleet gets 400,000 hosts from one, or 120,000 whose records have 550 bytes each. A thief can use up the token that they have stolen, but no other.
+
+The tests are `state.TestATokenForViewersCannotMakeTheStateGrowWithoutEnd`, which was the reproduction, `state.TestHostsThatComeAndGoCannotMakeTheStateGrowWithoutEnd`,
+`state.TestATokenHasOnlyAFewRelaysOrStoresAtATime` and `breakin.TestAStolenTokenMakesUpOnlyAFewRelays`.
+
 ## What is left
 
-Each name is a record of up to 4 KB in the state, which is never removed, and each relay or store has a link to the leader outside the pools. Only a number of names for each token would bound those, and none has been tried.
-It would stop scripts that enrol each CI job, and for relays it would have to be very small.
+The link of each relay or store is outside the pools, and has only its own bound ([S1](S1-a-relay-fills-the-leaders-memory.md)). In `knownbugs/run S12` the leader keeps 1,006 MB of summaries for 32 relays, and messages that are being decoded come on top.
+A smaller number would not let one token set up a large fleet's relays.
+
+A bound for all summaries together was built: 128 MiB, and 32 bytes for each host and service, beyond which a relay with more than its share loses its link. The reproduction then passed, but the bug stayed.
+On real processes, 32 relays that each sent 30 MB made the leader grow by 683 MB, against 923 MB without the bound. With the last byte of each message held back, it grew by 1,674 MB, against 1,332 MB.
+Each figure is from one run. The memory goes to messages that have yet to arrive whole, which no bound on summaries sees. Since it could also cost an honest relay its link, the bound was taken out again.
+A fix must make the links share the buffers into which they read, without letting a slow thief keep the others waiting. **It must be measured in that way too,** since the reproduction shows only what is kept.
 
 ## Attacked
 
@@ -54,3 +73,9 @@ They read the accounting for leaks and deadlocks, and found none. Uploads, and t
 They also read the test that replaced the reproduction. It allows twice as much growth for 25 names as that did for 10, which is less for each name, and a controller without the pool fails it.
 
 The new choice of a connection was then played with 180,000 random joins, holds, releases and departures. It always found one to close, and the pool kept its bound and its sum. Nothing was found.
+
+Somebody else attacked the tokens' budgets, and they stay. Each of the four tests fails without its part of the fix. The one that was the reproduction allows 17 MiB where that allowed 32, and has larger labels. The rest was only read:
+
+- 120,000 hosts fit on one token, and with `--hosts 120000` each record may have 1,580 bytes. A token of 0.1.0 starts with its whole budget. A name that is on record is never charged or refused again, with its own key or a new one.
+- Hosts that come and go do use a token up: 400,000 in its 30 days are 13,000 a day. The refusal says what to do, and the changelog now lists this among the things that may break a script.
+- An entry without the mark is neither charged nor refused. An older controller stops at the mark, since it looks for unknown fields at every depth, so none can diverge in silence.

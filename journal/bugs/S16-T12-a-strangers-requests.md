@@ -58,3 +58,22 @@ that its control leaves out, so there a stranger need not even aim. The removed 
 
 The rule for headers was then read by another. It can hide a bad build's failures if every request gets a new header just as that build starts, and those of a request that returns a tag in `If-Match` or `If-Range`
 for the first time. A stranger can switch it off with one served request that has 256 new headers, which is the teaching that is described above.
+
+## Malformed requests made other requests slow
+
+The script `traffic-stranger` failed once on an overloaded machine: its sound commit failed its first run on the canaries, passed its trial, and shipped. The reason was not recorded. No program had restarted, and no request failed
+in the trial, so we infer that it was slowness. The judgement of a first run had not changed since a12d05ce.
+
+A malformed request is not counted. But it took an idle connection to the program, which then had to be closed, so the next client's request had to make a new one. The front now replaces that connection before it answers
+the stranger, which costs one connection that may never be used (`proxy.TestAMalformedRequestLeavesAnIdleConnectionForTheOneThatItSpoils`).
+
+| The script, on four overloaded cores | The canaries' share of slow requests, divided by the other hosts', in each run |
+|---|---|
+| Without the stranger | 0.7, 1.0, 1.9 |
+| With the stranger | 1.4, 1.9, 2.0, 2.4, 2.5, 2.9 |
+| With the stranger, and this mend | 0.5, 1.4, 1.5, 1.6, 1.6 |
+
+All 14 runs passed, so they do not prove that this was the cause. The stranger's requests still take some time from the front, and a busy machine can still make two canaries slow by chance.
+
+Another read the mend. It makes one connection for one that was closed, so the pool cannot grow, and an unused one is closed after a second. If the program's backlog is full, the stranger's request waits to connect, and holds up
+a drain no longer than any open request does. The test passed 300 times on a busy core. By reading, a stranger can still use up idle connections, with sound requests that it half-closes or abandons.

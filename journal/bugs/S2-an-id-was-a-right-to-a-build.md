@@ -53,11 +53,32 @@ Somebody else attacked this, and it stays. Both tests fail without `noteDisputes
 - It found one more cost. Suppose that a service's old build is no longer kept, and ran only on canaries. A limited role with the command of 0.1.0 cannot register it again while a store or another service has it.
 - It found the store that is cut off, below.
 
+## A restore forgot the dispute
+
+A backup that was made between the two registrations has only the thief's. After a restore from it the stores reported the build, and that looked like the thief's own upload.
+
+A term that may have lost entries now marks each unproven build as *questioned*, which withholds it as a dispute does. The stores then find it missing from the catalogue, and offer it back for the services that last listed it,
+as they do with any build that a restore has forgotten. That ends the question for an honest upload, and leaves the thief's registration as it is. To register it again also ends it, but that is checked like a new registration.
+
+That costs two new fields. Suppose that a limited role is uploading with the command of 0.1.0 while entries are lost. If no store offers the build back, as none of 0.1.0 does, its rollout waits in vain, and says why.
+
+The test is `rollout.TestAfterARestoreAnUnprovenBuildBelongsToTheServiceThatTheStoresKeptItFor`. Both cases were also played once on real processes, with a backup and a restore. The thief's build stayed
+questioned, and a second registration was refused. The honest one became ready by itself. With the mark turned off, the thief's became ready.
+
 ## What is left
 
-A backup that was made between the two registrations has only the thief's. After a restore from it the stores report the build, and that looks like the thief's own upload. That breaks D72, and `knownbugs/run S2` shows it.
-A restore could dispute whatever is unproven. That was not done: an honest build that was being uploaded during the backup, and may be serving by now, would then be lost to its service.
-Stores could instead report for which service each build was uploaded, which has not been tried. A registration that controllers of 0.1.0 took is not marked at all.
+A registration that controllers of 0.1.0 took is not marked at all, and `knownbugs/run S2` now shows that. By reading, a leader also accepts an id without a proof as soon as one store has
+reported, although after a restore only another store may know the build.
 
 By reading, a store learns of a dispute only from its next catalogue, which the leader sends at once, and takes an upload on its signature alone. One that is cut off from the leader meanwhile hands the build to the thief
 until it is in touch again. There is no reproduction of that. Stores that knew for which service a build was uploaded could close this too.
+
+## Attacked after the restore's fix
+
+Somebody else looked for an honest build that is withheld or lost, and the fix stays. Its test fails without the mark, and without the taking back. The rest was only read:
+
+- Only a build that a limited role sent with the command of 0.1.0, and that no store had yet, is questioned. A store of this version that has once seen it listed keeps it for 30 days and offers it back, also after a restart, or if the upload ends later.
+- Nobody offers it if no store had seen it listed, or if the catalogue still lists the same bytes for another service. Its rollout then waits and says why, and a current command ends that.
+- Stores of 0.1.0 delete a questioned build after their grace, even if it became ready after the backup. They do so with every build that is newer than the backup (A2), so upgrade them before a restore.
+- No test shows that a real leader sets `questions_builds`. That was only played by hand.
+- The new reproduction writes its entries by the present rules, where they are the same as those of two teams with proofs. It shows the gap, but a fix must be tested with entries of 0.1.0.

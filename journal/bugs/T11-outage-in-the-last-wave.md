@@ -49,11 +49,24 @@ The change to the tests' relay was read too. It shows the control later than bef
 On real processes, with a request every 4 s on each of four hosts, the watch went on until it had enough, and the third rollout barred the build. `requestsEvery` alters nothing for the older tests.
 
 A third attack barred a sound build in one long outage of a service with rare requests. No host of the control had had enough of them for its score to rise, so the control counted as well although every request failed.
-A control that fails most of its requests, taken together, now counts as worse (`TestAnOutageBarsNothingAlthoughRequestsAreRare`). A milder outage still goes unseen there:
-with half of the requests failing, a fourth attack barred a sound build (`knownbugs/run T11`). A lower limit would keep a service that always fails that many from barring anything in its last wave.
+A control that fails most of its requests, taken together, now counts as worse (`TestAnOutageBarsNothingAlthoughRequestsAreRare`). A milder outage still went unseen there:
+with half of the requests failing, a fourth attack barred a sound build. A lower limit alone would keep a service that always fails that many from barring anything in its last wave.
 By reading, the new rule can only spare a build.
 
+## A mild outage where requests are rare
+
+A control now counts as worse too if it fails a tenth of its requests, and most of its hosts have a score above zero. A score measures a host by its own past, so a service that always fails many is not affected
+(`TestAMildOutageBarsNothingAlthoughRequestsAreRare`, the former reproduction, and `traffic.TestAControlWithFewRequestsIsWorseOnlyIfItFailsMoreThanItUsedTo`). This too can only spare a build, for one rollout.
+
+### Attacked
+
+Somebody else attacked this rule, and it stays as it is. Both tests fail without it. It was given controls that fail as many requests as ever, from 2 to 40%, for 60 reports of 1 or 50 requests each, 200 times over.
+With two hosts or more it took such a control for worse in at most 4% more of the rollouts, and with a single host in up to 32% more. A bad build is then rolled back all the same, and needs a further rollout to be barred.
+By reading, a build that harms a quiet control only mildly now counts among those that harm their control. It is barred the third time, or never where the deadline has no room for the watch.
+
 ## What is left
+
+An outage that fails no request on most of the control's hosts during the early waves cannot be told from chance, and can still bar a build in the longer last wave.
 
 Where the bakes fill the deadline there is no time for a control, and relays compare nothing between two rollouts. So a long outage and a bad build look the same. Never to bar there would send a bad build to every host
 every five minutes, and a shorter bake would break P6. By reading, the outage bars only on hosts with under about 13 requests a second: a busier host's past is all outage after five minutes, so the build is no worse than that.

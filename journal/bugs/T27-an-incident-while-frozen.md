@@ -30,3 +30,8 @@ An incident of spoilt builds is the exception, as the first lines say.
 
 Take a frozen service whose builds are never the same twice. In one history the mirror is mended, and in the other it is not. In both, builders succeed and report bytes that have never run, and the stable build does well.
 Only a run of a new build tells the two apart, and a frozen service starts none. To end the incident at the freeze would be wrong in the second history instead.
+
+So the diagnosis of such a frozen service no longer says that builds *are* being spoilt. It says that the incident may be over, and that only a thaw can show it (`TestEachCauseIsOneProblem`).
+The incident stays on record, so the reproduction still fails.
+
+**Attacked.** Another has read this change. It alters only what is said, and its test fails without it.

@@ -91,11 +91,72 @@ In the simulator, `scenarios/faults/incidents.yaml` has its revert 18.7 s after 
 This was attacked with 1,500 random branches of up to 13 commits, which had up to three commits that do not build and fixes for some, and were merged during the search. Every search ended with a commit that could ship.
 No unrelated commit was reverted, and a culprit whose fix git had reported was reverted only on branches with three bad commits (38 of them). Faults on hosts were not played. The two changed tests were read, and are as strict.
 
+## A fix that had passed in another region
+
+This needed no other commit. The culprit failed on canaries in one region, while its fix passed in another. Only a pass where a fault has shown makes it count as fixed, and the fix could not be tried there
+while the trial had those canaries. But `MayBeFixed` waited only for commits that had no result at all, so the revert could go ahead at the conviction.
+
+It now waits for such a commit as for one that is untried, and the canaries of that region take it first. If they have all died, that wait lasts for `source.timeout` and four bakes. Only the leader's decisions have changed.
+The test is `TestARevertWaitsForAFixThatHasPassedOnlyInAnotherRegion`, and the two after it check that the wait ends.
+
+## Chances that queued for one group
+
+Every commit on top of a fault was tried in the fault's regions, so the chances took turns on one group of canaries while the others were idle. In three simulated seeds of `bad-day`,
+a culprit that failed on hosts was reverted 12 to 59 s after its conviction. A failure in any region will do, so they now take any free group, and that became 7 to 17 s.
+A true fix that passes elsewhere needs one more bake, in the fault's region. The test is `TestTheCommitsThatARevertWaitsForDoNotQueueForTheRegionOfTheFault`.
+
+## A fix that is merged after the conviction
+
+The waits above make this window longer. In two of those three seeds, commit 251 was reverted 26 and 27 s after its fix had been merged.
+
+A builder now looks for possible fixes up to the tip that it is about to push on. Of those after the last chance it reports the oldest four that touch a file of the culprit, and the oldest four that name it.
+That list stops growing, so a file that everybody changes cannot hold the revert up for ever. They are treated like any other possible fix. The simulator's builders report none, so this was not measured. By reasoning, each report
+costs a build, a run and the search before it. The tests are `TestARevertWaitsForAPossibleFixThatWasMergedAfterTheConviction` and `TestTheOldestCommitsAfterTheLastChanceThatTouchOrNameACulpritAreReportedToo`.
+
+## Two commits in the way
+
+On `bad, needs, bad2, fix` the search convicted `needs`, which only fails without `bad`, and stopped. All four were reverted.
+
+If commits lie between a second culprit and a possible fix, those are now built without both culprits. If that convicts a third, the possible fix is tried without the second, without the third,
+and without the two, in that order. Only what the first pass has left out is reverted. The [change that was undone](N5-a-round-that-was-not-side-by-side.md#a-change-that-was-undone) left out suspects,
+and tried only the whole set. This one leaves out only a convicted commit, and only where the first culprit would otherwise be reverted now.
+
+By reasoning, the first revert then comes up to one build and one bake later, or a trial later if there is a third culprit. The leader begins that search with an entry in the log (`search_on`), so logs without one replay as before.
+That field and `late_fixes` are new, and a controller that does not know them stops at the first entry with one, until it is upgraded. A builder reports late fixes only to controllers that ask for them.
+
+The tests are `TestASecondBadCommitDoesNotGetAFixedCulpritReverted`, with three more branches, and `TestTwoMoreBadCommitsDoNotGetAFixedCulpritReverted`. We also played 1,000 random branches of up to 18 commits, with faults in builds only.
+Every search ended, and no unrelated commit was reverted. In the 661 with a reported fix and at most two such commits before it, the culprit stayed. With three it was reverted in 44 of 75, so the reproduction now has that branch.
+
+## The last four changes, attacked
+
+We played 150 random branches with up to three commits that fail on hosts: everywhere or in one region, with commits merged after the conviction, and with changes of leader.
+Together with some cases made by hand, that showed three ways to have a fixed culprit reverted. All were mended in the leader's decisions, so no entry replays differently.
+
+- **New with the end of the queue.** A possible fix that is built without a second culprit took a group in any region too. A pass there does not show the fix, and that build is not tried twice, so it counted as a failure.
+  It keeps to the fault's regions again (`TestAFixThatIsBuiltWithoutASecondCulpritWaitsForTheRegionOfTheFirst`).
+- **The last chance was not waited for once a later commit had failed.** A bad commit that did not build, merged after the conviction, got there long before the fix had passed its second bake.
+  The revert now waits for the last chance itself (`TestALaterCommitThatFailsFirstDoesNotEndTheWaitForTheLastChance`).
+- **The search ended at a pass in another region,** which missed a second culprit that fails only where the first does. It now waits for the run there, which was made anyway
+  (`TestAPassInAnotherRegionDoesNotEndTheSearchForASecondCulprit`).
+
+By reasoning, each costs a revert up to one run. Seed 3 of `incidents` has one late culprit of 18 as before, and a median of 207 s to a revert. Seed 7 has two of 19, which is over the lab's limit, with and without them. After these changes no branch had a wrong revert.
+In six, which were not traced, a commit that fails in only one region got past the canaries, as it can if it is tried in another. Three could not be played to the end, since the test's builder does not make a discarded build again for a trial.
+
+By reading, the state is derived as before unless an entry has `late_fixes` or `search_on`, and an older leader refuses a report that has either. The late fixes are at most eight, every wait ends with `source.timeout` and four bakes,
+a commit that a force push drops stands for the next one, and a push that loses a race looks for fixes again. Each new test fails without its fix, apart from the two that check that a wait ends. `revertsOf` and the changed reproduction are as strict.
+
+One case was seen in the code, and neither played nor mended. The build without the second culprit may have passed in another region earlier, while only that one was suspected. It then counts as failed. To wait for it would change how old entries replay. The README lists it, but the reproductions do not show it.
+
+Somebody else attacked the three mends, and they held. Their tests fail without them. With two culprits that fail in one region, and a new leader every 17 s or 29 s, only the second was to be reverted, in six runs.
+In the one of those that was played without the mends, the first was. With a new leader every 7 s or 11 s neither was, with or without them ([X96](X96-no-conviction-while-leaders-keep-changing.md)).
+
 ## What is left
 
 Every last chance could be treated as a possible fix. But at the lab's pace about a third of all culprits are followed by another before their revert, and each would wait for that one's trial, which takes
-minutes. Too many reverts are late already ([N5](N5-a-round-that-was-not-side-by-side.md)). Also, only one second culprit is looked for, so two of them can hide any fix that does not conflict with the revert.
-A sound commit that does not build without the culprit counts as one of the two.
+minutes. Too many reverts are late already ([N5](N5-a-round-that-was-not-side-by-side.md)). Also, only two further culprits are looked for, so three can hide any fix that does not conflict with the revert.
+A sound commit that does not build without the culprit counts as one of the three. So does the fix itself, if only a later commit is a possible fix, as on `bad, bad2, fix, bad3, other`.
+With a third, a possible fix would need seven tries, and a commit keeps only eight results.
+A fix that follows the conviction, and that git cannot link to the culprit, cannot be waited for on a branch whose newest commit is always untried.
 An outage of builds that lasts for the whole of the second culprit's trial also ends the wait.
 
 We tried treating every last chance as a possible fix, in seed 3 of `incidents`. The late culprits rose from 1 of 18 to 8, the median time to a revert from 208 s to 278 s, and a sound commit's time to success from 360 s to 621 s at the 99th percentile.

@@ -16,7 +16,7 @@ the new agent hands back, nothing is counted, and the old one hands over again o
 ## Cost
 
 By reasoning, one more restart of the agent in an outage of 20 to 30 s. A hidden subcommand, `ask-for-permit`, now passes between versions.
-A binary of 0.1.0 cannot ask, so the first upgrade from that version is judged as before.
+A binary of 0.1.0 cannot ask, so the first upgrade from that version was judged as before, until [X70](X70-an-outage-bars-the-agent-after-0.1.0.md).
 
 ## Tests
 

@@ -12,7 +12,7 @@ The leader dated a start and a failure by when it first saw them. A new leader s
 ## Fix
 
 A failure that comes with a host's first report to a leader, or with its first after a silence, has no date. A round that has only such failures ends without a result, and in the next trial the parent
-is started first. That order is in the log, so any leader knows it, and a trial ends however often the leader changes.
+is started first. That order is in the log, so any leader knows it, and a trial ends however often the leader changes. Since [X95](X95-a-new-leader-counted-a-parent-that-was-ready-too-late.md), that is no longer so for a suspect that crashes after it was ready.
 
 The order was still that of the reports. One that was held up for less time than makes its host count as silent could disguise it ([X9](X9-a-late-report-hides-an-unfair-round.md)).
 

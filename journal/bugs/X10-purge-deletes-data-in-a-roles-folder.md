@@ -1,6 +1,6 @@
 # X10. A purge deletes an absolute `run.data` that is inside a role's folder
 
-Partly fixed: a folder of one of the host's own users, which only version 0.1.0 has used, can still be deleted. It is what [X-purge](X-purge-deletes-programs-files.md) had left.
+Partly fixed: see "What is left". It is what [X-purge](X-purge-deletes-programs-files.md) had left.
 
 ## How it showed
 
@@ -23,17 +23,26 @@ a role cleans up, and knows these by the roles' lock files and marks.
 
 The script also spares any folder that belongs to a service's own user, which version 0.1.0 had too. No role makes such a folder in those that the script empties.
 
+## Folders without a link
+
+Version 0.1.0 made no links, so a folder of one of the host's own users, such as root, was still deleted. The agent could have made links from its goals, but would have missed the data of a service that has left the host.
+
+The script now knows every path that a role makes, at every depth, and deletes no other. In `/etc/fleetwave` those are the roles' settings, editors' copies of them, and the dashboard's certificate and key.
+A name such as `supervisor.log` counts only in a folder that has an agent's `memory.a` or `memory.b`. Keys and secrets need no such mark.
+
+The files of a build and of a builder's workspace have any names. The script deletes them only where each `run.data` among them must have a link: if the machine had no folder of an agent, a store or a builder
+when this version was installed. `postinst` records that as the folder `/var/lib/fleetwave/all-recorded`, so a record that is lost makes a purge keep more. Otherwise the purge leaves them, and says so.
+
 ## What is left
 
-Version 0.1.0 made no links, and its supervisors outlive an upgrade of the package. If `run.user` names a user of the host, such as root, the folder is safe only once a supervisor of this version has
-started a program with it, or has refused to, and the disk has taken the link.
-
-Two other fixes were weighed, and not built. The agent could make the links from its goals, which would still miss the data of a service that has left the host. The script could know every name in the roles'
-folders, at every depth. But a build's files and a builder's checkouts have any names, as do the operator's in `/etc/fleetwave`, and each name that it forgot would leave a file behind, perhaps with secrets.
+An agent of 0.1.0 that is not the package's can put a `run.data` inside a build or a workspace that was made after this version's installation, and leaves no trace (`knownbugs/run X10`).
+Such a folder cannot be told from one that a build has made, as in a builder's `home`. So no script can spare it and still delete the builds and checkouts, as the guide promises.
+To keep them all would not save the data either, since the running roles delete them in their ordinary work. A host of this version refuses such a path.
 
 ## Cost
 
-A purge leaves what an operator has put in a role's folder, such as a `--bucket`. A role that gains a file must have it added to the script.
+A purge leaves what an operator has put in a role's folder, such as a `--bucket`. That includes the operator's own keys in `/etc/fleetwave`, of which it warns.
+On a host, a store or a builder of 0.1.0 it leaves the builds' files, and any checkouts, for the operator to delete. A role that gains a file must have it added to the script.
 The links stay for as long as their folders do. A role whose whole `--data` is a service's `run.data` is not cleaned up.
 
 A service whose path is refused does not start until its data has been moved, even if that clean-up is seldom made, as of `memory` without `--build-memory`. The lock file of a role that has left
@@ -42,7 +51,10 @@ the machine still counts, and the error names it. A new folder is not made if it
 ## Tests
 
 `deploy.TestAPurgeDeletesOnlyWhatFleetwaveMakes`, `deploy.TestARecordOfAKeptFolderMakesAPurgeDeleteNothingMore`, `supervisor.TestAPurgeSparesAnAbsoluteDataFolderAmongFleetwavesOwn`
-and `supervisor.TestADataFolderIsRefusedWhereARoleWouldDeleteIt`. The last step of `TestThePackageUnderARealSystemd` shows that a real agent and relay leave nothing. What is left: `knownbugs/run X10`.
+and `supervisor.TestADataFolderIsRefusedWhereARoleWouldDeleteIt`. The last step of `TestThePackageUnderARealSystemd` shows that a real agent and relay leave nothing.
+
+`deploy.TestAPurgeDeletesNoDataThatAHostOfTheFirstVersionHasLeft` puts a program's files in each of Fleetwave's folders, and replaces the reproduction. `deploy.TestAPurgeLeavesNothingOfTheRolesOfTheFirstVersion` purges the real files of
+four roles. See also `deploy.TestAPurgeStaysCarefulAfterItHasEmptiedTheAgentsFolder`. Three older tests had made-up names for Fleetwave's files, such as `builds/1`, and now have real ones.
 
 ## Attacked
 
@@ -65,3 +77,17 @@ The links and the refusal came later. Somebody else found three faults in them, 
 By reading, no link makes the script delete more, and an agent that is not root is not held up. A deployer who names a role's `identity` as `run.data` is refused, but the link makes a purge leave the keys there.
 The rule about a service's own user (`deploy.TestAPurgeSparesAFolderOfAServicesOwnUserWithoutARecord`) came with that attack. A third person attacked it, and found nothing. Its test fails with the
 script before, and passed 20 times on busy cores. By reading, the rule can only keep more, and it keeps no secret: a program's secret files and a container's layers, which have such owners, are in memory.
+
+Somebody else attacked the list of paths, and mended three faults. Each has a test that failed before.
+
+- **A store or a builder of 0.1.0 was not treated with care,** although an agent that was started by hand may have shared its machine. A `run.data` in a build or a workspace was deleted.
+  Their folders now count as an agent's does (`deploy.TestAPurgeIsCarefulWithAnyRoleThatTheFirstVersionHasHad`).
+- **A link that was made during the purge was followed.** The script listed paths, and deleted them later. A process of the store's user could turn a folder of a build into a link in between, and so have root
+  delete any file. Each file is now deleted from inside its folder (`deploy.TestAPurgeFollowsNoLinkThatIsMadeWhileItRuns`). That starts a process for each folder: 10,000 took 28 s on a busy machine.
+  By reading, such a process can still have an empty folder removed elsewhere, or a link that is named like a claim in `users`.
+- **The mirrors of [A12](A12-one-bad-bit-takes-both-good-builds.md) were left,** and each is a whole copy of a build. Nor did a host refuse a mirror's folder as `run.data`. The older tests now have these names.
+
+By reading what the roles write, the script knows the name of every key and secret. The three older tests are as strict as before about programs' files, and the three new ones fail with the former script.
+`TestThePackageUnderARealSystemd` passes with the mends.
+
+Another read these mends, and found nothing. Their two new tests pass without root, and on a busy core.

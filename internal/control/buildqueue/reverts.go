@@ -36,6 +36,7 @@ func (q *Queue) ClaimRevert(at *api.Stamp, builder string) *api.RevertJob {
 		return &api.RevertJob{
 			Service: svc.Spec, Culprit: svc.Change(c), Because: c.CulpritBecause, ProvedBy: slices.Clone(c.Revert.ProvedBy),
 			Proposal: proto.CloneOf(svc.Proposal(c)), LastChance: svc.LastChance(c), PossibleFixes: slices.Clone(c.PossibleFixes),
+			WantsLateFixes: true, LateFixes: slices.Clone(c.LateFixes),
 		}
 	}
 	return nil

@@ -124,7 +124,7 @@ func checkPossession(ctx context.Context, req *api.RegisterBuildRequest) error {
 				own, req.Unproven = true, false
 			case b.GetDisputed():
 				foreign = true
-			case b != nil:
+			case b != nil && !b.Questioned:
 				own = true // The caller is repeating itself.
 			}
 		}

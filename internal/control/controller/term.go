@@ -70,6 +70,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	defer c.machine.Unlock()
 	c.machine.leading = elected.Context()
 	begin := &api.BeginTerm{LostEntries: elected.LostEntries, ByStores: elected.ByStores, Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER)}
+	begin.QuestionsBuilds = elected.LostEntries
 	if own := c.Identity.MemberList(); elected.LostEntries && fleet.Outranks(own, c.machine.current().MemberList()) {
 		begin.MemberList = own
 	}

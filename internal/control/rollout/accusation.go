@@ -9,6 +9,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 )
 
 // The relays' reports are enough to roll a build back, but a stolen relay could have made them up. So a bar needs the hosts' own proofs.
@@ -68,12 +69,29 @@ func (p *progress) whyBuildIsProvenBad() string {
 	if p.silenceHasTwoWitnesses() {
 		silenced = p.silencedHosts()
 	}
-	return cmp.Or(p.failedOnHosts(p.accusation.failure.provenAmong(p.accusers())), p.failedComparison(), worse, silenced)
+	return cmp.Or(p.failedOnHosts(p.accusation.failure.provenAmong(p.accusers())), p.worseByComparison(), worse, silenced)
+}
+
+// provenWorse returns the hosts that have proved their requests to be worse. One of version 0.1.0 may mean its latency when it is asked about errors.
+// So no more of those count than their region has further hosts with errors, by the counts that the hosts report.
+func (p *progress) provenWorse() *roaring.Bitmap {
+	answers := p.accusation.worseTraffic
+	proven := answers.provenAmong(p.assigned)
+	if answers == nil || !proven.Intersects(answers.withLatency) {
+		return proven
+	}
+	vague, sums := roaring.And(proven, answers.withLatency), p.reports.traffic(p.Id)
+	proven.AndNot(vague)
+	for _, region := range p.state.Regions() {
+		further := traffic.HostsWithErrors(sums, region.Name) - int(proven.AndCardinality(region.Hosts))
+		proven.AddMany(first(roaring.And(vague, region.Hosts), further))
+	}
+	return proven
 }
 
 // worseTrafficIsProven reports whether two hosts have proved it, or one of two, and in some region more than chance explains.
 func (p *progress) worseTrafficIsProven() bool {
-	proven := p.accusation.worseTraffic.provenAmong(p.assigned)
+	proven := p.provenWorse()
 	return (count(proven) > 1 || count(p.assigned) <= 2) && slices.ContainsFunc(p.state.Regions(), func(region *state.Region) bool {
 		return proven.AndCardinality(region.Hosts) > p.assigned.AndCardinality(region.Hosts)/flakyOneIn
 	})
@@ -121,7 +139,7 @@ func (a *accusation) givesUpAt() time.Duration { return a.unprovenSince + proofP
 // secondAccuser returns a host to add to the wave, or none. A build whose traffic is bad in one region would stall for ever if the wave
 // had only one host there. The first time it is rolled back at once all the same.
 func (p *progress) secondAccuser() *roaring.Bitmap {
-	proven := p.accusation.worseTraffic.provenAmong(p.assigned)
+	proven := p.provenWorse()
 	if count(proven) != 1 || !p.mayChangeWave() || timeouts(p.svc)[p.Release.Build] == 0 {
 		return roaring.New()
 	}

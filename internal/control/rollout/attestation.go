@@ -58,7 +58,7 @@ func (p *progress) newChallenge() decision {
 
 func (p *progress) succeedCommand(proven *roaring.Bitmap) *api.Command {
 	success := &api.Succeed{
-		Rollout: p.Id, ProvenHosts: fleet.EncodeHosts(proven), Reasons: map[uint32]string{}, Findings: p.findings(),
+		Rollout: p.Id, ProvenHosts: fleet.EncodeHosts(proven), Reasons: map[uint32]string{}, Findings: p.findings(), Remember: true,
 	}
 	for host := range roaring.Values(roaring.AndNot(p.counted, proven)) {
 		success.Reasons[host] = p.whyNotHealthy(host)

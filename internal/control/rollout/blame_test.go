@@ -81,6 +81,7 @@ func TestABuildThatIsBadInOneRegionIsBlamedThere(t *testing.T) {
 
 func TestASecondHostRunsTheBuildForAsLongAsTheFirstDid(t *testing.T) {
 	r := newRig(t, 12, &api.Policy{WavesPercent: []float64{1, 100}, BakeMs: 10_000})
+	wantSuccess(t, r.ending(r.ship("v0")))
 	v1 := r.ship("v1")
 	first := r.awaitBake(v1)
 	r.runUntil("an ending", func() bool {
@@ -90,7 +91,7 @@ func TestASecondHostRunsTheBuildForAsLongAsTheFirstDid(t *testing.T) {
 			if h == first {
 				lasts = 12 * time.Second
 			}
-			if h.serving != nil && r.Time-h.since > lasts {
+			if h.serving.GetId() == v1.Release.Id && r.Time-h.since > lasts {
 				h.fail(v1.Release)
 			}
 		}
@@ -209,10 +210,11 @@ func TestARolloutThatMakesNoProgressEndsInMinutes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, 1200, &api.Policy{WavesPercent: []float64{100}, BakeMs: 5000, DeadlineMs: 300_000})
+			wantSuccess(t, r.ending(r.ship("v0")))
 			for _, h := range r.hosts[:c.dead] {
 				h.dead = true
 			}
-			r.crashes = func(h *host, _ string) bool { return int(h.Number) > len(r.hosts)-c.failing }
+			r.crashes = func(h *host, build string) bool { return is("v1")(h, build) && int(h.Number) > len(r.hosts)-c.failing }
 			r.wantEnd(r.ship("v1"), c.cause, c.within)
 		})
 	}

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ type canaries struct {
 	doubted   *roaring.Bitmap
 	// restingUntil says, by group number, when a group whose run timed out is tried again.
 	restingUntil map[uint32]time.Duration
+	// headStarts has those of each suspect's parent, by the suspect's commit.
+	headStarts map[string]headStarts
 	// usualDelay is a moving average of the time from a commit's merge to its pass, or zero before the first.
 	usualDelay time.Duration
 	// besideCanaries means that there is an incident, and canaries to probe it. borrowedPassedAt is when a borrowed host first passed
@@ -70,12 +73,16 @@ func (k *canaries) read(svc *state.Service) {
 		number := uint32(i + 1)
 		k.groups = append(k.groups, &canaryGroup{CanaryGroup: g, number: number, hosts: state.Hosts(g.Hosts), free: svc.RoundOf(number) == nil})
 	}
+	maps.DeleteFunc(k.headStarts, func(commit string, _ headStarts) bool {
+		e := svc.Line().Entry(svc.CommitByID(commit))
+		return e == nil || !e.Suspect
+	})
 	ended := k.rounds
 	k.rounds = nil
 	for _, record := range svc.CanaryRounds {
 		i := slices.IndexFunc(ended, func(round *canaryRound) bool { return round.runs[0].release.Rollout == record.Sides[0].Run.Id })
 		if i < 0 {
-			ended, i = append(ended, newCanaryRound(k.term, svc, record)), len(ended)
+			ended, i = append(ended, newCanaryRound(k.term, svc, record, k.headStartsFor(record))), len(ended)
 		}
 		ended[i].CanaryRound = record
 		k.rounds = append(k.rounds, ended[i])
@@ -84,6 +91,14 @@ func (k *canaries) read(svc *state.Service) {
 	for _, round := range ended {
 		k.noteEnded(svc, round)
 	}
+}
+
+func (k *canaries) headStartsFor(round *api.CanaryRound) headStarts {
+	commit := round.Sides[0].Run.Commit
+	if k.headStarts[commit] == nil {
+		k.headStarts[commit] = headStarts{}
+	}
+	return k.headStarts[commit]
 }
 
 func (k *canaries) noteEnded(svc *state.Service, round *canaryRound) {

@@ -53,6 +53,12 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 	var uploading []*state.Entry
 	first := svc.Floor()
 	searching := slices.ContainsFunc(svc.Line(), func(e *state.Entry) bool { return (e.Suspect || svc.RevertPending(e.Commit)) && !e.Fixed })
+	for _, e := range slices.Backward(svc.Line()) {
+		// The agenda does not know of regions, so it takes a commit that has passed outside those of a fault for done.
+		if e.Status == state.Passed && svc.HoldsUpARevert(e) && !k.cleared(e) && e.Canaries.Running == nil && ready(svc, e) && !offLimits(svc, e, first) {
+			place(e, k.trustedIn(k.regionsFor(e)...))
+		}
+	}
 	for _, e := range svc.Agenda() {
 		switch {
 		case len(available) == 0:
@@ -85,6 +91,9 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 		case e.Failing() || k.cleared(e) || svc.Barred(e.Storing) != nil:
 		case ready(svc, e):
 			place(e, k.trustedIn(k.regionsFor(e)...))
+			if svc.HoldsUpARevert(e) { // It will probably fail, which any region can show. Otherwise all such commits would queue for one group.
+				place(e, k.trustedIn())
+			}
 		case e.Status == state.Unbuilt && k.builds.BuiltOrUploading(k.now(), svc, e.Commit):
 			uploading = append(uploading, e)
 		}

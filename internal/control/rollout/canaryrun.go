@@ -26,10 +26,16 @@ const (
 	redateAfter = time.Second
 	// nextFailurePatience is how long a trial waits for the suspect to fail again, if its parent was started only after the last time.
 	nextFailurePatience = 15 * time.Second
+	// roundsOfUnknownOrder is how many rounds a suspect must seem to have lost on hosts of version 0.1.0, before its parent is started first.
+	// With fewer, a sound commit would be convicted more easily than by taking the reports' word for the order.
+	roundsOfUnknownOrder = 2
 )
 
-// startedTooLate is the reason with which such a parent's run ends.
-const startedTooLate = "it had not been started yet when the suspect last failed"
+// The reasons with which a parent's run ends, if the order of events keeps the round from counting.
+const (
+	startedTooLate = "it had not been started yet when the suspect last failed"
+	orderUnknown   = "the suspect's hosts are too old to prove that it had been started by the time of the failure"
+)
 
 // An ending says how one run ends.
 type ending = api.EndCanaryRound_Side
@@ -48,13 +54,15 @@ type canaryRun struct {
 	*bake
 	record *api.CanaryRun
 	hosts  *roaring.Bitmap
-	// suspect is the run that this one is the control of, or nil.
-	suspect *canaryRun
+	// suspect is the run that this one is the control of, and parent is this one's control. Either may be nil.
+	suspect, parent *canaryRun
+	pace            pace
 	// live are the hosts that are reporting, and doubted are those whose failures are no evidence.
 	live, doubted *roaring.Bitmap
 
 	// These say when each host was first seen to have started the release, and to be healthy on it.
-	startedAt, healthySince map[uint32]time.Duration
+	// In a round that an earlier leader opened, healthySince is the earliest that it can have been, and only heardHealthy is when it was seen.
+	startedAt, healthySince, heardHealthy map[uint32]time.Duration
 	// failures is how many the hosts have reported, and lastFailure is when the latest was first seen. Those that come with a host's first report
 	// to this leader, or with its first after a silence, may be of any age. lastFreshFailure leaves them out.
 	failures                      int
@@ -66,9 +74,14 @@ type canaryRun struct {
 	moreErrors   *proofs // that more of their requests failed, in a trial
 	compared     *proofs // that they serve the release, once a comparison has found it bad
 	outlasting   *proofs // that they stayed healthy for longer than a suspect did
-	// failedSince is for a control: the suspect's hosts prove that it has failed since firstStart. They were asked at datedAt.
-	failedSince         *proofs
-	firstStart, datedAt time.Duration
+	// firstStart and firstHealthy are when this leader heard that a program had begun to run, and that one was healthy.
+	firstStart, firstHealthy time.Duration
+	// These are for a control. The suspect's hosts prove that it has failed since firstStart, which they were asked at datedAt,
+	// and that its requests have gone worse since worseAskedAt, which is after firstHealthy.
+	failedSince, worseSince *proofs
+	datedAt, worseAskedAt   time.Duration
+	// cannotDate has the suspect's hosts that have answered either question without looking at the time.
+	cannotDate *roaring.Bitmap
 	// failedAt is when the run was first known to have failed, and failedBecause says how. Both are zero until then.
 	failedAt      time.Duration
 	failedBecause string
@@ -77,21 +90,29 @@ type canaryRun struct {
 	progressedAt time.Duration
 }
 
-func newCanaryRound(t *term, svc *state.Service, record *api.CanaryRound) *canaryRound {
+func newCanaryRound(t *term, svc *state.Service, record *api.CanaryRound, starts headStarts) *canaryRound {
 	round := &canaryRound{term: t}
 	for _, side := range record.Sides {
 		policy := fleet.ShallowCopy(svc.Spec.Policy)
 		policy.BakeMs = side.BakeMs
 		r := &canaryRun{
-			bake: newBake(t, svc.Name(), side.Release, policy), hosts: state.Hosts(side.Hosts), live: roaring.New(),
-			startedAt: map[uint32]time.Duration{}, healthySince: map[uint32]time.Duration{}, progressedAt: t.now(),
+			bake: newBake(t, svc.Name(), side.Release, policy), hosts: state.Hosts(side.Hosts), live: roaring.New(), cannotDate: roaring.New(),
+			startedAt: map[uint32]time.Duration{}, healthySince: map[uint32]time.Duration{}, heardHealthy: map[uint32]time.Duration{},
+			progressedAt: t.now(),
 		}
 		r.failure = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id})
 		r.worseTraffic = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id, ByTraffic: true})
 		r.moreErrors = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id, FailedIn: side.Run.Id, ByTraffic: true, IgnoreLatency: true})
 		r.compared = t.newProofs(&api.Challenge{Service: r.service, Release: r.release.Id})
 		if len(round.runs) > 0 {
-			r.suspect = round.runs[0]
+			r.suspect, round.runs[0].parent, r.record = round.runs[0], r, side.Run
+			opened, suspectOpened := side.Run.Opened, record.Sides[0].Run.Opened
+			wentFirst := opened != nil && (suspectOpened == nil || opened.FleetMs < suspectOpened.FleetMs)
+			inherited := opened != nil && fleet.Millis(opened.FleetMs) < t.began
+			if inherited {
+				starts = headStarts{} // This leader may have missed when the two became ready, so it learns nothing from the round.
+			}
+			r.pace = starts.pace(r.hosts.Minimum(), r.endings(svc, readyTooLate), wentFirst && inherited)
 		}
 		round.runs = append(round.runs, r)
 	}
@@ -114,7 +135,8 @@ func (c *canaryRound) observe(doubted *roaring.Bitmap) {
 			if _, seen := r.healthySince[host]; seen {
 				continue
 			}
-			r.healthySince[host], r.progressedAt = r.now(), r.now()
+			r.healthySince[host], r.progressedAt, r.firstHealthy = r.now(), r.now(), cmp.Or(r.firstHealthy, r.now())
+			r.heardHealthy[host] = r.now()
 			if opened := fleet.Millis(r.record.Opened.FleetMs); opened < r.began {
 				r.healthySince[host] = opened // A new leader has missed the true time. The host's proof will tell.
 			}
@@ -127,7 +149,7 @@ func (r *canaryRun) noteAttempts(wasLive *roaring.Bitmap) {
 	if r.record.Round == 0 {
 		return
 	}
-	for host := range roaring.Values(r.started) {
+	for host := range roaring.Values(roaring.AndNot(r.started, r.reported(api.Fact_KIND_PREPARING, r.record.Id))) {
 		r.startedAt[host] = cmp.Or(r.startedAt[host], r.now())
 		r.firstStart = cmp.Or(r.firstStart, r.now())
 	}
@@ -153,16 +175,37 @@ func (r *canaryRun) dateFailure() {
 	within := (r.now() - r.firstStart).Milliseconds() * 98 / 100
 	if within > 0 && (r.datedAt < s.lastFailure || r.now() >= r.datedAt+redateAfter) {
 		r.datedAt = r.now()
-		r.failedSince = r.newProofs(&api.Challenge{Service: r.service, Release: s.release.Id, FailedIn: s.record.Id, HealthyForMs: within})
+		r.failedSince = r.newProofs(&api.Challenge{Service: r.service, Release: s.release.Id, FailedIn: s.record.Id, HealthyForMs: within, Dated: true})
 		r.failedSince.want(s.failed)
 	}
 }
 
-// orderIsProved reports whether the control had been started on one of some hosts by the time of a failure that the suspect's hosts have counted.
+// dateTraffic asks the hosts of a suspect that has failed by its traffic whether that stays worse, now that the control is healthy.
+func (r *canaryRun) dateTraffic() {
+	s := r.suspect
+	if s == nil || r.firstHealthy == 0 || s.failedAt == 0 || s.moreErrors.proven.IsEmpty() && s.worseTraffic.proven.IsEmpty() {
+		return
+	}
+	if r.worseSince == nil {
+		r.worseAskedAt = r.now()
+		r.worseSince = r.newProofs(&api.Challenge{
+			Service: r.service, Release: s.release.Id, FailedIn: s.record.Id, ByTraffic: true, IgnoreLatency: !r.latencyCounts(), Dated: true,
+		})
+	}
+	r.worseSince.want(roaring.And(s.healthy, roaring.Or(s.moreErrors.proven, s.worseTraffic.proven)))
+}
+
+// orderIsProved reports whether the control had been started on one of some hosts by the time of one of the suspect's failures.
+// A comparison needs no proof of that, since it looks only at the time since the control was healthy.
 func (r *canaryRun) orderIsProved(hosts *roaring.Bitmap) bool {
-	wasFirst := func(host uint32) bool { return r.startedAt[host] == r.firstStart }
-	return r.record.Opened.FleetMs < r.suspect.record.Opened.FleetMs ||
-		!r.failedSince.provenAmong(r.suspect.hosts).IsEmpty() && slices.ContainsFunc(hosts.ToArray(), wasFirst)
+	s, wasFirst := r.suspect, func(host uint32) bool { return r.startedAt[host] == r.firstStart }
+	dated := roaring.FastOr(r.failedSince.provenAmong(s.hosts), r.worseSince.provenAmong(s.hosts), s.compared.provenAmong(s.hosts))
+	return r.record.Opened.FleetMs < s.record.Opened.FleetMs || !dated.IsEmpty() && slices.ContainsFunc(hosts.ToArray(), wasFirst)
+}
+
+// orderCannotBeProved reports whether every host on which the suspect has failed has shown that it cannot say when.
+func (r *canaryRun) orderCannotBeProved() bool {
+	return roaring.AndNot(r.suspect.provenFailures(), r.cannotDate).IsEmpty()
 }
 
 // failureIsUndated reports whether the run's last failure may be much older than this leader's knowledge of it. A proof of worse traffic
@@ -179,6 +222,14 @@ func (r *canaryRun) startedInTime(hosts *roaring.Bitmap, suspect *canaryRun) boo
 		return true
 	}
 	return slices.ContainsFunc(hosts.ToArray(), func(host uint32) bool { return r.startedAt[host] <= suspect.lastFreshFailure })
+}
+
+// mayHaveBeenReadyLate reports whether an earlier leader opened a control, and this one has not heard that it was healthy on a host before
+// it saw the suspect crash. That does not matter if the suspect has never been ready, which this leader may know only from its hosts.
+func (r *canaryRun) mayHaveBeenReadyLate(host uint32, lasted time.Duration) bool {
+	s := r.suspect
+	wasReady := lasted > 0 || s.reported(api.Fact_KIND_FAILED_TWICE, s.record.Id).Intersects(s.hosts)
+	return fleet.Millis(r.record.Opened.FleetMs) < r.began && s.failures > 0 && wasReady && r.heardHealthy[host] > min(s.failedAt, s.lastFreshFailure)
 }
 
 // decide returns the round's next command, or none, and the work that its runs need done.
@@ -224,20 +275,32 @@ func (c *canaryRound) waitsForBuilder(svc *state.Service, end *api.EndCanaryRoun
 // since a host that is always slow to start a program would otherwise spoil every trial.
 func (c *canaryRound) nextToOpen(svc *state.Service) *canaryRun {
 	first, control := c.runs[0], c.runs[len(c.runs)-1]
-	wasLate := func(run *api.CanaryRun) bool {
-		return run.Commit == control.record.Commit && run.Reason == startedTooLate
-	}
 	switch {
-	case control.record.Opened != nil && !control.started.Intersects(control.live):
+	case control.record.Opened != nil && (!control.hasBegun() || c.now() < control.firstStart+control.pace.wait):
 		return nil
 	case control.record.Opened != nil:
 		return first
 	case !c.mayOpen(svc):
 		return nil
-	case control != first && slices.ContainsFunc(svc.CanaryRuns, wasLate):
+	case control.pace.staggered, control != first && (control.endings(svc, startedTooLate) > 0 || control.endings(svc, orderUnknown) >= roundsOfUnknownOrder):
 		return control
 	}
 	return first
+}
+
+// hasBegun reports whether the run's program has begun to run on a host that is reporting.
+func (r *canaryRun) hasBegun() bool {
+	return slices.ContainsFunc(r.live.ToArray(), func(host uint32) bool { return r.startedAt[host] != 0 })
+}
+
+// endings counts the earlier runs of the same commit that have ended for some reason.
+func (r *canaryRun) endings(svc *state.Service, reason string) (n int) {
+	for _, run := range svc.CanaryRuns {
+		if run.Commit == r.record.Commit && run.Reason == reason {
+			n++
+		}
+	}
+	return n
 }
 
 // mayOpen reports whether the builds are ready. In a trial every host must also hold both, so that the two sides start together.
@@ -278,7 +341,13 @@ func (c *canaryRound) whyCancel(svc *state.Service) string {
 
 // decide returns how the run ends, or nil while that is open. A control ends early once it has outlasted the round's first run.
 func (r *canaryRun) decide(first *canaryRun) *ending {
+	for _, p := range []*proofs{r.failedSince, r.worseSince} {
+		if p != nil {
+			r.cannotDate.Or(p.undated)
+		}
+	}
 	r.dateFailure()
+	r.dateTraffic()
 	failed := r.provenFailures()
 	everywhere := !failed.IsEmpty() && roaring.AndNot(r.live, failed).IsEmpty()
 	if r.failedAt == 0 && (everywhere || r.tooMany(roaring.AndNot(failed, r.doubted))) {
@@ -367,22 +436,26 @@ func (r *canaryRun) outlast(suspect *canaryRun, failed *roaring.Bitmap) *ending 
 	candidates := r.healthyFor(life)
 	r.outlasting.want(candidates)
 	proven := roaring.And(candidates, r.outlasting.proven)
-	startedLate := (lasted == 0 || suspect.failureIsUndated()) && !r.startedInTime(proven, suspect) || suspect.failures > 0 && !r.orderIsProved(proven)
+	seemsLate, proved := (lasted == 0 || suspect.failureIsUndated()) && !r.startedInTime(proven, suspect), r.orderIsProved(proven)
+	startedLate := seemsLate || !proved
 	switch {
 	case !r.needNotWaitBeyond(proven, failed) || proven.IsEmpty():
 		return nil
 	case suspect.failedComparison() != "" && r.pendingComparison(suspect.failedAt, func(*api.Comparison) bool { return false }) != "":
 		return nil
-	case startedLate && r.now() < suspect.lastFailure+nextFailurePatience:
+	case !proved && !seemsLate && r.orderCannotBeProved():
+		end.Reason = orderUnknown
+	case startedLate && r.now() < suspect.lastFailure+nextFailurePatience || !proved && r.now() < r.worseAskedAt+nextFailurePatience:
 		return nil
 	case startedLate:
 		// Whatever made the suspect fail may have been over by then.
 		end.Reason = startedTooLate
-	case lasted > 0 && r.healthySince[proven.Minimum()] > suspect.failedAt:
-		// Whatever made the suspect fail may also have kept this program from becoming ready.
-		end.Reason = "it was not running yet when the suspect failed"
+	case r.mayHaveBeenReadyLate(proven.Minimum(), lasted):
+		end.Reason = readyTooLate
 	default:
-		end.Reason, end.HealthyHosts = "it outlasted the suspect", fleet.EncodeHosts(proven)
+		if end.Reason = r.pace.judge(lasted, r.healthySince[proven.Minimum()]-(suspect.failedAt-lasted)-time.Millisecond); end.Reason == "" {
+			end.Reason, end.HealthyHosts = "it outlasted the suspect", fleet.EncodeHosts(proven)
+		}
 	}
 	return end
 }
@@ -395,7 +468,7 @@ func (r *canaryRun) finishBake(failed *roaring.Bitmap) *ending {
 	}
 	// Canaries may get no traffic, so a comparison that has no data for them does not hold them up.
 	_, undecided := r.traffic.waits(r.term, r.bakeEnds(), r.policy)
-	if undecided || r.pendingComparison(r.bakeEnds(), func(*api.Comparison) bool { return true }) != "" {
+	if undecided || r.pendingComparison(r.comparisonsEnd(), func(*api.Comparison) bool { return true }) != "" {
 		return nil
 	}
 	if r.traffic.decides() && r.traffic.watch.ControlFails {
@@ -466,9 +539,22 @@ func (r *canaryRun) bakeEnds() (at time.Duration) {
 	return at
 }
 
+// comparisonsEnd is bakeEnds for the comparisons. What a suspect has met before its parent was healthy says nothing about the two,
+// so its comparisons take a whole bake from then on.
+func (r *canaryRun) comparisonsEnd() time.Duration {
+	ends := r.bakeEnds()
+	switch {
+	case ends == 0 || r.parent == nil || r.parent.failedAt != 0:
+		return ends
+	case r.parent.firstHealthy == 0:
+		return 0
+	}
+	return max(ends, r.parent.firstHealthy+fleet.Millis(r.policy.BakeMs))
+}
+
 // analysesDue returns the comparisons to make now for one of the round's runs.
 func (c *canaryRound) analysesDue(svc *state.Service, r *canaryRun) []*Analysis {
-	ends := r.bakeEnds()
+	ends := r.comparisonsEnd()
 	if len(r.comparisons) == 0 || ends == 0 || r.failedAt != 0 || r.failedComparison() != "" {
 		return nil
 	}
@@ -493,5 +579,5 @@ func (c *canaryRound) control(svc *state.Service) Cohort {
 }
 
 func (r *canaryRun) allProofs() []*proofs {
-	return []*proofs{r.health, r.failure, r.worseTraffic, r.moreErrors, r.compared, r.outlasting, r.failedSince}
+	return []*proofs{r.health, r.failure, r.worseTraffic, r.moreErrors, r.compared, r.outlasting, r.failedSince, r.worseSince}
 }

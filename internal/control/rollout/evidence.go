@@ -34,6 +34,8 @@ type evidence struct {
 	// These say how the hosts stood before the release started anywhere. Those that have not been assigned the release are its control.
 	healthyBefore, keptFailingBefore *roaring.Bitmap
 	failuresBefore                   failureCounts
+	// heardFrom are the hosts that had surely reported when their standing was noted.
+	heardFrom *roaring.Bitmap
 	// controlFailed means that most of the control has failed at the same time as the release.
 	controlFailed bool
 }
@@ -73,7 +75,10 @@ func (p *progress) gatherEvidence() {
 	flaky := roaring.And(p.counted, p.reported(api.Fact_KIND_KEEPS_FAILING, p.Previous.Rollout))
 	if e.healthyBefore == nil || len(p.Waves) > 0 && p.started.IsEmpty() {
 		e.healthyBefore, e.keptFailingBefore = p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY), flaky.Clone()
-		e.failuresBefore = p.reports.failures(p.Service, p.Previous.Rollout)
+		e.failuresBefore, e.heardFrom = p.reports.failures(p.Service, p.Previous.Rollout), e.healthyBefore
+	}
+	if len(p.Waves) > 0 && fleet.Millis(p.Waves[0].Opened.GetFleetMs()) < p.began {
+		p.noteLateReporters(flaky)
 	}
 	if 2*count(flaky) > count(p.counted) || count(p.counted) == 2 {
 		flaky.AndNot(roaring.Or(p.assigned, p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY)))
@@ -88,6 +93,21 @@ func (p *progress) gatherEvidence() {
 	e.fallbackFails.Or(roaring.And(p.failed, stableFailed))
 	e.fallbackFails.AndNot(e.cannotTell)
 	e.controlFailed = e.controlFailed || p.controlIsFailing(stableFailed)
+}
+
+// noteLateReporters adds how each host stands when a leader that took over in mid-rollout first hears from it. Its old failures of the
+// stable release are not news, but those that follow are.
+func (p *progress) noteLateReporters(keepFailing *roaring.Bitmap) {
+	e := &p.evidence
+	late := roaring.Or(p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY), p.reported(api.Fact_KIND_FAILED, p.Release.Rollout))
+	if late.AndNot(e.heardFrom); late.IsEmpty() {
+		return
+	}
+	e.heardFrom = roaring.Or(e.heardFrom, late)
+	e.keptFailingBefore = roaring.Or(e.keptFailingBefore, roaring.And(late, keepFailing))
+	for i, hosts := range p.reports.failures(p.Service, p.Previous.Rollout) {
+		e.failuresBefore[i] = roaring.Or(e.failuresBefore[i], roaring.And(late, hosts))
+	}
 }
 
 // failedOnlyUnderTraffic reports whether a host has seen that, and it was not that one host's accident. Another need not have got as far

@@ -88,17 +88,18 @@ func TestATrainWhoseBuildTurnsUpAtTheLastMomentGoesOn(t *testing.T) {
 
 func TestAFloodOfOrdersDoesNotPutOffTheEnding(t *testing.T) {
 	r := newRig(t, 3, &api.Policy{DeadlineMs: 60_000})
+	wantSuccess(t, r.ending(r.ship("v0")))
 	r.crashes = is("v1")
-	v1 := r.ship("v1")
+	v1, began := r.ship("v1"), r.Time
 	r.runUntil("the wave", func() bool { return len(v1.Waves) > 0 })
 	r.runUntil("an ending", func() bool {
-		if v1.Ending == nil && r.Time < time.Minute {
+		if v1.Ending == nil && r.Time-began < time.Minute {
 			r.order(&api.Command{Kind: &api.Command_ApplyService{ApplyService: r.Svc().Spec}})
 		}
 		return v1.Ending != nil
 	})
-	if wantCause(t, v1.Ending, api.Cause_CAUSE_VERDICT); r.Time >= time.Minute {
-		t.Errorf("it ended after %v", r.Time)
+	if wantCause(t, v1.Ending, api.Cause_CAUSE_VERDICT); r.Time-began >= time.Minute {
+		t.Errorf("it ended after %v", r.Time-began)
 	}
 }
 
@@ -202,6 +203,7 @@ func TestTheLeaderDecidesNothingForADeletedService(t *testing.T) {
 
 func TestARejectedCommandBacksOffAndDoesNotPutOffTheEnding(t *testing.T) {
 	r := newRig(t, 3, &api.Policy{DeadlineMs: 600_000})
+	wantSuccess(t, r.ending(r.ship("v0")))
 	r.crashes = is("v1")
 	rejected := 0
 	r.rejects = func(cmd *api.Command) error {

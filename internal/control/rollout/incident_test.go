@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -325,6 +327,67 @@ func TestWithoutCanariesACureShipsFromUnderABadCommit(t *testing.T) {
 	r.runUntil("an incident", r.inIncident)
 	r.land("cure", "bad")
 	r.untilShipped("cure")
+}
+
+func TestANewLeaderMakesNoIncidentOfOldFailuresThatItHearsOfLate(t *testing.T) {
+	for _, failsAgain := range []bool{false, true} {
+		r, v2 := secondRollout(t, 4, 5*time.Second)
+		failures := uint32(2)
+		r.lie = func(aggregate *api.Aggregate) {
+			up := roaring.New()
+			for _, h := range r.hosts {
+				if !h.dead {
+					up.Add(h.Number)
+				}
+			}
+			for _, fact := range []*api.Fact{{Kind: api.Fact_KIND_KEEPS_FAILING}, {Kind: api.Fact_KIND_FAILURES, Count: failures}} {
+				fact.Subject = v2.Previous.Rollout
+				aggregate.Facts = append(aggregate.Facts, &api.FactSet{Fact: fact, Hosts: fleet.EncodeHosts(up)})
+			}
+		}
+		r.crashes = is("v2")
+		r.runUntil("a start", func() bool { return len(r.exposed(v2)) > 0 })
+		r.elect()
+		for _, silent := range []bool{true, false} {
+			for _, h := range r.hosts {
+				h.dead = silent
+			}
+			r.runFor(time.Second)
+		}
+		r.wantEnd(v2, api.Cause_CAUSE_VERDICT, time.Minute)
+		if failsAgain {
+			failures++
+		}
+		if r.runFor(5 * time.Second); r.inIncident() != failsAgain {
+			t.Errorf("with a new failure %v, the incidents are %v", failsAgain, r.Svc().Incidents)
+		}
+	}
+}
+
+func TestANewLeaderMakesAnIncidentOfFailuresThatBeginBeforeItsVerdict(t *testing.T) {
+	r, v2 := secondRollout(t, 4, 5*time.Second)
+	r.crashes = is("v2")
+	r.runUntil("a start", func() bool { return len(r.exposed(v2)) > 0 })
+	r.elect()
+	r.runFor(time.Second)
+	if v2.Ending != nil {
+		t.Fatalf("the rollout has ended already: %v", v2.Ending)
+	}
+	// The counts can rise no further, so nothing that happens after the verdict shows the outage.
+	r.lie = func(aggregate *api.Aggregate) {
+		all := roaring.New()
+		for _, h := range r.hosts {
+			all.Add(h.Number)
+		}
+		for _, fact := range []*api.Fact{{Kind: api.Fact_KIND_KEEPS_FAILING}, {Kind: api.Fact_KIND_FAILURES, Count: fleet.MaxFailuresReported}} {
+			fact.Subject = v2.Previous.Rollout
+			aggregate.Facts = append(aggregate.Facts, &api.FactSet{Fact: fact, Hosts: fleet.EncodeHosts(all)})
+		}
+	}
+	r.wantEnd(v2, api.Cause_CAUSE_VERDICT, time.Minute)
+	if r.runFor(5 * time.Second); !r.inIncident() {
+		t.Error("there is no incident")
+	}
 }
 
 func TestFailuresFromBeforeARolloutMakeNoIncidentOfItsVerdict(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -37,12 +39,51 @@ func (p *progress) outageMayExplainTraffic() bool {
 	case len(earlier) == 0:
 		return true
 	case len(p.Policy.WavesPercent) == 1: // There is no time for a control, so only a pause can show that an outage has ended.
-		return p.control.wasWorse || fleet.Millis(p.Accepted.FleetMs-earlier[len(earlier)-1].Ending.Ended.FleetMs) < longStallPause
+		return p.control.wasWorse || p.soonAfter(earlier[len(earlier)-1])
 	}
 	return !p.control.wasWellAlone && (!p.control.watched || p.control.wasWorse)
 }
 
-// unexplainedStalls returns the earlier rollouts whose traffic has gone worse without a control, newest first. It leaves out those of
+// outageMayExplainFailures reports whether failures on hosts must bar nothing. A stage's first rollout has no stable release to show
+// whether any program could have run, so only a pause can show that an outage has ended.
+func (p *progress) outageMayExplainFailures() bool {
+	if p.Previous != nil || p.failedOnHosts(p.accusers()) == "" {
+		return false
+	}
+	// Other settings may have been the cause of an earlier failure.
+	earlier := slices.DeleteFunc(p.unexplainedStalls(), func(r *api.Rollout) bool { return !proto.Equal(r.Release.Run, p.Release.Run) })
+	return len(earlier) == 0 || p.soonAfter(earlier[len(earlier)-1])
+}
+
+// outageMayExplainComparison reports whether a failed comparison must bar nothing. The last wave is compared with the time before
+// the rollout. That shows an outage only if it had begun long before.
+func (p *progress) outageMayExplainComparison() bool {
+	earlier := p.unexplainedStalls()
+	return state.InLastWave(p.Rollout) && (len(earlier) == 0 || p.soonAfter(earlier[len(earlier)-1]))
+}
+
+// beforeStalls returns the moment with which the last wave is compared. That is the rollout's beginning, unless it closely follows
+// rollouts that went badly without a control: their build has left its mark on that time, and would pass a comparison with itself.
+// A verdict ends the search, or a lasting outage would bar every build of a busy branch.
+func (p *progress) beforeStalls() *api.Stamp {
+	began := p.Accepted
+	for _, r := range slices.Backward(p.svc.Rollouts) {
+		switch e := r.Ending; {
+		case e == nil || r.StageIndex != p.StageIndex:
+		case e.Outcome == api.Outcome_OUTCOME_SUCCEEDED || e.Cause == api.Cause_CAUSE_VERDICT || fleet.Millis(began.FleetMs-e.Ended.FleetMs) >= longStallPause:
+			return began
+		case e.WorseWithoutControl:
+			began = r.Accepted
+		}
+	}
+	return began
+}
+
+func (p *progress) soonAfter(stalled *api.Rollout) bool {
+	return fleet.Millis(p.Accepted.FleetMs-stalled.Ending.Ended.FleetMs) < longStallPause
+}
+
+// unexplainedStalls returns the earlier rollouts that have gone badly without a control, newest first. It leaves out those of
 // a build that has been barred since, because this one may be the fix.
 func (p *progress) unexplainedStalls() []*api.Rollout {
 	return slices.DeleteFunc(p.svc.WorseWithoutControl(p.Rollout), func(r *api.Rollout) bool { return p.svc.Barred(r.Release.Build) != nil })
@@ -55,7 +96,7 @@ func (p *progress) timeAlone() time.Duration {
 
 // shouldWatchStableAlone reports whether the first wave is to open without hosts.
 func (p *progress) shouldWatchStableAlone() bool {
-	return p.traffic.decides() && p.now()+p.timeAlone() < p.nextWaveDue() && len(p.unexplainedStalls()) > 1
+	return p.traffic.decides() && p.Previous != nil && p.now()+p.timeAlone() < p.nextWaveDue() && len(p.unexplainedStalls()) > 1
 }
 
 func (p *progress) watchesStableAlone() bool {

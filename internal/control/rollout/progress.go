@@ -113,13 +113,13 @@ func (p *progress) decide(waitingFor string) decision {
 }
 
 // oldCohort samples the hosts that have not switched. In the last wave there are none, so it samples the switched hosts
-// as they were when the rollout began.
+// as they were before the rollout.
 func (p *progress) oldCohort() Cohort {
 	if !state.InLastWave(p.Rollout) {
 		return p.cohort(p.Previous, roaring.AndNot(p.present, p.assigned))
 	}
 	old := p.cohort(p.Previous, p.healthy)
-	old.AsOfUnixMs = p.Accepted.WallUnixMs
+	old.AsOfUnixMs = p.beforeStalls().WallUnixMs
 	return old
 }
 
@@ -144,11 +144,14 @@ func (p *progress) checkForFailure(waitingFor string) {
 	if p.failure != nil {
 		return
 	}
-	if reason := p.whyBuildIsProvenBad(); reason != "" {
+	if reason := p.whyBuildIsProvenBad(); reason != "" && p.outageMayExplainFailures() {
+		p.fail(api.Cause_CAUSE_STALLED, reason+", and no stable build can show whether there is an outage")
+		p.failure.GetFail().WorseWithoutControl = true
+	} else if reason != "" {
 		p.fail(api.Cause_CAUSE_VERDICT, reason)
 	} else if p.awaitsProofs() {
 		return
-	} else if reason := p.traffic.whyBad(); reason != "" && len(p.Waves) > 0 {
+	} else if reason := p.worseThanControl(); reason != "" && len(p.Waves) > 0 {
 		p.fail(api.Cause_CAUSE_STALLED, reason+", which an outage could explain too")
 		p.failure.GetFail().WorseWithoutControl = true
 	} else if reason := p.whyStalled(); reason != "" {

@@ -23,6 +23,8 @@ type proofs struct {
 	answered, proven *roaring.Bitmap
 	// withLatency has those of proven that were asked to leave latency out, and have not. They are old, or their relay has changed the question.
 	withLatency *roaring.Bitmap
+	// undated has the hosts that have answered a dated challenge as if it were not, for the same reasons. That proves nothing.
+	undated *roaring.Bitmap
 
 	// For a challenge to a few hosts: those whose proofs are wanted, and those that were last sent it, and when.
 	wanted, asked *roaring.Bitmap
@@ -36,7 +38,8 @@ func (t *term) newProofs(challenge *api.Challenge) *proofs {
 		panic("rollout: no entropy: " + err.Error())
 	}
 	return &proofs{
-		challenge: challenge, answered: roaring.New(), proven: roaring.New(), withLatency: roaring.New(), wanted: roaring.New(), asked: roaring.New(),
+		challenge: challenge, answered: roaring.New(), proven: roaring.New(), withLatency: roaring.New(), undated: roaring.New(),
+		wanted: roaring.New(), asked: roaring.New(),
 	}
 }
 
@@ -81,6 +84,9 @@ func (p *proofs) take(t *term, batch *api.ProofBatch) {
 	// A host of version 0.1.0 cannot leave latency out, and its answer has to do.
 	withLatency := fleet.ShallowCopy(p.challenge)
 	withLatency.IgnoreLatency = false
+	// Nor can it date a failure. Some later versions can only do the first.
+	undated, undatedWithLatency := fleet.ShallowCopy(p.challenge), fleet.ShallowCopy(withLatency)
+	undated.Dated, undatedWithLatency.Dated = false, false
 	for i, number := range batch.Hosts {
 		host := t.state.Host(number)
 		answers := func(c *api.Challenge) bool {
@@ -94,6 +100,8 @@ func (p *proofs) take(t *term, batch *api.ProofBatch) {
 		case len(batch.Macs[i]) == 0:
 			p.answered.Add(number)
 		case t.state.Revoked(host.PublicKey):
+		case p.challenge.Dated && (answers(undated) || answers(undatedWithLatency)):
+			p.undated.Add(number)
 		case p.challenge.IgnoreLatency && answers(withLatency):
 			p.withLatency.Add(number)
 			fallthrough

@@ -234,6 +234,19 @@ func (r *reports) hostsWithAny(service string, kind api.Fact_Kind) *roaring.Bitm
 	return hosts
 }
 
+// subjectsAmong returns the subjects of the facts of some kind that are true of any of the hosts that are heard on each.
+func (r *reports) subjectsAmong(heardOn func(subject string) *roaring.Bitmap, service string, kind api.Fact_Kind) map[string]bool {
+	subjects := map[string]bool{}
+	for _, report := range r.relays {
+		for f := range cmp.Or(report.aggregates[service], &aggregate{}).facts {
+			if f.kind == kind && report.hostsWith(service, f).Intersects(heardOn(f.subject)) {
+				subjects[f.subject] = true
+			}
+		}
+	}
+	return subjects
+}
+
 // healthyInOneTurn returns a service's healthy hosts, unless two of them have different turns among fleet.StopTurns. It is quick even in
 // a large service.
 func (r *reports) healthyInOneTurn(service string) (hosts *roaring.Bitmap, oneTurn bool) {

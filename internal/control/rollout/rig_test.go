@@ -64,8 +64,10 @@ type host struct {
 	failures   uint32 // of that release
 	rounds     int    // of those failures, the first and each that followed a sound start
 	worse      bool   // its requests have gone worse
+	recovered  bool   // that is so only of its earlier ones
 	lags       bool   // its requests have become slower, and none fail
 	released   bool   // it runs version 0.1.0
+	undating   bool   // it runs a later version, which can leave latency out but does not know of dated challenges
 	broken     bool   // the stable build keeps failing here
 }
 
@@ -285,11 +287,11 @@ func (r *rig) answer(c *api.Challenge) {
 			continue
 		}
 		c := fleet.ShallowCopy(c)
-		c.IgnoreLatency = c.IgnoreLatency && !h.released
+		c.IgnoreLatency, c.Dated = c.IgnoreLatency && !h.released, c.Dated && !h.released && !h.undating
 		lags := c.ByTraffic && !c.IgnoreLatency && h.lags
 		if c.FailedIn != "" {
 			lately := c.HealthyForMs == 0 || h.released || r.Time-h.failedAt <= fleet.Millis(c.HealthyForMs)
-			if !h.dead && (!c.ByTraffic && h.failed == c.FailedIn && lately || (lags || c.ByTraffic && h.worse) && h.serving.GetId() == c.Release) {
+			if !h.dead && (!c.ByTraffic && h.failed == c.FailedIn && lately || (lags || c.ByTraffic && h.worse && !(c.Dated && h.recovered)) && h.serving.GetId() == c.Release) {
 				batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, fleet.Prove(fleet.ProofKey(secret, h.Node), c))
 			}
 			continue

@@ -27,6 +27,8 @@ type service struct {
 	canaries  *canaries
 	rollbacks rollbackTracker
 	silence   silenceTracker
+	// leftBehind follows the hosts that have only an old release.
+	leftBehind leftBehind
 	// soaks has an entry for each release that waits at a gate.
 	soaks    map[releaseAtGate]soak
 	progress *progress // of the running rollout, or else of the last one; nil if this leader has seen none
@@ -45,7 +47,7 @@ type service struct {
 }
 
 func newService(t *term) *service {
-	canaries := &canaries{term: t, restingUntil: map[uint32]time.Duration{}}
+	canaries := &canaries{term: t, restingUntil: map[uint32]time.Duration{}, headStarts: map[string]headStarts{}}
 	return &service{
 		term: t, canaries: canaries, train: train{term: t, canaries: canaries}, rollbacks: rollbackTracker{term: t},
 		permits: permits{term: t, expiries: map[fleet.Scope]time.Duration{}}, silence: silenceTracker{term: t}, rejections: rejections{},
@@ -260,6 +262,12 @@ func (s *service) decide(svc *state.Service) (d decision) {
 	}
 	if d.command == nil && svc.UnreadSinceMs != 0 {
 		d.command = s.train.noteBranchRead(svc)
+	}
+	if d.command == nil {
+		d.command = s.nameOldRelease(svc)
+	}
+	if d.command == nil {
+		d.command = svc.SearchOn()
 	}
 	if held := s.rejections.holdsBack(s.now(), svc, d.command); held.what != "" {
 		d.command, d.wait = nil, held

@@ -78,7 +78,8 @@ func (s *service) soakEnds(svc *state.Service, stage int, w *api.WaitingRelease)
 }
 
 // startNext decides what a service does when no rollout is running. Releases that are further along go first, unless the last
-// attempt at one has just failed: a stage that cannot succeed must not keep the first one from ever having a turn.
+// attempt at one has just failed: a stage that cannot succeed must not keep the first one from ever having a turn. Nor may a
+// backlog at the gates, so the first stage has every other turn while a commit is overdue.
 func (s *service) startNext(svc *state.Service) decision {
 	later, last := s.passGate(svc), svc.Latest()
 	// A cure waits for rollout.every only if nothing else would start a rollout in the first stage meanwhile.
@@ -88,7 +89,7 @@ func (s *service) startNext(svc *state.Service) decision {
 		}
 	}
 	justFailed := last.GetStageIndex() > 0 && last.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK
-	if later.command != nil && !justFailed {
+	if later.command != nil && !justFailed && (last.GetStageIndex() == 0 || !s.commitIsOverdue(svc)) {
 		return later
 	}
 	first := s.train.depart(svc)
@@ -97,6 +98,14 @@ func (s *service) startNext(svc *state.Service) decision {
 		return later
 	}
 	return first
+}
+
+// commitIsOverdue reports whether a commit has waited for a sixth of the deadline. By default that is a quarter of the 30 minutes in
+// which it must succeed, and leaves the rest for the rollout that is running and for its own.
+func (s *service) commitIsOverdue(svc *state.Service) bool {
+	return slices.ContainsFunc(svc.Line(), func(e *state.Entry) bool {
+		return e.Seq > svc.ShippedSeq && s.now()-fleet.Millis(e.Seen.GetFleetMs()) > fleet.Millis(svc.Spec.Policy.DeadlineMs)/6
+	})
 }
 
 // passGate lets one release into a stage, or says what the release that is furthest along is waiting for. Where several
@@ -200,21 +209,24 @@ func (s *service) tooManyFailingIn(svc *state.Service, stage int) *roaring.Bitma
 }
 
 // pauseBeforeReentry returns the wait that follows a stage's last rollout, if that ended without a success or a verdict. The long one
-// is only for the build that stalled.
-func pauseBeforeReentry(svc *state.Service, stage int, next *api.Release) wait {
+// is only for a build that has stalled. Another build's stall does not end it, or two would take turns without a pause.
+func pauseBeforeReentry(svc *state.Service, stage int, next *api.Release) (pause wait) {
 	for _, r := range slices.Backward(svc.Rollouts) {
 		if int(r.StageIndex) != stage {
 			continue
 		}
-		switch ended, cause := fleet.Millis(r.Ending.GetEnded().GetFleetMs()), r.Ending.GetCause(); {
-		case cause == api.Cause_CAUSE_STALLED && r.Release.Build == next.Build:
-			return waitf("a new build, or a second try (%s)", r.Ending.Reason).until(ended + pauseAfterStall(svc, r))
-		case cause == api.Cause_CAUSE_STALLED || cause == api.Cause_CAUSE_DEADLINE:
-			return waitf("a short pause before the stage is tried again").until(ended + retryPause)
+		ended, cause := fleet.Millis(r.Ending.GetEnded().GetFleetMs()), r.Ending.GetCause()
+		if cause == api.Cause_CAUSE_STALLED && r.Release.Build == next.Build {
+			return waitf("a new build, or a second try (%s)", r.Ending.Reason).until(max(pause.ends, ended+pauseAfterStall(svc, r)))
 		}
-		break
+		if pause.what == "" && (cause == api.Cause_CAUSE_STALLED || cause == api.Cause_CAUSE_DEADLINE) {
+			pause = waitf("a short pause before the stage is tried again").until(ended + retryPause)
+		}
+		if cause != api.Cause_CAUSE_STALLED {
+			break
+		}
 	}
-	return wait{}
+	return pause
 }
 
 // stagesTakingTurns returns the hosts of every stage in which hosts take turns. A bound that is a share is a share of these.

@@ -271,6 +271,44 @@ func TestANewBuildNeedNotWaitOutThePauseAfterAStageHasStalled(t *testing.T) {
 	}
 }
 
+// newRegionsRig has the default deadline, and five stages whose rollouts take seven minutes each.
+func newRegionsRig(t *testing.T) *rig {
+	r := newRig(t, 5, &api.Policy{BakeMs: 1000})
+	r.land("base")
+	r.untilShipped("base")
+	spec := proto.CloneOf(r.Svc().Spec)
+	spec.Policy.BakeMs, spec.Policy.WavesPercent = (7 * time.Minute).Milliseconds(), []float64{100}
+	for _, h := range r.hosts {
+		spec.Stages = append(spec.Stages, &api.RolloutStage{Name: h.Name,
+			Hosts: &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{h.Name}}}}})
+	}
+	r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	return r
+}
+
+func TestACommitDoesNotWaitForEveryLaterStage(t *testing.T) {
+	r := newRegionsRig(t)
+	r.land("first")
+	r.runFor(time.Minute)
+	r.land("second")
+	merged := r.Time
+	r.runUntil("the second commit's success", func() bool { return r.Svc().StableIn(0).Commit == "second" })
+	if took := r.Time - merged; took > 30*time.Minute {
+		t.Errorf("the commit took %v", took)
+	}
+}
+
+func TestOverdueCommitsDoNotKeepAReleaseFromTheLastStage(t *testing.T) {
+	r := newRegionsRig(t)
+	for i := range 16 {
+		r.land(fmt.Sprint("commit-", i))
+		r.runFor(4 * time.Minute)
+	}
+	if r.Svc().StableIn(4).Commit == "base" {
+		t.Error("no commit has reached the last stage")
+	}
+}
+
 func TestAnIncidentInALaterStageEndsOnlyThereAndSpreadsNoFurther(t *testing.T) {
 	for _, cure := range []bool{false, true} {
 		canaries := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"h1", "h4"}}}}

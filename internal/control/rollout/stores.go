@@ -177,7 +177,7 @@ func (s *stores) nextUpdate(svc *state.Service) *api.Command {
 		return nil
 	}
 	for _, b := range slices.Backward(svc.Builds) {
-		if b.Disputed {
+		if state.Withheld(b) {
 			continue
 		}
 		if counted, absent := s.holders(b); !slices.Equal(counted, b.Stores) || !slices.Equal(absent, b.AbsentStores) {

@@ -418,6 +418,8 @@ func TestASlowMomentDoesNotConfirmAnotherHostsFailedRequests(t *testing.T) {
 	}{
 		"the others are well":             {},
 		"they have a slow moment":         {lag: true},
+		"they have one on version 0.1.0":  {lag: true, released: true},
+		"they stay slow on that version":  {lag: true, released: true, slowAfter: step, barred: true},
 		"they stay slow":                  {lag: true, slowAfter: step, barred: true},
 		"their slowness shows only later": {lag: true, slowAfter: 2 * time.Second, barred: true},
 		"they fail too":                   {fail: true, barred: true},
@@ -440,6 +442,9 @@ func TestASlowMomentDoesNotConfirmAnotherHostsFailedRequests(t *testing.T) {
 					} else {
 						h.worse, h.lags, h.released = c.fail, c.lag, c.released
 					}
+					if h.worse && h.released {
+						sum.Candidate.HostsByFailureScore[highest] = 1
+					}
 					if h.lags && c.slowAfter != 0 && r.Time >= began+c.slowAfter {
 						sum.Candidate.HostsByLatencyScore[highest] = 1
 					}
@@ -453,5 +458,38 @@ func TestASlowMomentDoesNotConfirmAnotherHostsFailedRequests(t *testing.T) {
 				t.Errorf("the bars are %v, and the ending is %v", r.Svc().Bars, ending)
 			}
 		})
+	}
+}
+
+// Each host's requests are too few to raise its score before the last wave.
+func TestAMildOutageBarsNothingAlthoughRequestsAreRare(t *testing.T) {
+	r := newTrafficRig(t, 25, 100)
+	r.Svc().Spec.Policy.Traffic = &api.TrafficPolicy{WarmUpMs: 1000}
+	r.afterStep = func() { // Half of the requests fail, on any build.
+		running := r.Svc().Running()
+		if len(running.GetWaves()) == 0 {
+			return
+		}
+		requests := uint64((r.Time - fleet.Millis(running.Waves[0].Opened.FleetMs)) / (10 * time.Second))
+		sum := &api.TrafficSum{Rollout: running.Id, Region: r.hosts[0].Region, Candidate: traffic.NewArm(), Control: traffic.NewArm()}
+		for _, h := range r.hosts {
+			arm, score := sum.Control, neutral+2
+			if h.serving.GetId() == running.Release.Id {
+				arm = sum.Candidate
+			}
+			if h.worse = requests > 8 || len(running.Waves) > 1; h.worse {
+				score = highest
+			}
+			arm.Requests, arm.Failed = arm.Requests+requests, arm.Failed+requests/2
+			arm.HostsByFailureScore[score]++
+			arm.HostsByLatencyScore[lowest]++
+		}
+		if err := r.leader.Summary("relay", &api.Summary{Traffic: &api.TrafficSums{Sums: []*api.TrafficSum{sum}}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.mergeAndBuild("sound")
+	if r.runFor(20 * time.Minute); len(r.Svc().Bars) > 0 {
+		t.Errorf("one outage has brought %v", r.Svc().Bars)
 	}
 }

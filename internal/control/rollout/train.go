@@ -231,8 +231,8 @@ func mustPauseForStall(svc *state.Service, build string) bool {
 }
 
 // pauseAfterStall is the gap between a stalled rollout and a retry of a build that has stalled or run out of time. The first is
-// short, since a host may only have met an outage. If its stage stalls twice in a row, that is unlikely to change soon. Where only
-// the traffic went worse, the next rollout's control will show whether an outage is still going on.
+// short, since a host may only have met an outage. If its stage stalls twice in a row, that is unlikely to change soon. Where there
+// was no control, the next rollout may have one, or an outage may be over.
 func pauseAfterStall(svc *state.Service, stalled *api.Rollout) time.Duration {
 	for _, r := range slices.Backward(svc.Rollouts[:slices.Index(svc.Rollouts, stalled)]) {
 		if r.StageIndex == stalled.StageIndex && r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
@@ -348,10 +348,18 @@ func (t *train) whyNotReady(svc *state.Service, e *state.Entry, gated bool) wait
 	} else if others := svc.Untriable(fault); len(others) > 0 {
 		what = fmt.Sprintf("a fix for the failure of %s (%s), which may have begun in any of the %d commits from %s to it: "+
 			"without canaries or on_culprit: revert, those cannot be tried apart", fleet.Short(fault.Id), fault.Subject, len(others)+1, fleet.Short(others[0]))
+	} else if others := fault.Unbuildable(); len(others) > 0 {
+		what = fmt.Sprintf("a fix for the failure of %s (%s), which %s", fleet.Short(fault.Id), fault.Subject, mayHaveBegunIn(others))
 	} else if fault.Status == state.Barred && fault.CulpritBecause == "" {
 		what += " or, if its build was not at fault, for `fleetwave unbar`"
 	}
 	return wait{what: what, needsFix: true}
+}
+
+// mayHaveBegunIn ends a sentence about a commit's failure with the commits before it that do not build.
+func mayHaveBegunIn(unbuildable []string) string {
+	return fmt.Sprintf("may have begun in any of the %d commits from %s to it: the others do not build, so they cannot be tried",
+		len(unbuildable)+1, fleet.Short(unbuildable[0]))
 }
 
 // prefetchNext returns the command that has hosts fetch the next rollout's build during this one, or nil. An early choice

@@ -31,7 +31,14 @@ func (p *progress) whyBuildIsBad() string {
 	if len(p.Waves) == 0 {
 		return "" // No host has been told to run it, whatever a relay says.
 	}
-	return cmp.Or(p.failedOnHosts(p.accusers()), p.failedComparison(), p.worseTraffic(), p.silencedHosts())
+	return cmp.Or(p.failedOnHosts(p.accusers()), p.worseByComparison(), p.worseTraffic(), p.silencedHosts())
+}
+
+func (p *progress) worseByComparison() string {
+	if reason := p.failedComparison(); reason != "" && !p.outageMayExplainComparison() {
+		return reason
+	}
+	return ""
 }
 
 func (p *progress) worseTraffic() string {

@@ -48,6 +48,8 @@ func (p *progress) nextWaveStep() decision {
 		}
 	} else if b := p.svc.Build(p.Release.Build); b.GetDisputed() {
 		return decision{wait: waitf("a proof of the build, which another service has registered too: ship it with a current `fleetwave`")}
+	} else if b.GetQuestioned() {
+		return decision{wait: waitf("a store to say whose the build is, since the controllers have lost entries: or ship it with a current `fleetwave`")}
 	} else if b.GetReady() == nil {
 		return decision{wait: waitf("the build to be in stores of %d regions (it is in %s)", state.ReadyRegions,
 			cmp.Or(strings.Join(p.state.StoreRegions(b.GetStores()), ", "), "none yet"))}

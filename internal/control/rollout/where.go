@@ -291,6 +291,9 @@ func explainFailure(svc *state.Service, e *state.Entry) (stage, explanation stri
 	if e.Status == state.Failed && len(svc.DueChanges()) > 0 {
 		return "held", "it has failed under new settings that have yet to succeed by themselves, and is tried again if they are rejected" + detail
 	}
+	if others := e.Unbuildable(); len(others) > 0 {
+		return "failed", "it has failed, and the fault " + mayHaveBegunIn(others) + ". The failure" + detail
+	}
 	return "failed", "it has failed, and no earlier commit is known to do better with the same service file" + detail
 }
 

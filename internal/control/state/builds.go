@@ -84,7 +84,7 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 	} else if !req.Unproven {
 		b.Unproven, b.Disputed = false, false
 	}
-	b.Registered, b.RegisteredBy = s.data.Now, by
+	b.Registered, b.RegisteredBy, b.Questioned = s.data.Now, by, false
 	b.UploadBase = svc.chooseBase(req.Bases, b.Id)
 	if c := svc.CommitByID(req.Commit); c != nil && c.Built == nil && req.Attempt == c.Rebuilds+1 {
 		c.Storing = b.Id
@@ -108,12 +108,15 @@ func (s *State) noteDisputes(build string) {
 	}
 }
 
-// MayRecover reports whether the service lacks a build that a store has kept for it, and has room for it.
+// Withheld reports whether what the stores have under a build's id may be another service's.
+func Withheld(b *api.Build) bool { return b.GetDisputed() || b.GetQuestioned() }
+
+// MayRecover reports whether the service lacks a build that a store has kept for it, and has room for it, or has a questioned one.
 func (svc *Service) MayRecover(b *api.Build) bool {
 	recovered := 0
 	for _, known := range svc.Builds {
 		if known.Id == b.Id {
-			return false
+			return known.Questioned && !svc.Deleted
 		} else if known.Recovered != nil {
 			recovered++
 		}
@@ -126,6 +129,10 @@ func (s *State) recoverBuild(svc *Service, b *api.Build) error {
 	if !svc.MayRecover(b) {
 		return reject(Conflict, "build %s cannot be recovered", fleet.Short(b.Id))
 	}
+	if known := svc.Build(b.Id); known != nil {
+		known.Questioned = false
+		return nil
+	}
 	svc.Builds = slices.Insert(svc.Builds, 0, &api.Build{
 		Id: b.Id, SizeBytes: b.SizeBytes, Service: svc.Name(), Registered: s.data.Now, Recovered: s.data.Now,
 	})
@@ -136,7 +143,7 @@ func (s *State) buildStored(svc *Service, stored *api.BuildStored) error {
 	b := svc.Build(stored.Build)
 	if b == nil {
 		return reject(NotFound, "build %s is no longer kept", fleet.Short(stored.Build))
-	} else if b.Disputed {
+	} else if Withheld(b) {
 		return reject(Conflict, "build %s is another service's", fleet.Short(stored.Build))
 	}
 	s.setStores(b, stored.Stores, stored.AbsentStores)
@@ -213,7 +220,7 @@ func (svc *Service) prefetchesInOrder() []*api.Stage {
 // Catalogue lists the builds that stores must keep: first those that hosts need, and then the rest, newest first.
 func (s *State) Catalogue() *api.Catalogue {
 	var needed, rest []*api.CatalogueEntry
-	disputed := map[[2]string]bool{} // by service and build
+	withheld := map[[2]string]bool{} // by service and build
 	for _, svc := range s.Services() {
 		wanted, current := map[string]bool{}, svc.Base()
 		for _, prefetch := range svc.prefetchesInOrder() {
@@ -231,8 +238,8 @@ func (s *State) Catalogue() *api.Catalogue {
 		}
 		contender := true
 		for _, b := range slices.Backward(svc.Builds) {
-			if b.Disputed {
-				disputed[[2]string{svc.Name(), b.Id}] = true
+			if Withheld(b) {
+				withheld[[2]string{svc.Name(), b.Id}] = true
 			}
 			contender = contender && b.Ready == nil
 			if !wanted[b.Id] {
@@ -243,6 +250,6 @@ func (s *State) Catalogue() *api.Catalogue {
 		}
 	}
 	// A store hands a build to the deployers of every service that has an entry for it.
-	builds := slices.DeleteFunc(append(needed, rest...), func(e *api.CatalogueEntry) bool { return disputed[[2]string{e.Service, e.Stage.Build}] })
+	builds := slices.DeleteFunc(append(needed, rest...), func(e *api.CatalogueEntry) bool { return withheld[[2]string{e.Service, e.Stage.Build}] })
 	return &api.Catalogue{Version: s.data.Serial, History: s.data.History, Builds: builds}
 }

@@ -88,6 +88,15 @@ func (svc *Service) Untriable(failed *Entry) (ids []string) {
 	return ids
 }
 
+// Unbuildable returns the commits, oldest first, that may be why an entry has failed on canaries, and that cannot be tried since they do not build.
+func (e *Entry) Unbuildable() (ids []string) {
+	for p := e.Parent; e.Status == Failed && p != nil && p.Status == BuildFailed; p = p.Parent {
+		ids = append(ids, p.Id)
+	}
+	slices.Reverse(ids)
+	return ids
+}
+
 // NextBuild returns the build that hosts are fetching for the next train, or nil.
 func (svc *Service) NextBuild() *api.Build { return svc.Build(buildOf(svc.Commit(svc.Next.GetSeq()))) }
 

@@ -13,6 +13,9 @@ import (
 //
 // If the search convicts a second commit, the possible fix is tried with the culprit and without that one. If it passes, the first culprit
 // counts as fixed, and the second is reverted instead.
+//
+// The second may only need the first, though, and a third may follow it. So the search then goes on without both, and the possible fix is
+// tried without the third, and without the two. An entry in the log begins that part, since older logs were written without it.
 
 // quietCommits is the most commits from a culprit to its last chance on a branch that counts as quiet.
 const quietCommits = 8
@@ -25,12 +28,14 @@ func (svc *Service) LastChance(culprit *api.Commit) string {
 	return ""
 }
 
-func (svc *Service) notePossibleFixes(culprit *api.Commit, ids []string) error {
-	if len(ids) > fleet.MaxPossibleFixes || slices.ContainsFunc(ids, func(id string) bool { return fleet.CheckName("", id) != nil }) {
+func (svc *Service) notePossibleFixes(culprit *api.Commit, ids, late []string) error {
+	improper := func(id string) bool { return fleet.CheckName("", id) != nil }
+	if len(ids) > fleet.MaxPossibleFixes || len(late) > 2*fleet.MaxPossibleFixes || slices.ContainsFunc(slices.Concat(ids, late), improper) {
 		return reject(Invalid, "give the ids of at most %d possible fixes", fleet.MaxPossibleFixes)
 	}
 	if svc.RevertWanted(culprit) {
-		culprit.PossibleFixes = ids
+		// A commit that has yet to be seen on the branch is left out, so the builder reports it again, and does not revert.
+		culprit.PossibleFixes, culprit.LateFixes = ids, slices.DeleteFunc(slices.Clone(late), func(id string) bool { return svc.CommitByID(id) == nil })
 	}
 	return nil
 }
@@ -48,6 +53,15 @@ func (svc *Service) possibleFixesOf(culprit *Entry) (seqs []uint64) {
 			seqs, owed = append(seqs, seq), false
 		}
 	}
+	for _, id := range culprit.LateFixes {
+		c := svc.CommitByID(id)
+		for Skipped(c) {
+			c = svc.Commit(c.Seq + 1)
+		}
+		if c.GetSeq() > culprit.Seq {
+			seqs = append(seqs, c.Seq)
+		}
+	}
 	return seqs
 }
 
@@ -58,24 +72,74 @@ func (w *walk) withoutLaterCulprits(e *Entry) *Entry {
 		if !slices.Contains(f.possibleFixes, e.Seq) || !w.likelyToBeReverted(f) {
 			continue
 		}
-		var between []*api.Commit
-		for _, culprit := range w.culprits {
-			if culprit.Seq > f.Seq && !culprit.Fixed {
-				between = append(between, culprit.Commit)
+		for _, between := range w.whatMayHideAFix(f) {
+			probe := w.examine(e.Commit, w.leftOut(between...))
+			switch {
+			case probe.fixes(f) && w.earlier == nil:
+				f.Fixed, f.fixHiddenBy = true, between
+			case !probe.awaitsResult():
+				continue
 			}
+			probe.Ahead, probe.Fault, probe.mayBeTheFix, probe.probe = true, e.Fault, true, true
+			return probe
 		}
-		if len(between) == 0 {
+	}
+	return nil
+}
+
+// whatMayHideAFix returns the sets of later culprits that a fault's possible fix is tried without, in turn. The smallest go first, since all
+// that a pass has left out is reverted.
+func (w *walk) whatMayHideAFix(f *Entry) [][]*api.Commit {
+	var later []*api.Commit
+	for _, culprit := range w.culprits {
+		if culprit.Seq > f.Seq && !culprit.Fixed {
+			later = append(later, culprit.Commit)
+		}
+	}
+	switch {
+	case len(later) == 0:
+		return nil
+	case len(later) == 1 || !f.SearchOn:
+		return [][]*api.Commit{later}
+	}
+	return [][]*api.Commit{later[:1], later[1:2], later}
+}
+
+// searchedPast returns the second culprit that a commit is built without, because the search for a third has yet to reach a possible fix. It may be nil.
+func (w *walk) searchedPast(c *api.Commit) *Entry {
+	for _, f := range w.faults {
+		if !f.SearchOn || len(f.possibleFixes) == 0 || c.Seq >= slices.Max(f.possibleFixes) {
 			continue
 		}
-		probe := w.examine(e.Commit, w.leftOut(between...))
-		switch {
-		case probe.fixes(f) && w.earlier == nil:
-			f.Fixed, f.fixHiddenBy = true, between
-		case !probe.awaitsResult():
-			continue
+		if second := at(w.culprits, slices.IndexFunc(w.culprits, func(e *Entry) bool { return e.Seq > f.Seq })); second != nil && second.Ahead {
+			return second
 		}
-		probe.Ahead, probe.Fault, probe.mayBeTheFix, probe.probe = true, e.Fault, true, true
-		return probe
+	}
+	return nil
+}
+
+// thirdSuspicion returns the entries whose results would show whether a third culprit lies before a possible fix.
+func (l Line) thirdSuspicion(shippedSeq uint64) []*Entry {
+	var newest *Entry
+	for _, e := range l {
+		if e.pastSecond && e.Failing() {
+			return e.suspicion(shippedSeq)
+		} else if e.pastSecond {
+			newest = e
+		}
+	}
+	if newest != nil && newest.awaitsResult() {
+		return []*Entry{newest}
+	}
+	return nil
+}
+
+// SearchOn returns the command that has the search for what may hide a fix go on past a second culprit, or nil if none is due.
+func (svc *Service) SearchOn() *api.Command {
+	for _, e := range svc.line {
+		if e.Convicted && svc.RevertPending(e.Commit) && svc.searchForHiddenFix(e) == stoppedAtSecond {
+			return &api.Command{Kind: &api.Command_FinishRevert{FinishRevert: &api.FinishRevertRequest{Culprit: e.Id, SearchOn: true}}}
+		}
 	}
 	return nil
 }
@@ -95,24 +159,46 @@ func (e *Entry) awaitsResult() bool {
 	return e.Status == Unbuilt || e.Status == Untried && e.Canaries.Cancelled < MaxCancelledRuns
 }
 
-// fixMayBeHidden reports whether it has yet to be found out if a second bad commit has made a possible fix fail.
-func (svc *Service) fixMayBeHidden(culprit *Entry) bool {
+// A fixSearch says how far it has been found out whether other bad commits have made a possible fix fail.
+type fixSearch int
+
+const (
+	searchIsOver fixSearch = iota
+	stillSearching
+	// stoppedAtSecond means that a second culprit has been found, and that the commits between it and a possible fix have not been searched.
+	stoppedAtSecond
+)
+
+func (svc *Service) searchForHiddenFix(culprit *Entry) fixSearch {
 	if len(culprit.possibleFixes) == 0 || svc.BuildsElsewhere() {
-		return false
+		return searchIsOver
 	}
-	newest, searching, found := slices.Max(culprit.possibleFixes), false, false
+	newest, convicted := slices.Max(culprit.possibleFixes), 0
+	var searching, found, unsearched bool
 	for _, e := range svc.line {
 		switch {
 		case e.Seq <= culprit.Seq:
 		case e.probe && e.awaitsResult():
-			return true
+			return stillSearching
 		case e.Ahead && !e.probe && e.fixes(culprit):
-			searching, found = false, false // Without the culprit, all is well up to here.
+			searching, found, unsearched = false, false, false // Without the culprit, all is well up to here.
 		case e.Seq < newest:
-			searching, found = searching || e.Suspect && !svc.trialIsInVain(e) || e.awaitsResult(), found || e.Convicted
+			unsearched = found
+			// A pass outside the culprit's regions may have missed a second fault there. That build or a later one is tried there too.
+			passedElsewhere := e.Ahead && e.Status == Passed && e.Fault == culprit && svc.Build(e.Build) != nil
+			searching, found = searching || e.Suspect && !svc.trialIsInVain(e) || e.awaitsResult() || passedElsewhere, found || e.Convicted
+			if e.Convicted {
+				convicted++
+			}
 		}
 	}
-	return searching && !found
+	switch {
+	case searching && (!found || culprit.SearchOn && convicted < 2):
+		return stillSearching
+	case unsearched && !culprit.SearchOn:
+		return stoppedAtSecond
+	}
+	return searchIsOver
 }
 
 // trialIsInVain reports whether a suspect has had a whole trial that could not convict it, for want of a control that builds. That is always so

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
 
 // revertsOf merges some commits at once, and plays the builders until they have nothing left to do. It returns the commits that they
@@ -23,7 +24,7 @@ func revertsOf(t *testing.T, seed uint64, branch string, possibleFixes ...string
 			undone := c.GetRevertedBy() != "" && l.Svc().CommitByID(c.RevertedBy).Seq <= e.Seq
 			return c != nil && c.Seq <= e.Seq && !undone && !slices.Contains(e.Without, id)
 		}
-		return has("bad") == has("fix") && !has("bad2") && (has("bad") || !has("needs"))
+		return has("bad") == has("fix") && !has("bad2") && !has("bad3") && (has("bad") || !has("needs"))
 	}
 	for range 1000 {
 		l.Time += 10 * time.Millisecond
@@ -34,6 +35,8 @@ func revertsOf(t *testing.T, seed uint64, branch string, possibleFixes ...string
 			work = work[random.IntN(min(len(work), 5)):]
 		}
 		switch {
+		case svc.SearchOn() != nil:
+			l.Must(svc.SearchOn())
 		case i >= 0 && svc.Commits[i].Id == "bad" && !slices.Equal(svc.Commits[i].PossibleFixes, possibleFixes):
 			l.Must(&api.Command{Kind: &api.Command_FinishRevert{FinishRevert: &api.FinishRevertRequest{Culprit: "bad", PossibleFixes: possibleFixes}}})
 		case i >= 0:
@@ -51,7 +54,7 @@ func revertsOf(t *testing.T, seed uint64, branch string, possibleFixes ...string
 			l.FailedOn("builder-a", work[0].Id)
 		}
 	}
-	t.Fatal("the builders' work does not end")
+	t.Fatalf("on %q, with seed %d, the builders' work does not end", branch, seed)
 	return nil
 }
 
@@ -65,6 +68,9 @@ func TestASecondBadCommitDoesNotGetAFixedCulpritReverted(t *testing.T) {
 		{"bad next bad2 fix" + busy, "next fix j", "bad2"},
 		{"bad bad2 needs fix", "", "bad2"},
 		{"bad bad2 needs fix" + busy, "fix", "bad2"},
+		{"bad needs bad2 fix", "", "bad2"},
+		{"bad needs next bad2 other fix" + busy, "fix", "bad2"},
+		{"bad needs bad2 a", "", "bad needs bad2"},
 		{"bad bad2 a", "", "bad bad2"},
 		{"bad next bad2" + busy, "c", "bad bad2"},
 		{"bad next" + busy, "c", "bad"},
@@ -74,6 +80,55 @@ func TestASecondBadCommitDoesNotGetAFixedCulpritReverted(t *testing.T) {
 				t.Errorf("of %q, with the possible fixes %q and seed %d, %v were reverted", c.branch, c.possibleFixes, seed, got)
 			}
 		}
+	}
+}
+
+func TestTwoMoreBadCommitsDoNotGetAFixedCulpritReverted(t *testing.T) {
+	for _, branch := range []string{"bad bad2 bad3 fix", "bad bad2 a bad3 needs fix b"} {
+		for seed := range uint64(20) {
+			if got := revertsOf(t, seed, branch); !slices.Equal(slices.Sorted(slices.Values(got)), []string{"bad2", "bad3"}) {
+				t.Errorf("of %q, with seed %d, %v were reverted", branch, seed, got)
+			}
+		}
+	}
+}
+
+// convictedOnABusyBranch returns a log in which "bad" could be reverted, and several commits have come since its conviction.
+func convictedOnABusyBranch(t *testing.T) (l *statetest.Log, reportLate func(id string), mustWait func() bool) {
+	l = reverting(t, 10)
+	l.Merge("bad")
+	l.Broke("bad")
+	l.Time += time.Second
+	l.Merge("late", "a", "b")
+	reportLate = func(id string) {
+		l.Must(&api.Command{Kind: &api.Command_FinishRevert{FinishRevert: &api.FinishRevertRequest{Culprit: "bad", LateFixes: []string{id}}}})
+	}
+	mustWait = func() bool { return l.Svc().MayBeFixed(l.Time, l.Svc().CommitByID("bad"), nil) }
+	if !pending(l, "bad") || mustWait() {
+		t.Fatal("the revert is not due")
+	}
+	return l, reportLate, mustWait
+}
+
+func TestARevertWaitsForAPossibleFixThatWasMergedAfterTheConviction(t *testing.T) {
+	l, reportLate, mustWait := convictedOnABusyBranch(t)
+	if reportLate("unseen"); len(l.Svc().CommitByID("bad").LateFixes) > 0 {
+		t.Error("the builder would be told that a commit is known, which has yet to be seen on the branch")
+	}
+	reportLate("late")
+	if l.FailedOn("builder-a", "b"); !mustWait() || l.Svc().Agenda()[0].Id != "late" {
+		t.Fatalf("the revert waits: %v; the most urgent commit is %s", mustWait(), l.Svc().Agenda()[0].Id)
+	}
+	if l.Built("late"); pending(l, "bad") {
+		t.Error("the culprit is to be reverted, although its fix has been built")
+	}
+}
+
+func TestARevertWaitsForALatePossibleFixOnlyUntilItHasFailed(t *testing.T) {
+	l, reportLate, mustWait := convictedOnABusyBranch(t)
+	reportLate("late")
+	if l.FailedOn("builder-a", "late"); mustWait() {
+		t.Error("the revert still waits")
 	}
 }
 

@@ -89,6 +89,8 @@ type Entry struct {
 	mayBeTheFix bool
 	// probe means that it is a possible fix which is built with the culprit, and without later ones. It counts as Ahead.
 	probe bool
+	// pastSecond means that it is built ahead without a second culprit too, in the search for a third.
+	pastSecond bool
 	// skipped means that it is built ahead without having been tried as it is.
 	skipped  bool
 	without  []string
@@ -214,7 +216,7 @@ func (w *walk) along() (line Line) {
 				w.culprits = append(w.culprits, e)
 			}
 			switch line = append(line, e); {
-			case slices.Contains(w.faults, e) || slices.Contains(w.conflicting, c):
+			case slices.Contains(w.faults, e) || slices.Contains(w.conflicting, c) || w.searchedPast(c) == e:
 			case e.Ahead && !e.probe || e.Fault == nil:
 				w.aheadParent = e
 			default:
@@ -379,6 +381,10 @@ func (w *walk) ahead(e *Entry) *Entry {
 		}
 		accused = append(accused, f.Commit)
 	}
+	second := w.searchedPast(e.Commit)
+	if second != nil {
+		accused = append(accused, second.Commit)
+	}
 	ahead := w.examine(e.Commit, w.leftOut(accused...))
 	if ahead.Status == Conflicting {
 		w.conflicting = append(w.conflicting, e.Commit)
@@ -386,6 +392,7 @@ func (w *walk) ahead(e *Entry) *Entry {
 		return e
 	}
 	ahead.Ahead, ahead.Fault, ahead.skipped = true, e.Fault, !e.Failing()
+	ahead.pastSecond = second != nil
 	if w.addsOnlyItself(ahead, w.aheadParent) {
 		ahead.Parent = w.aheadParent
 	}
@@ -491,6 +498,7 @@ func (l Line) order(shippedSeq uint64, reverts bool) []*Entry {
 	if i := slices.IndexFunc(l, func(e *Entry) bool { return e.Ahead && e.Failing() }); i >= 0 && l[i].Urgency != Needless {
 		blocking = append(blocking, l[i].suspicion(shippedSeq)...)
 	}
+	blocking = append(blocking, l.thirdSuspicion(shippedSeq)...)
 	// A parent that is being built ahead cannot be tried as it is.
 	blocking = slices.DeleteFunc(blocking, func(e *Entry) bool { return l.Entry(e.Commit) != e })
 	for _, e := range blocking {

@@ -111,6 +111,9 @@ func (s *State) enrolAll(enrolments []*api.Enrolment) []Enrolled {
 		if isNew {
 			s.countAgainst(token, n)
 		}
+		if isNew && e.Bounded {
+			s.countName(token, n)
+		}
 	}
 	return results
 }
@@ -165,6 +168,11 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 			return nil, err
 		}
 	}
+	if old == nil && e.Bounded {
+		if err := s.checkRoomForName(token); err != nil {
+			return nil, err
+		}
+	}
 	return n, nil
 }
 
@@ -190,7 +198,7 @@ func (s *State) enrol(n *api.Node) *api.Node {
 	case n.Role == api.Role_ROLE_ADMIN || n.Role == api.Role_ROLE_BUILDER:
 		n.KeySerial = s.nextKeySerial()
 		s.record(n.Name, "enrolled as %s", fleet.RoleName(n.Role))
-	default: // One token can enrol any number of these, and they are not trusted.
+	default: // One token can enrol very many of these, and they are not trusted.
 		n.KeySerial = s.nextKeySerial()
 		s.recordRoutine(n.Name, "enrolled as %s", fleet.RoleName(n.Role))
 	}

@@ -100,26 +100,30 @@ func (svc *Service) RevertDue(fault *Entry) time.Duration {
 }
 
 // MayBeFixed reports whether a revert must wait for a later commit that could be the fix. That is so until the branch, as it was at the
-// conviction or later, has failed as it is, and so have the few commits before that, its possible fixes, and those that conflict. Of the commits
-// that have come since, it waits for one which the revert would take out too, or which is the only one that has yet to be tried. A busy
-// branch always has several, and does not wait for those.
+// conviction, has failed as it is, and so have the few commits before that, its possible fixes, and those that conflict. Of the commits
+// that have come since, it waits for one which is a possible fix, which the revert would take out too, or which is the only one that has yet to be
+// tried. A busy branch always has several, and does not wait for those.
 func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicting []string) bool {
 	var lastChance, untried, lastFailed, lastSkipped uint64
+	var possibleFixes []uint64
 	if e := svc.line.Entry(culprit); e != nil && svc.mayYetBeTried(e, now) {
-		if lastChance = e.lastChance; svc.fixMayBeHidden(e) {
+		if lastChance, possibleFixes = e.lastChance, e.possibleFixes; svc.searchForHiddenFix(e) != searchIsOver {
 			return true
 		}
 	}
 	for _, e := range svc.line {
+		// After a pass in one of the fault's regions no revert is wanted. After any other, the build is tried there too, if it has been kept.
+		passedElsewhere := e.Status == Passed && svc.Build(e.Build) != nil
 		switch {
 		case e.Seq <= culprit.Seq:
 		case e.skipped:
 			lastSkipped = e.Seq
 		case e.Ahead || e.Failing() || e.Status == Conflicting || e.Canaries.Cancelled > 0 && !e.mayBeTheFix || e.Canaries.Cancelled >= MaxCancelledRuns:
 			lastFailed, untried = e.Seq, 0
-		case e.Status == Unbuilt && svc.awaitsBuild(e, now) || e.Status == Untried:
+		case e.Status == Unbuilt && svc.awaitsBuild(e, now) || e.Status == Untried || passedElsewhere && lastChance != 0:
 			// CI may skip a commit that a later one has followed, and nothing below the floor is tried.
-			if e.mayBeTheFix && e.Seq < lastChance && e.Seq >= svc.Floor() && (e.Status == Untried || !svc.BuildsElsewhere()) {
+			awaited := e.mayBeTheFix && e.Seq <= lastChance || slices.Contains(possibleFixes, e.Seq)
+			if awaited && e.Seq >= svc.Floor() && (e.Status != Unbuilt || !svc.BuildsElsewhere()) {
 				return true
 			}
 			untried++
@@ -130,6 +134,17 @@ func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicti
 			c := svc.CommitByID(id)
 			return c == nil || c.Seq > lastFailed && untried > 0
 		})
+}
+
+// HoldsUpARevert reports whether an entry may be the fix for a culprit that is to be reverted, which therefore waits for its result.
+// One that is built without later culprits does not count: it is given up after any result, so its first run must be in the fault's regions.
+func (svc *Service) HoldsUpARevert(e *Entry) bool {
+	for f := e.Fault; f != nil && e.mayBeTheFix && !e.probe; f = f.Fault {
+		if svc.RevertPending(f.Commit) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayYetBeTried reports whether a culprit's last chance can still be expected to get a result. It may never, as when the canaries have died.
@@ -195,8 +210,13 @@ func (s *State) finishRevert(svc *Service, builder string, done *api.FinishRever
 	c := svc.CommitByID(done.Culprit)
 	if done.Proposal != nil {
 		return svc.takeProposal(c, done.Proposal)
-	} else if len(done.PossibleFixes) > 0 {
-		return svc.notePossibleFixes(c, done.PossibleFixes)
+	} else if len(done.PossibleFixes)+len(done.LateFixes) > 0 {
+		return svc.notePossibleFixes(c, done.PossibleFixes, done.LateFixes)
+	} else if done.SearchOn {
+		if svc.RevertWanted(c) {
+			c.SearchOn = true
+		}
+		return nil
 	}
 	if (done.Commit == "") == (done.Refusal == "") {
 		return reject(Invalid, "give either the revert's commit or the refusal")

@@ -362,6 +362,9 @@ func (s *State) succeed(svc *Service, cmd *api.Command, success *api.Succeed) er
 	}
 	s.end(svc, ending)
 	svc.recordSuccess(r)
+	if success.Remember {
+		svc.rememberSuccess(r)
+	}
 	// A build whose bar was lifted becomes one that hosts may fall back on only now.
 	svc.Withdrawn = slices.DeleteFunc(svc.Withdrawn, func(build string) bool { return build == r.Release.Build })
 	for _, recall := range svc.Recalls {

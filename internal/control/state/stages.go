@@ -45,6 +45,7 @@ func (svc *Service) safeFallbackIn(stage int) *api.Release {
 
 // olderGoodIn returns the ids of the good releases that come after the fallback of hosts which are to run the given release. It names those
 // that the stage would keep if that release succeeded, so that a success takes none away. Like a fallback, none has a reverted commit.
+// After those come the still older ones that hosts have asked for: see oldreleases.go.
 func (svc *Service) olderGoodIn(stage int, assigned *api.Release) (ids []string) {
 	seen := []string{assigned.GetId()}
 	for _, r := range svc.goodIn(stage) {
@@ -52,6 +53,11 @@ func (svc *Service) olderGoodIn(stage int, assigned *api.Release) (ids []string)
 			continue
 		}
 		if seen = append(seen, r.Id); len(seen) > 2 && !slices.Contains(svc.Stages[stage].Reverted, r.Sequence) {
+			ids = append(ids, r.Id)
+		}
+	}
+	for _, r := range svc.Stages[stage].Named {
+		if !slices.Contains(seen, r.Id) {
 			ids = append(ids, r.Id)
 		}
 	}
@@ -220,10 +226,12 @@ func (svc *Service) setStages(next []*api.RolloutStage) {
 	if len(svc.Stages) == max(1, len(next)) && slices.EqualFunc(svc.Spec.Stages, next, sameStageName) {
 		return
 	}
-	good, reverted := svc.goodIn(svc.lastStage()), svc.Stages[svc.lastStage()].Reverted
+	last := svc.Stages[svc.lastStage()]
 	svc.Stages = nil
 	for range max(1, len(next)) {
-		svc.Stages = append(svc.Stages, &api.StageRecord{Good: slices.Clone(good), Reverted: slices.Clone(reverted)})
+		svc.Stages = append(svc.Stages, &api.StageRecord{
+			Good: slices.Clone(last.Good), Reverted: slices.Clone(last.Reverted), Standing: slices.Clone(last.Standing), Named: slices.Clone(last.Named),
+		})
 	}
 }
 
@@ -426,6 +434,7 @@ func (svc *Service) dropReleases(drop func(*api.Release) bool) {
 	for _, stage := range svc.Stages {
 		stage.Good = slices.DeleteFunc(stage.Good, drop)
 		stage.Waiting = slices.DeleteFunc(stage.Waiting, func(w *api.WaitingRelease) bool { return drop(w.Release) })
+		svc.dropOldReleases(stage, drop)
 	}
 }
 

@@ -307,6 +307,8 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_RegroupStages:
 		s.regroup(svc, svc.Running())
 		return nil, nil
+	case *api.Command_NameOldRelease:
+		return nil, s.nameOldRelease(svc, kind.NameOldRelease)
 	case *api.Command_BranchRead:
 		svc.UnreadSinceMs = 0
 		return nil, nil
@@ -377,6 +379,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 		}
 		for _, b := range svc.Builds {
 			s.setStores(b, b.Stores, b.AbsentStores) // The recovered member list may have shut some out.
+			b.Questioned = b.Questioned || b.Unproven && begin.GetQuestionsBuilds()
 		}
 		svc.Goal = nil
 		s.refresh(svc)

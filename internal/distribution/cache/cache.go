@@ -19,7 +19,7 @@
 // the only other use of the word "link" here.
 //
 // A build lives in DIR/<build>/, where "record" has its signature and manifest, "tree" its files, "link" its link, and
-// "pieces" other encoded chunks that are being forwarded. A base may have parity files too (see parity.go). In this process it is a Copy, which is made of these parts:
+// "pieces" other encoded chunks that are being forwarded. A base may have a mirror too (see mirror.go). In this process it is a Copy, which is made of these parts:
 //
 //	assembly  the files, on disk or in memory; its tree knows how they are laid out, read and written
 //	link      the pieces on top of a base
@@ -134,7 +134,7 @@ type Cache struct {
 	recent    []string // the builds last begun, newest first
 }
 
-// Open opens the cache in dir, creating it if need be. It reads only the manifests, and the links that have parity.
+// Open opens the cache in dir, creating it if need be. It reads only the manifests, and the links that have a mirror.
 func Open(dir string, o Options) (*Cache, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
@@ -168,22 +168,33 @@ func Open(dir string, o Options) (*Cache, error) {
 		return nil, fmt.Errorf("opening the folder of builds: %w", err)
 	}
 	for _, e := range entries {
-		d.disk.filePart(filepath.Join(dir, e.Name(), recordName)).mend()
 		// A folder with a bad record is left alone: a program may be running from it, and Begin can use its chunks.
-		_ = insist(func() error {
-			m, signature, err := readRecord(filepath.Join(dir, e.Name(), recordName))
-			if err == nil && m.ID() == e.Name() {
-				d.copies[m.ID()] = newCopy(d, m, signature)
-			}
-			return err
-		})
+		id, isMirror := strings.CutSuffix(e.Name(), mirrorSuffix)
+		if isMirror && d.copies[id] == nil { // The build's own folder has come earlier in the list.
+			d.disk.mendFile(filepath.Join(dir, id, recordName))
+		}
+		if d.copies[id] == nil {
+			d.findRecord(id)
+		}
 	}
 	for _, c := range d.all() {
+		c.mendForm()
 		c.findLink()
 		c.findMemory()
 		c.encoder.pieces.discardLater()
 	}
 	return d, nil
+}
+
+// findRecord adopts a build that an earlier process left, if its record is sound.
+func (d *Cache) findRecord(id string) {
+	_ = insist(func() error {
+		m, signature, err := readRecord(filepath.Join(d.dir, id, recordName))
+		if err == nil && m.ID() == id {
+			d.copies[id] = newCopy(d, m, signature)
+		}
+		return err
+	})
 }
 
 // insist repeats a read that fails. It is for those which a process makes only once, and without which it gives up a whole build.
@@ -278,13 +289,14 @@ func (d *Cache) similarTo(c *Copy, base string) (others []*Copy) {
 	return others
 }
 
-// makeRoom fails unless a build's files fit, if need be after emptying the trash and the piece caches.
+// makeRoom fails unless a build's files fit, if need be after emptying the trash and the piece caches, and removing the mirrors.
 func (d *Cache) makeRoom(c *Copy) error {
 	need := c.files.tree.unallocatedBytes()
 	err := d.checkSpace(need, c)
 	if errors.Is(err, ErrNoSpace) {
 		_ = d.EmptyTrash() // If it fails, the space is still lacking, and that is the error to report.
 		d.discardPieces()
+		d.discardMirrorsFor(need, c)
 		err = d.checkSpace(need, c)
 	}
 	return err
@@ -380,7 +392,7 @@ func (d *Cache) HasReleased() bool { return d.released.Swap(false) }
 func (d *Cache) trashAllIn(dir string, kept map[string]bool) error {
 	return eachEntryOf(dir, func(name, path string) error {
 		ours := dir == d.options.MemoryDir && !trashName.MatchString(name) || isBuildFolder(path)
-		if kept[name] || !ours || d.disk.rename(path, filepath.Join(dir, trashPrefix+rand.Text())) == nil {
+		if kept[strings.TrimSuffix(name, mirrorSuffix)] || !ours || d.disk.rename(path, filepath.Join(dir, trashPrefix+rand.Text())) == nil {
 			return nil
 		}
 		// A full disk may have no room for the new name. What a crash leaves of a build is treated as a damaged copy.
@@ -388,9 +400,9 @@ func (d *Cache) trashAllIn(dir string, kept map[string]bool) error {
 	})
 }
 
-// isBuildFolder reports whether a cache made this folder. Its name is not enough, since other tools name folders after hashes too.
+// isBuildFolder reports whether a cache made this folder, for a build or its mirror. Its name is not enough, since other tools name folders after hashes too.
 func isBuildFolder(path string) bool {
-	if !artifact.IsID(filepath.Base(path)) {
+	if !artifact.IsID(strings.TrimSuffix(filepath.Base(path), mirrorSuffix)) {
 		return false
 	}
 	entries, err := os.ReadDir(path)
@@ -398,7 +410,8 @@ func isBuildFolder(path string) bool {
 		return false
 	}
 	foreign := func(e os.DirEntry) bool {
-		return !slices.Contains([]string{recordName, treeName, linkName, piecesName, spareName}, strings.TrimSuffix(e.Name(), paritySuffix))
+		name := strings.TrimSuffix(strings.TrimSuffix(e.Name(), mirrorSuffix), ".parity") // Earlier agents kept parity files.
+		return !slices.Contains([]string{recordName, treeName, linkName, piecesName, spareName}, name)
 	}
 	if !slices.ContainsFunc(entries, foreign) {
 		return true

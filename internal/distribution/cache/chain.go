@@ -19,7 +19,7 @@ const (
 	// A base with this many links in its chain is assembled on disk, in the background. One more link may be added meanwhile.
 	// A store serves many builds at once, from its disk. A host has its base in memory, and replays the chain only after a reboot.
 	storeLinks = 1
-	hostLinks  = 16
+	hostLinks  = 4
 	// replayBytesPerCore is how much of a chain one core decodes in 15 s, which is half the time that a host has to serve again.
 	replayBytesPerCore = 7_500_000_000
 	// maxDecodings bounds the links through which one chunk is read. Each multiplies the chunks that must be decoded.
@@ -62,7 +62,7 @@ func (c *Copy) Links() (n int) {
 	return n
 }
 
-// ChainBytes returns roughly how much Scrub reads.
+// ChainBytes returns roughly how much ScrubDisk reads.
 func (c *Copy) ChainBytes() (bytes int64) {
 	for ; c != nil; c = c.base() {
 		if l := c.link.Load(); l != nil {
@@ -70,6 +70,7 @@ func (c *Copy) ChainBytes() (bytes int64) {
 		} else {
 			bytes += c.manifest.Size()
 		}
+		bytes += c.mirrorBytes()
 	}
 	return bytes
 }
@@ -105,9 +106,6 @@ func (c *Copy) findLink() {
 	info, err := os.Lstat(path)
 	if err != nil {
 		return
-	}
-	if !c.files.tree.exists() { // Otherwise the link may have been ended, which is no damage.
-		d.disk.filePart(path).mend()
 	}
 	head := make([]byte, headBytes(c.manifest))
 	_ = insist(func() error { return d.disk.read(path, head, 0) }) // What cannot be read is fetched again.
@@ -150,6 +148,9 @@ func (c *Copy) linkTo(base *Copy) {
 	d.admitting.Lock() // so that the base is not being removed
 	defer d.admitting.Unlock()
 	if !base.IsWhole() || c.isClosed() || len(d.restingOn(c)) > 0 {
+		return
+	}
+	if c.discardMirror() != nil { // It would put an earlier link in the place of this one.
 		return
 	}
 	if old != nil {
@@ -223,7 +224,13 @@ func (c *Copy) assembleOnDisk() error {
 			return errMissing(c.manifest, i)
 		}
 	}
-	return c.unlink(l)
+	if err := c.unlink(l); err != nil {
+		return err
+	}
+	if len(c.cache.restingOn(c)) > 0 {
+		c.cache.inBackground(func() { c.protect(false) })
+	}
+	return nil
 }
 
 // unlink lets go of a link, once the files on disk hold and have synced all that it does.
@@ -293,7 +300,7 @@ func (c *Copy) ScrubDisk(ctx context.Context) error {
 	}
 	err := c.scrubWith(ctx, (*assembly).dropChangedOnDisk)
 	for below := c.base(); below != nil; below = below.base() {
-		below.protect()
+		below.protect(true)
 	}
 	return err
 }

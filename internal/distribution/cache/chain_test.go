@@ -256,9 +256,9 @@ func TestDamageTravelsUpAChainAndIsRepaired(t *testing.T) {
 		for _, reboot := range []bool{false, true} {
 			d := open(t, t.TempDir(), withMemory(t))
 			top := fetchChain(t, d, builds)
-			parities, _ := filepath.Glob(d.dir + "/*/*" + paritySuffix)
-			for _, path := range parities {
-				check(t, os.Remove(path)) // They would mend small damage before it has travelled.
+			mirrors, _ := filepath.Glob(d.dir + "/*/*" + mirrorSuffix)
+			for _, path := range mirrors {
+				check(t, os.Remove(path)) // They would mend the damage before it has travelled.
 			}
 			damage(get(t, d, builds[1]))
 			if reboot {
@@ -347,7 +347,7 @@ func TestOneBadBitInAHostsChainCostsItNoBuild(t *testing.T) {
 	}{
 		"the bottom's files": {0, "tree/server", 7*chunk + 5}, "its record": {0, recordName, 100},
 		"a link's head": {1, linkName, 3}, "a piece": {2, linkName, int64(headBytes(builds[2].Manifest)) + 20},
-		"a parity file": {0, treeName + paritySuffix, 100},
+		"a mirror": {0, mirrorOf("../" + builds[0].Manifest.ID() + "/" + treeName), 100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := open(t, t.TempDir(), withMemory(t))
@@ -551,7 +551,7 @@ func withRoom(d *Cache, bytes int64) {
 }
 
 func TestALargeBuildOnAHostWithFewCoresHasAShortChain(t *testing.T) {
-	for _, c := range []struct{ megabytes, cores, links int }{{200, 2, hostLinks}, {3200, 4, 8}, {10_000, 6, 3}, {10_000, 1, 0}} {
+	for _, c := range []struct{ megabytes, cores, links int }{{40, 2, 4}, {3200, 4, 4}, {3200, 2, 3}, {10_000, 6, 3}, {10_000, 1, 0}} {
 		if got := hostLinksFor(int64(c.megabytes)*1e6, c.cores); got != c.links {
 			t.Errorf("%+v: got %d", c, got)
 		}

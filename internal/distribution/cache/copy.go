@@ -28,7 +28,7 @@ type Copy struct {
 	bases    baseList
 	encoder  encoder
 
-	protecting sync.Mutex   // held while parity files are written
+	protecting sync.Mutex   // held while the mirror is written
 	beginning  sync.Mutex   // held by begin, so that two callers do not do the same work
 	placing    sync.RWMutex // shared while a chunk is put in the durable form; exclusive while that is changed for another
 
@@ -117,7 +117,7 @@ func (c *Copy) begin(baseID string) error {
 		return err
 	}
 	if base := c.base(); base != nil {
-		c.cache.inBackground(base.protect)
+		c.cache.inBackground(func() { base.protect(false) })
 	}
 	c.claimMemory()
 	for _, other := range c.cache.similarTo(c, baseID) {
@@ -230,6 +230,7 @@ func (c *Copy) store(i int, plain []byte, from origin) error {
 	err := c.place(i, plain, from)
 	if errors.Is(err, ErrNoSpace) {
 		c.cache.discardPieces()
+		c.cache.discardMirrorsFor(int64(len(plain)), c)
 		err = c.place(i, plain, from)
 	}
 	if err != nil {

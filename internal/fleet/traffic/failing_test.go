@@ -121,3 +121,45 @@ func TestTheLeaderWaitsForAHostWithNoPastOnlyUntilItIsSeenToWork(t *testing.T) {
 		t.Error("it is still waited for after a hundred good requests")
 	}
 }
+
+func TestAControlWithFewRequestsIsWorseOnlyIfItFailsMoreThanItUsedTo(t *testing.T) {
+	counts := func(failed, requests uint64) *api.RequestCounts {
+		return &api.RequestCounts{Failed: failed, ByLatency: []uint64{requests}}
+	}
+	for _, c := range []struct {
+		failedBefore, failedNow uint64 // of 60 requests, and of 3
+		worse                   bool
+	}{{0, 0, false}, {0, 1, true}, {20, 1, false}} {
+		sum := &api.TrafficSum{Candidate: NewArm(), Control: NewArm()}
+		for range 6 {
+			s := NewScore(counts(c.failedBefore, 60), nil)
+			s.Add(counts(c.failedNow, 3))
+			s.AddTo(sum.Control)
+		}
+		if v := Judge([][]*api.TrafficSum{{sum}}); v.ControlIsWorse != c.worse {
+			t.Errorf("%+v: the verdict is %+v", c, v.ControlIsWorse)
+		}
+	}
+}
+
+func TestAHostThatFailsAsManyRequestsAsEverHasNoErrorsToConfirm(t *testing.T) {
+	counts := func(failed uint64) *api.RequestCounts {
+		return &api.RequestCounts{Failed: failed, ByLatency: []uint64{1000}}
+	}
+	for name, c := range map[string]struct {
+		past, now *api.RequestCounts
+		hosts     int
+	}{
+		"as many as ever":      {counts(200), counts(200), 0},
+		"more than before":     {counts(0), counts(200), 1},
+		"it has no past":       {nil, counts(200), 1},
+		"most of its requests": {counts(900), counts(900), 1},
+	} {
+		sum, s := &api.TrafficSum{Region: "a", Candidate: NewArm()}, NewScore(c.past, nil)
+		s.Add(c.now)
+		s.AddTo(sum.Candidate)
+		if hosts := HostsWithErrors([][]*api.TrafficSum{{sum}}, "a"); hosts != c.hosts || Worse(c.past, c.now, nil) != (hosts > 0) {
+			t.Errorf("%s: %d hosts have errors", name, hosts)
+		}
+	}
+}

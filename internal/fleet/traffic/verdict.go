@@ -80,7 +80,7 @@ type Verdict struct {
 	Controlled bool
 	// ControlFails means that the candidate fails many requests somewhere, and the control too many for that to count against it.
 	ControlFails bool
-	// ControlIsWorse means that most of the control has become worse somewhere, or that it fails most of its requests, whatever the candidate does.
+	// ControlIsWorse means that most of the control has become worse somewhere, or that it fails too many of its requests, whatever the candidate does.
 	ControlIsWorse bool
 	// StaysSlow means that one of the candidate's hosts has been slow for several reports.
 	StaysSlow bool
@@ -190,7 +190,7 @@ func judge(sums []*api.TrafficSum) Verdict {
 	v := Verdict{Result: Good, Hosts: fleet.hostsThatCanDecide(), Requests: fleet.candidate.requests, ControlRequests: fleet.control.requests}
 	v.ControlIsWorse = slices.ContainsFunc(places, func(c *comparison) bool { return c.control.mostlyWorse(failed) || c.control.mostlyWorse(slow) })
 	// Where requests are rare, no host has had enough of them for its score to show an outage.
-	v.ControlIsWorse = v.ControlIsWorse || v.ControlRequests >= minControlRequests && 2*fleet.control.bad[failed] > v.ControlRequests
+	v.ControlIsWorse = v.ControlIsWorse || fleet.control.failsTogether()
 	v.StaysSlow = fleet.candidate.count(slow, lastingScore) > 0
 	v.BadByLatency = slices.ContainsFunc(places, func(c *comparison) bool { return c.isBad(slow, c.logFactor(slow, fleet)) })
 	for _, c := range places {
@@ -241,6 +241,13 @@ func (c *comparison) hostsThatCanDecide() int {
 }
 
 func (a *arm) mostlyWorse(m measure) bool { return 2*a.count(m, worseScore) > a.count(m, minScore) }
+
+// failsTogether reports whether the arm's hosts, taken together, fail most of their requests, or many while most of the hosts lean towards being
+// worse than in their past. Those of a service that always fails many do not.
+func (a *arm) failsTogether() bool {
+	leans := 2*a.count(failed, 1) > a.count(failed, minScore)
+	return a.requests >= minControlRequests && (2*a.bad[failed] > a.requests || leans && a.bad[failed] >= failingShare*a.requests)
+}
 
 // seemsWell reports whether the arm's hosts are probably as they were. A few hosts can show that only by all doing well.
 func (a *arm) seemsWell(m measure) bool {

@@ -118,11 +118,11 @@ func (u *upgrader) Send(order *api.SupervisorOrder) { wait.SendLatest(u.orders, 
 // run carries out orders until the context ends, or until this agent is replaced.
 func (u *upgrader) run(ctx context.Context, tell func(*api.SupervisorState)) {
 	u.begin(ctx)
-	var askBefore <-chan time.Time
+	var askBefore, putOff <-chan time.Time
 	if u.launcher.OnTrial {
 		askBefore = time.After(askBeforeAfter)
 	}
-	outage := make(chan bool, 1)
+	answer := make(chan int, 1)
 	for done := uint64(0); ; {
 		u.confirm()
 		state := &api.SupervisorState{Done: done, AtNs: int64(clock.Boot())}
@@ -140,11 +140,18 @@ func (u *upgrader) run(ctx context.Context, tell func(*api.SupervisorState)) {
 			return
 		case <-askBefore:
 			if before := u.fallbackBinary(); u.self.Phase == api.Program_PHASE_READY {
-				go func() { outage <- getsNoPermit(ctx, before, u.identityDir) }()
+				go func() { answer <- askBinary(ctx, before, u.identityDir) }()
 			}
-		case is := <-outage:
-			if is && u.self.Phase == api.Program_PHASE_READY {
+		case code := <-answer:
+			if code != 0 && code != exitNoPermit {
+				putOff = time.After(askBeforeFor)
+			} else if code == exitNoPermit && u.self.Phase == api.Program_PHASE_READY {
 				u.log.Warn("the agent before this one gets no permit either, so this trial is put off")
+				u.stop(u.self)
+			}
+		case <-putOff:
+			if u.self.Phase == api.Program_PHASE_READY && u.putOffOnce() {
+				u.log.Warn("this agent gets no permit, and the one before cannot tell whether there is an outage, so this trial is put off")
 				u.stop(u.self)
 			}
 		case <-rewrite:

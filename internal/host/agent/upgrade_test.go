@@ -142,10 +142,10 @@ func TestTheAgentBeforeShowsWhetherThereIsAnOutage(t *testing.T) {
 	check(f.Identity(&api.Node{Name: "h1", Role: api.Role_ROLE_HOST, Region: "east", Number: 1}).SaveTo(dir))
 	supervisortest.Eventually(t, "a permit", func() bool { return AskMain(dir) == 0 })
 	relay.with(func() { relay.mute = true })
-	if !getsNoPermit(t.Context(), must(os.Executable()), dir) {
+	if askBinary(t.Context(), must(os.Executable()), dir) != exitNoPermit {
 		t.Error("an outage was not seen")
 	}
-	if getsNoPermit(t.Context(), "/bin/false", dir) {
+	if askBinary(t.Context(), "/bin/false", dir) == exitNoPermit {
 		t.Error("a binary that cannot ask has shown an outage")
 	}
 }
@@ -177,5 +177,44 @@ func TestATrialIsPutOffIfTheAgentBeforeGetsNoPermitEither(t *testing.T) {
 	}
 	if u.folder.Read().OnTrial != nil {
 		t.Error("the agent before would count the trial as failed")
+	}
+}
+
+// handsBackBesideAnOldAgent reports whether an agent that gets no permit puts its trial off, where the agent before cannot ask for one.
+func handsBackBesideAnOldAgent(t *testing.T, dataDir, rollout string) (handedBack bool) {
+	synctest.Test(t, func(t *testing.T) {
+		old, p := agentOf("old", 1), programOf(agentOf("new", 2))
+		p.Release.Rollout = rollout
+		tried, stopped := p.agent(), make(stopAtHandover)
+		client := &launcher.Client{Launch: launcher.Launch{Agent: tried, OnTrial: true}}
+		u := newUpgrader(dataDir, client, func() bool { return false }, slog.New(slog.NewTextHandler(stopped, nil)))
+		check(u.folder.Write(launcher.Record{Confirmed: []launcher.Agent{old}, OnTrial: &tried}))
+		check(os.RemoveAll(u.folder.Binary("old")))
+		check(os.MkdirAll(filepath.Dir(u.folder.Binary("old")), 0o700))
+		check(os.Symlink("/bin/false", u.folder.Binary("old")))
+		go u.run(t.Context(), func(*api.SupervisorState) {})
+		time.Sleep(askBeforeAfter + askBeforeFor - time.Second)
+		if u.folder.Read().OnTrial == nil {
+			t.Error("the agent had too little time to get a permit")
+		}
+		select {
+		case <-stopped:
+			handedBack = u.folder.Read().OnTrial == nil
+		case <-time.After(proveWithin - askBeforeAfter - askBeforeFor):
+		}
+	})
+	return handedBack
+}
+
+func TestATrialIsPutOffOnceInEachRolloutIfTheAgentBeforeCannotAsk(t *testing.T) {
+	dataDir := t.TempDir()
+	if !handsBackBesideAnOldAgent(t, dataDir, "r1") {
+		t.Error("one outage would count against the agent")
+	}
+	if handsBackBesideAnOldAgent(t, dataDir, "r1") {
+		t.Error("a faulty agent would be started for ever")
+	}
+	if !handsBackBesideAnOldAgent(t, dataDir, "r2") {
+		t.Error("an outage in an earlier rollout counts against the agent")
 	}
 }

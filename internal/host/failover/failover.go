@@ -38,6 +38,11 @@ const (
 	RestartShare = 4
 	// Returning to a preferred relay is never urgent, and after a restart the whole fleet has it to do, so it gets more jitter.
 	jittersPerBackoff = 10
+	// If the first move finds no leader, there may be none, and the whole fleet may be moving too. So the second is spread over this many
+	// jitters. The hosts then stay apart, and later moves need no more. If they waited as long as for a return, that would start the search again.
+	jittersOfSecondMove = 6
+	// A return starts the search for a leader again. With more regions than this, that would lose too much of a rollback's ten minutes.
+	fewRegions = 5
 )
 
 // Config is what a Link needs to know.
@@ -206,6 +211,9 @@ func (l *Link) moveOn(now time.Duration) {
 
 func (l *Link) tryToReturn(now time.Duration) {
 	l.current.returnAt = now + l.backoff()
+	if l.current.leaveAt != 0 && l.moves > 0 && l.regions() > fewRegions {
+		return // The search comes round to the preferred relay too.
+	}
 	l.avoided = nil
 	better := l.betterRelays()
 	if len(better) == 0 {
@@ -240,7 +248,7 @@ func (l *Link) Received(now time.Duration, m *api.RelayToHost) {
 	case m.Leaderless && c.trials > 0:
 		c.leaveAt = now
 	case m.Leaderless && c.leaveAt == 0:
-		c.leaveAt = now + l.doubled(firstPatience, l.moves, maxPatience) + l.jitter(l.jitterShare)
+		c.leaveAt = now + l.patience()
 	case fleet.ImpliesLeader(m):
 		c.leaveAt, c.trials = 0, 0
 		l.failures, l.moves = 0, 0
@@ -304,6 +312,15 @@ func (l *Link) betterRelays() []*api.Node {
 	return relays
 }
 
+// regions counts the regions that have a relay.
+func (l *Link) regions() int {
+	seen := map[string]bool{}
+	for _, relay := range l.Relays() {
+		seen[relay.Region] = true
+	}
+	return len(seen)
+}
+
 func (l *Link) avoid(relay string) {
 	l.avoided = append(slices.DeleteFunc(l.avoided, func(name string) bool { return name == relay }), relay)
 }
@@ -323,6 +340,15 @@ func (l *Link) postponeMemberList(now time.Duration) {
 // jitter is how much longer than the minimum this host tolerates a poor relay. It is zero in a small fan-in.
 func (l *Link) jitter(share float64) time.Duration {
 	return fleet.AckInterval(l.fanIn) + fleet.ForFanIn(l.fanIn, time.Duration(share*float64(maxJitter)))
+}
+
+// patience is how long the host stays with a relay that has no leader.
+func (l *Link) patience() time.Duration {
+	jitter := l.jitter(l.jitterShare)
+	if l.moves == 1 {
+		jitter *= jittersOfSecondMove
+	}
+	return l.doubled(firstPatience, l.moves, maxPatience) + jitter
 }
 
 // backoff is how long the host stays with a relay before it looks for a better one.

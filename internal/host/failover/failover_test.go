@@ -110,3 +110,77 @@ func TestAHostOnASlowLinkWaitsLongerOnceMovingHasNotHelped(t *testing.T) {
 		t.Errorf("the connections lasted %v, want %v", got, want)
 	}
 }
+
+// movesWithoutALeader returns the times at which a host connects anew in a minute in which no relay has a leader.
+func movesWithoutALeader(seed uint64, fanIn uint32) (moves []time.Duration) {
+	l := newLink(fmt.Sprint("host-", seed))
+	l.Random = rand.New(rand.NewPCG(seed, 2)).Float64
+	for now := time.Second; now <= time.Minute; now += 100 * time.Millisecond {
+		if relay := l.Step(now, Situation{HeardAt: now}).Dial; relay != nil {
+			l.Connected(now, relay)
+			moves = append(moves, now)
+		}
+		l.Received(now, &api.RelayToHost{Leaderless: true, FanIn: fanIn})
+	}
+	return moves[1:]
+}
+
+func TestALargeFleetWithoutALeaderDoesNotKeepMoving(t *testing.T) {
+	const hosts = 500
+	further := 0
+	for seed := range uint64(hosts) {
+		moves := movesWithoutALeader(seed, 4500)
+		if moves[0] > 20*time.Second {
+			t.Fatalf("a host first looked for another relay after %v", moves[0])
+		}
+		further += len(moves) - 1
+	}
+	if further > hosts/4 {
+		t.Errorf("%d hosts moved %d more times after their first move had not helped", hosts, further)
+	}
+	if moves := movesWithoutALeader(0, 10); len(moves) < 3 {
+		t.Errorf("a host of a small fleet moved only at %v", moves)
+	}
+}
+
+// A rollback has ten minutes to reach such a host, and its program has to start in them too.
+func TestAHostOfALargeFleetFindsTheOneRegionThatHasALeader(t *testing.T) {
+	var all []*api.Node
+	for i := range 30 {
+		all = append(all, &api.Node{Name: fmt.Sprint("relay-", i), Region: []string{"east", "west", "north", "south", "middle"}[i%5]})
+	}
+	for seed := range uint64(200) {
+		l := newLink(fmt.Sprint("host-", seed))
+		l.Random, l.Relays = rand.New(rand.NewPCG(seed, 2)).Float64, func() []*api.Node { return slices.Clone(all) }
+		for now, region := time.Second, ""; region != "middle"; now += time.Second {
+			if relay := l.Step(now, Situation{HeardAt: now}).Dial; relay != nil {
+				l.Connected(now, relay)
+				region = relay.Region
+			}
+			if l.Received(now, &api.RelayToHost{Leaderless: true, FanIn: 4000}); now > 4*time.Minute {
+				t.Fatalf("host %d is still looking after %v", seed, now)
+			}
+		}
+	}
+}
+
+func TestAReturnDoesNotRestartTheSearchOfManyRegions(t *testing.T) {
+	var all []*api.Node
+	for i := range 20 {
+		all = append(all, &api.Node{Name: fmt.Sprint("relay-", i), Region: fmt.Sprint("region-", i%10)})
+	}
+	for seed := range uint64(100) {
+		l := newLink(fmt.Sprint("host-", seed))
+		l.Host.Region = "region-0"
+		l.Random, l.Relays = rand.New(rand.NewPCG(seed, 2)).Float64, func() []*api.Node { return slices.Clone(all) }
+		for now, region := time.Second, ""; region != "region-1"; now += time.Second {
+			if relay := l.Step(now, Situation{HeardAt: now}).Dial; relay != nil {
+				l.Connected(now, relay)
+				region = relay.Region
+			}
+			if l.Received(now, &api.RelayToHost{Leaderless: true, FanIn: 1000}); now > 6*time.Minute {
+				t.Fatalf("host %d is still looking after %v", seed, now)
+			}
+		}
+	}
+}

@@ -33,6 +33,7 @@ type Front struct {
 	mu       sync.Mutex
 	socket   int // -1 once closed
 	kind     api.Run_Front
+	paused   bool
 	listener net.Listener // nil while this process does not accept from the socket
 	watched  *os.File     // a copy of the socket while the kind is FRONT_INHERIT
 	group    *group       // nil until a program has inherited a socket
@@ -157,13 +158,26 @@ func listen(sockets SocketMaker, address string, reusePort bool) (socket int, er
 
 // Inherit makes a front of a socket, which it then owns. The socket's former owner may have died while it had it shut down.
 func Inherit(socket int, router *Router) *Front {
+	f := InheritBeside(socket, router)
+	f.Regroup()
+	return f
+}
+
+// InheritBeside is Inherit for a socket whose former group may still be giving the clients to a member. That goes on until AdoptMember or Regroup.
+func InheritBeside(socket int, router *Router) *Front {
 	f := &Front{Addr: addressOf(socket), router: router, socket: socket}
 	f.name, _ = os.Readlink(fmt.Sprint("/proc/self/fd/", socket))
 	f.listenAgain()
-	if grouped, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEPORT); grouped != 0 {
-		_ = f.prepareGroup() // The former group may no longer know this socket.
-	}
 	return f
+}
+
+// Regroup replaces the former group, which may no longer know the socket.
+func (f *Front) Regroup() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if grouped, _ := unix.GetsockoptInt(f.socket, unix.SOL_SOCKET, unix.SO_REUSEPORT); grouped != 0 {
+		_ = f.prepareGroup()
+	}
 }
 
 func addressOf(socket int) *net.TCPAddr {
@@ -219,6 +233,29 @@ func (f *Front) SetKind(kind api.Run_Front) {
 	f.updateListener()
 }
 
+// EndKeepAlive makes each answer in HTTP/1 the last on its connection, until Resume.
+func (f *Front) EndKeepAlive() { f.router.parting.Store(true) }
+
+// Pause leaves new clients in the socket's backlog. Once it has returned, no client is accepted until Resume.
+func (f *Front) Pause() {
+	f.mu.Lock()
+	listener := f.listener
+	f.paused, f.listener = true, nil
+	f.mu.Unlock()
+	if listener != nil {
+		listener.Close()
+	}
+}
+
+// Resume undoes EndKeepAlive and Pause.
+func (f *Front) Resume() {
+	f.router.parting.Store(false)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.paused = false
+	f.updateListener()
+}
+
 // Close gives up the address. Requests that are under way are finished. Its members get no further client.
 func (f *Front) Close() {
 	f.AdmitNobody()
@@ -245,7 +282,7 @@ func (f *Front) Close() {
 
 // updateListener starts or stops accepting from the socket, as the kind requires. The caller holds mu.
 func (f *Front) updateListener() {
-	proxied := f.kind == api.Run_FRONT_TCP || f.kind == api.Run_FRONT_HTTP || f.kind == api.Run_FRONT_KERNEL
+	proxied := !f.paused && (f.kind == api.Run_FRONT_TCP || f.kind == api.Run_FRONT_HTTP || f.kind == api.Run_FRONT_KERNEL)
 	inherited := f.kind == api.Run_FRONT_INHERIT
 	// Closing waits for Accept or Read to return, and a switch must not.
 	if !proxied && f.listener != nil {

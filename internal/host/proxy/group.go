@@ -212,7 +212,7 @@ func (f *Front) NewMember(sockets SocketMaker, others ...*Front) (*Member, *os.F
 	if err != nil {
 		return nil, nil, err
 	}
-	member, err := f.AdoptMember(socket)
+	member, err := f.addMember(socket, false)
 	if err != nil {
 		unix.Close(socket)
 		return nil, nil, err
@@ -220,13 +220,25 @@ func (f *Front) NewMember(sockets SocketMaker, others ...*Front) (*Member, *os.F
 	return member, os.NewFile(uintptr(socket), f.Addr.String()), nil
 }
 
-// AdoptMember is NewMember for a socket that a program has already. The caller closes its copy. If that cannot be added there is an
-// error, and a member that does not listen.
-func (f *Front) AdoptMember(socket int) (*Member, error) {
+// AdoptMember is NewMember for a socket that the serving program has already, and which goes on getting the clients. The caller closes
+// its copy, and admits the member. If the socket cannot be added there is an error, and a member that does not listen.
+func (f *Front) AdoptMember(socket int) (*Member, error) { return f.addMember(socket, true) }
+
+func (f *Front) addMember(socket int, serves bool) (_ *Member, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.lastID++
 	m := &Member{front: f, id: f.lastID}
+	if serves && f.group == nil && f.socket >= 0 {
+		// The group knows the member before it replaces the former one. Otherwise clients would go to the front's own socket for a
+		// moment, and one can be reset as they are moved from there.
+		if f.group, err = newGroup(); err != nil {
+			return m, err
+		}
+		if f.group.sockets.Put(m.id, uint64(socket)) == nil {
+			return m, errors.Join(f.group.routes.Put(source{}, route{ID: m.id}), f.prepareGroup())
+		}
+	}
 	if err := f.prepareGroup(); err != nil {
 		return m, err
 	}

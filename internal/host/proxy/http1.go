@@ -48,7 +48,12 @@ func (e *exchange) RoundTrip(r *http.Request) (*http.Response, error) {
 	r.Close = !e.backend.keepsAlive()
 	if conn := e.backend.idle.take(); conn != nil {
 		// The program may close the connection just as the request is sent.
-		if response, err := e.call(conn, r); err == nil || !isRepeatable(r) || e.hungUp.Err() != nil {
+		response, err := e.call(conn, r)
+		if err != nil && e.body.broken.Load() {
+			// A stranger could otherwise make other clients' requests connect anew, and so make the build seem slow.
+			e.backend.idle.add(r.Context())
+		}
+		if err == nil || !isRepeatable(r) || e.hungUp.Err() != nil {
 			return response, err
 		}
 	}

@@ -2,11 +2,13 @@ package proxy
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -202,5 +204,24 @@ func TestAnOversizedBodyIsNotCountedIfTheProgramHangsUpBeforeItsFirstByte(t *tes
 	f.send(t, 0, head("POST /", "Content-Length: 67108864"), strings.Repeat("x", 1<<20))
 	if counts := f.counts(); traffic.Requests(counts) > 0 {
 		t.Errorf("the meter has %v", counts)
+	}
+}
+
+// A request that must first connect to the program is slower, and that counts against the build.
+func TestAMalformedRequestLeavesAnIdleConnectionForTheOneThatItSpoils(t *testing.T) {
+	f := newSternFront(t)
+	idle := &f.backend.idle
+	conn, err := idle.connect(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var dials atomic.Int32
+	dial := idle.dial
+	idle.mu.Lock()
+	conn.idleSince, idle.idle = time.Now().Add(time.Hour), []*pooledConn{conn} // It does not expire, however slow the test is.
+	idle.dial = func(ctx context.Context) (net.Conn, error) { dials.Add(1); return dial(ctx) }
+	idle.mu.Unlock()
+	if status := f.send(t, 0, head("POST /", "Transfer-Encoding: chunked")+"ZZ\r\n"); status != 400 || dials.Load() != 1 {
+		t.Errorf("the answer is %d, after %d new connections", status, dials.Load())
 	}
 }

@@ -46,6 +46,13 @@ func (p *pool) connect(ctx context.Context) (*pooledConn, error) {
 	return fresh, nil
 }
 
+// add makes one more idle connection, if it can.
+func (p *pool) add(ctx context.Context) {
+	if conn, err := p.connect(ctx); err == nil {
+		p.put(conn)
+	}
+}
+
 // halfClose tells the program that its client will send no more. What that means is for the program to decide.
 func (c *pooledConn) halfClose() {
 	c.halfClosed.Store(true)

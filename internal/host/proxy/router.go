@@ -28,6 +28,8 @@ type Router struct {
 	named   bool
 	// closed is set when that front has closed. Its last clients do not wait for a backend.
 	closed atomic.Bool
+	// parting is set while that front keeps no connection alive.
+	parting atomic.Bool
 
 	versions versions
 }

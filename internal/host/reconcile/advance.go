@@ -155,7 +155,7 @@ func (m *Machine) switchTo(p *api.Program) {
 // needs one.
 func (m *Machine) mayActivate(r *api.Release) (ends time.Duration, ok bool) {
 	if m.withoutPermit {
-		return m.now + fleet.PermitLife, true
+		return m.now + fleet.PermitLife, m.permits.askedAt >= m.permits.resumedAt+askAfterStall
 	}
 	return m.permit(r)
 }

@@ -57,6 +57,11 @@ func (m *Machine) answer(c *api.Challenge) {
 // attestFailure reports whether the release has failed here as the challenge says, with a statement for the log.
 func (m *Machine) attestFailure(c *api.Challenge) (statement string, met bool) {
 	switch record := m.record(&api.Release{Rollout: c.FailedIn}); {
+	case c.ByTraffic && c.Dated:
+		if !m.trafficIsWorseSince(c) {
+			return "that release's requests have not gone worse here since this was first asked", false
+		}
+		return "the release's requests are still going worse here", true
 	case c.ByTraffic && (m.trafficIsWorse(c.FailedIn, c.IgnoreLatency) || m.trafficHasTurned(c.FailedIn, c.IgnoreLatency)):
 		return "the release's requests have gone worse here", true
 	case c.ByTraffic:

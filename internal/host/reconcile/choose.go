@@ -14,7 +14,7 @@ func (m *Machine) choose() {
 	wasStandingIn := m.standingIn
 	target := m.target()
 	m.want = target
-	m.withoutPermit, m.standingIn = false, false
+	m.withoutPermit, m.standingIn, m.leftBehind = false, false, nil
 	if target == nil || m.served() {
 		return
 	}
@@ -28,6 +28,9 @@ func (m *Machine) choose() {
 		return
 	}
 	if m.standIn(target) == nil {
+		if good.Id != m.assigned.Release.GetId() && m.fetchedTooLong(target) {
+			m.leftBehind = good // The leader has the goal name it, if it is still good.
+		}
 		return
 	}
 	begin := m.standInPermitted() && (m.waitedTooLong() || m.liveProgram(good) != nil) ||

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -70,11 +72,17 @@ func (m *Machine) reviewCrowding() {
 	if m.goal.Incident && !sick(old) {
 		m.crowding.successor = api.Program_FAULT_UNSPECIFIED // The incident explains it.
 	}
-	if includes(m.known(), old.Release) {
+	if includes(m.known(), old.Release) || m.isCopyOfGood(old.Release) {
 		m.crowding.rolledBackAt, m.crowding.knownUnder = 0, m.stable().GetSequence()
 	} else if !m.mayHaveSucceeded(old.Release) {
 		m.crowding.rolledBackAt = cmp.Or(m.crowding.rolledBackAt, m.now)
 	}
+}
+
+// isCopyOfGood reports whether a release has the build and the settings of a good one, as that of a canary run may. The end of its
+// run has rolled nothing back.
+func (m *Machine) isCopyOfGood(r *api.Release) bool {
+	return slices.ContainsFunc(m.good(), func(good *api.Release) bool { return good.Build == r.Build && proto.Equal(good.Run, r.Run) })
 }
 
 // mayHaveSucceeded reports whether the serving release may have left the goal only because later ones succeeded while the host heard nothing.

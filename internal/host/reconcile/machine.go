@@ -109,12 +109,14 @@ type Machine struct {
 	crowding          crowding
 	warmUp            warmUp
 	lateScore         lateScore
+	asked             askedAt
 
 	// The outcome of the last step.
 	now, wake     time.Duration
 	actions       []Action
 	want          *api.Release // what the host should be running; nil for nothing
 	withoutPermit bool         // want is the last good build, and needs no permit
+	leftBehind    *api.Release // see api.Fact_KIND_LEFT_BEHIND
 	onProbation   bool         // see api.Fact_KIND_ON_PROBATION
 	standingIn    bool         // want is the goal's fallback, because the target gets no permit or has not arrived
 }

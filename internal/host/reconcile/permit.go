@@ -12,6 +12,9 @@ const (
 	// A wait for a permit is forgotten if the host has not asked for this long. It needed none, or was frozen, so it
 	// does not know whether the controllers would have answered.
 	waitForgottenAfter = 2 * time.Second
+	// A host that had found itself cut off, and then stalled for less than fleet.CutOffAfter, does not wait all over again. A slow host
+	// stalls whenever it starts a program. It asks for this much longer before it does without a permit again.
+	askAfterStall = time.Second
 
 	// An ask is repeated after askAgainUnanswered if no answer has come, and after askAgainHeldBack if the answer permitted
 	// nothing. A host that is backing off may wait for askAgainAtMost.
@@ -52,6 +55,8 @@ type permits struct {
 	// downSince is when the host began to be both waiting and without anything healthy.
 	downSince time.Duration
 	wasServed bool // at the last step
+	// resumedAt is when the host came out of its last short stall while it was cut off, or zero.
+	resumedAt time.Duration
 	// standInUntil is until when the latest permit for the stand-in counts as proof that the host is not cut off.
 	standInUntil time.Duration
 	// revoked are the releases that the leader has said it is about to take away, and revokedUntil is how long the host goes by that.
@@ -150,7 +155,11 @@ func (m *Machine) Granted(permit *api.Permit, grant *api.Grant) bool {
 // answer.
 func (m *Machine) reviewPermits() {
 	p := &m.permits
-	if m.now-max(p.askedAt, p.backoffUntil) > waitForgottenAfter+p.fanInDelay() {
+	switch silent := m.now - max(p.askedAt, p.backoffUntil); {
+	case silent <= waitForgottenAfter+p.fanInDelay():
+	case silent < fleet.CutOffAfter && m.withoutPermit:
+		p.resumedAt = m.now
+	default:
 		p.waiting = false
 	}
 	if p.wasServed || m.served() {

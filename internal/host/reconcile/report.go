@@ -48,11 +48,23 @@ func (m *Machine) Report() *api.ServiceReport {
 			})
 		}
 	}
+	addFact(m.preparesCanaryRun(), api.Fact_KIND_PREPARING, m.assigned.Release.GetRollout())
 	addFact(m.onProbation, api.Fact_KIND_ON_PROBATION, m.assigned.Release.GetRollout())
 	addFact(m.failsAlone(), api.Fact_KIND_FAILS_ALONE, m.crowding.inVain)
+	addFact(m.leftBehind != nil, api.Fact_KIND_LEFT_BEHIND, m.leftBehind.GetId())
 	addFact(m.blocked(), api.Fact_KIND_BLOCKED, "")
 	report.Trouble = fleet.Clip(m.trouble(), fleet.MaxTroubleBytes)
 	return report
+}
+
+// preparesCanaryRun reports whether the run's release counts as started, although its program has yet to run.
+func (m *Machine) preparesCanaryRun() bool {
+	record := m.record(m.assigned.Release)
+	if !m.hasCandidate() || !fleet.IsCanaryGroup(m.assigned.Group) || !record.GetStarted() || record.Failed {
+		return false
+	}
+	p := m.liveProgram(m.assigned.Release)
+	return p == nil || p.Preparing
 }
 
 // durable returns a record as the disk has it, or as it is now if the disk cannot be written. A host that reported giving up

@@ -1,8 +1,11 @@
 package reconcile
 
 import (
+	"bytes"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -107,4 +110,27 @@ func (m *Machine) trafficIsWorse(rollout string, ignoreLatency bool) bool {
 		warm = traffic.Since(m.warmUp.counters, t.Total)
 	}
 	return traffic.Worse(t.Past, t.Total, warm)
+}
+
+// askedAt holds the counters of a release as they stood when a dated challenge about its traffic was first answered.
+type askedAt struct {
+	nonce    []byte
+	rollout  string
+	counters *api.RequestCounts
+}
+
+// trafficIsWorseSince is trafficIsWorse for the requests since the challenge first came. So the first answer is always no.
+func (m *Machine) trafficIsWorseSince(c *api.Challenge) bool {
+	t := m.Traffic()
+	if t == nil || t.Rollout != c.FailedIn {
+		return false
+	}
+	if !bytes.Equal(m.asked.nonce, c.Nonce) || m.asked.rollout != t.Rollout || !traffic.Follows(m.asked.counters, t.Total) {
+		m.asked = askedAt{c.Nonce, t.Rollout, proto.CloneOf(t.Total)}
+	}
+	since := traffic.Since(m.asked.counters, t.Total)
+	if c.IgnoreLatency || m.warmUp.rollout != t.Rollout {
+		return traffic.Worse(t.Past, since, nil)
+	}
+	return traffic.Worse(t.Past, since, since)
 }

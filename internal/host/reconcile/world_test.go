@@ -144,6 +144,8 @@ func (w *world) do(words []string) {
 		w.ready(w.program(args[0]))
 	case "prepared": // BUILD, whose permit has run out meanwhile
 		w.program(args[0]).AwaitsPermit = true
+	case "preparing", "executed": // BUILD
+		w.program(args[0]).Preparing = verb == "preparing"
 	case "crash":
 		w.end(w.program(args[0]), api.Program_FAULT_CRASHED, "crashed")
 	case "starve": // BUILD, for whose health command there has been no thread
@@ -193,6 +195,9 @@ func (w *world) do(words []string) {
 			c.FailedIn, c.NoFailureIn = args[0], ""
 		}
 		w.m.Challenge(c)
+		return
+	case "challenge-traffic-since": // RELEASE NONCE [by-errors]
+		w.m.Challenge(&api.Challenge{Release: args[0], Nonce: []byte(args[1]), FailedIn: args[0], ByTraffic: true, IgnoreLatency: args[2] != "", Dated: true})
 		return
 	case "requests": // BUILD fine | slow | PERCENT that fail, of 200 more, [TIMES]
 		times, _ := strconv.Atoi(args[2])

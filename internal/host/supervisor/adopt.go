@@ -106,6 +106,12 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDir string, err error) {
 	p.status.Phase, p.status.AdoptedNs, p.skipped = api.Program_PHASE_SERVING, int64(s.now()), true
 	p.setUnchecked(errors.New("its supervisor has only just been replaced"))
 	s.admit(p)
+	if p.member != nil {
+		for _, front := range s.fronts {
+			front.Regroup()
+		}
+	}
+	s.favour(p)
 	s.programs, s.serving = append(s.programs, p), p
 	s.router.Switch(p.backend, func() bool { return true })
 	p.setFrontKinds()
@@ -124,7 +130,10 @@ func (s *supervisor) adoptFront(r frontRecord, besideProgram bool) {
 	held, _ := findHeld([]int{os.Getpid()}, map[string]bool{r.Socket: true})
 	if socket, found := held[r.Socket]; found {
 		if fd, err := socket.duplicate(); err == nil {
-			s.fronts[r.Address] = proxy.Inherit(fd, router)
+			s.fronts[r.Address] = proxy.InheritBeside(fd, router)
+			if !besideProgram {
+				s.fronts[r.Address].Regroup()
+			}
 			return
 		}
 	}
@@ -157,7 +166,9 @@ func (s *supervisor) adoptProgram(r *programRecord) (_ *program, err error) {
 	if p.process.container, p.process.limiter, p.process.exited, err = contain.Adopt(s.containers, r.Container); err != nil {
 		return nil, err
 	}
-	p.process.resume(p.template, s.log)
+	if err := p.process.resume(p.template, s.log); err != nil {
+		s.recordFault(p, api.Program_FAULT_HOST, fmt.Sprint("has an output that its new supervisor cannot read: ", err))
+	}
 
 	if p.socketName = r.Socket; r.Port != 0 {
 		p.port = s.claims.keepPort(r.Port)
@@ -173,19 +184,36 @@ func (s *supervisor) adoptProgram(r *programRecord) (_ *program, err error) {
 
 var errUnknownEnding = errors.New("ended with a status that only its first supervisor could have learnt")
 
-// resume does for an adopted process what startProcess does for a new one.
-func (p *process) resume(s spec, log io.Writer) {
+// resume does for an adopted process what startProcess does for a new one. It fails only as reopenOutput does.
+func (p *process) resume(s spec, log io.Writer) error {
 	var markStarted context.CancelFunc
 	p.started, markStarted = context.WithCancel(context.Background())
 	markStarted()
 	p.refusals = contain.Refusals(p.container)
 	p.tether, _ = newTether(p.pid, false)
 
-	held, _ := findHeld(p.container.Processes(), map[string]bool{p.outputName: true})
-	pipe := held[p.outputName]
-	if output, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", pipe.pid, pipe.fd), os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
+	output, err := p.reopenOutput()
+	if output != nil {
 		p.pipe = passOn(io.MultiWriter(&p.output, log), output, s.secrets)
 	}
+	return err
+}
+
+// reopenOutput returns nil if no process has the pipe. It fails if one may have it, and hides its files, as a program with
+// file capabilities does from an agent that is not root. Such a program hangs once it has filled a pipe that nobody reads.
+func (p *process) reopenOutput() (*os.File, error) {
+	pids := p.container.Processes()
+	held, _ := findHeld(pids, map[string]bool{p.outputName: true})
+	if pipe, found := held[p.outputName]; found {
+		output, _ := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", pipe.pid, pipe.fd), os.O_RDONLY|unix.O_NONBLOCK, 0)
+		return output, nil
+	}
+	for _, pid := range pids {
+		if _, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid)); os.IsPermission(err) {
+			return nil, err
+		}
+	}
+	return nil, nil
 }
 
 // drain signals a program that has no supervisor, and gives it time to exit.

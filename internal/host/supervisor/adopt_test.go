@@ -168,6 +168,24 @@ func TestTheProgramAndItsSocketWaitForASupervisorThatCannotStartAtOnce(t *testin
 	}
 }
 
+func TestNoProgramIsShownAsHealthyBetweenTwoSupervisors(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	p := r.serve(supervisortest.Command("v1"))
+	_ = os.WriteFile(filepath.Join(r.dir, "hold"), nil, 0o600)
+	r.killSupervisor()
+	held := filepath.Join(r.dir, "held")
+	supervisortest.Eventually(t, "the next supervisor has started, and has yet to answer", func() bool { return isFile(held) })
+	if between := r.program(p.Id); between.GetHealthy() || between.GetHealthySinceNs() != 0 {
+		t.Errorf("nobody watches the program, and it is shown as {%v}", between)
+	} else if between.GetPhase() != api.Program_PHASE_SERVING || between.Fault != api.Program_FAULT_UNSPECIFIED {
+		t.Errorf("nothing is known against the program, and it is shown as {%v}", between)
+	}
+	_ = os.Remove(held)
+	if adopted := r.awaitAdoption(p); !adopted.Healthy || adopted.Fault != api.Program_FAULT_UNSPECIFIED {
+		t.Errorf("after its adoption it is {%v}", adopted)
+	}
+}
+
 // The program may be what has used up the host, and a rollback must be able to stop it.
 func TestAProgramIsStoppedIfNoSupervisorCanStartBesideIt(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)

@@ -202,6 +202,7 @@ type answers struct {
 	draining atomic.Bool               // a program is draining, which a successor would cut short
 	fault    atomic.Pointer[time.Time] // when a program with a fault was last listed
 	since    map[programPhase]int64    // the time of the first state that showed each; only note uses it
+	handOver chan struct{}             // has the supervisor asked to hand over
 }
 
 type programPhase struct {
@@ -258,13 +259,13 @@ func (c *Client) exchange(ctx context.Context, conn *net.UnixConn, first *api.Su
 		done--
 	}
 	states, ping, ended := make(chan *api.SupervisorState), make(chan struct{}, 1), make(chan struct{})
+	heard := &answers{handOver: make(chan struct{}, 1)}
 	go func() {
 		defer close(ended)
 		c.watch(states, ping)
 	}()
 	go func() {
 		defer close(states)
-		heard := new(answers)
 		defer answering.CompareAndDelete(filepath.Clean(c.dir), heard)
 		for in := bufio.NewReader(socketKeeper{conn, &c.kept}); ; answered = true {
 			state := new(api.SupervisorState)
@@ -289,7 +290,13 @@ func (c *Client) exchange(ctx context.Context, conn *net.UnixConn, first *api.Su
 		case order = <-c.orders:
 		case <-ping:
 			order = &api.SupervisorOrder{Number: c.sent}
+		case <-heard.handOver:
+			order = &api.SupervisorOrder{Number: c.sent, Order: &api.SupervisorOrder_HandOver{HandOver: Origin}}
 		case <-ended:
+			// Nobody watches the programs now, and the next state may be long in coming.
+			if ctx.Err() == nil && slices.ContainsFunc(c.last.GetPrograms(), (*api.Program).GetHealthy) {
+				c.tell(unresponsive(c.last))
+			}
 			return answered
 		}
 	}
@@ -384,18 +391,7 @@ func (c *Client) spawn() (*net.UnixConn, error) {
 	}
 	defer closeAll(fronts)
 
-	supervisor := &exec.Cmd{
-		Path: c.binary,
-		Args: []string{"fleetwave", "supervisor", "serve", c.dir},
-		Dir:  "/",
-		// The agent's environment may hold a token.
-		Env: []string{
-			"PATH=" + os.Getenv("PATH"), "HOME=" + os.Getenv("HOME"), "GOMAXPROCS=" + os.Getenv("GOMAXPROCS"),
-			runDirEnv + "=" + runDir, fmt.Sprint(frontsEnv, "=", len(fronts)), originEnv + "=" + Origin,
-		},
-		ExtraFiles:  append([]*os.File{socketFD - 3: socket, lockFD - 3: dir, runLockFD - 3: home}, fronts...),
-		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
-	}
+	supervisor := supervisorCommand(c.binary, c.dir, runDir, Origin, socket, dir, home, fronts)
 	// What the last supervisor wrote as it crashed is kept under another name.
 	crashPath := filepath.Join(home.Name(), crashName)
 	if info, err := os.Stat(crashPath); err == nil && info.Size() > 0 {
@@ -410,6 +406,22 @@ func (c *Client) spawn() (*net.UnixConn, error) {
 	}
 	go supervisor.Wait()
 	return net.DialUnix("unix", nil, socketPath(home))
+}
+
+// supervisorCommand is how a supervisor is started. It inherits its socket, the locks on its folder and its run folder, and the fronts' sockets.
+func supervisorCommand(binary, dir, runDir, origin string, socket, lock, runLock *os.File, fronts []*os.File) *exec.Cmd {
+	return &exec.Cmd{
+		Path: binary,
+		Args: []string{"fleetwave", "supervisor", "serve", dir},
+		Dir:  "/",
+		// The agent's environment may hold a token.
+		Env: []string{
+			"PATH=" + os.Getenv("PATH"), "HOME=" + os.Getenv("HOME"), "GOMAXPROCS=" + os.Getenv("GOMAXPROCS"),
+			runDirEnv + "=" + runDir, fmt.Sprint(frontsEnv, "=", len(fronts)), originEnv + "=" + origin,
+		},
+		ExtraFiles:  append([]*os.File{socketFD - 3: socket, lockFD - 3: lock, runLockFD - 3: runLock}, fronts...),
+		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+	}
 }
 
 // Stop drains and stops the programs of the supervisor in dir, if there is one, and returns once it and all their processes

@@ -20,8 +20,8 @@ import (
 //
 // The socket is on the front's address, as a proxy.Member. Where the host cannot do that it is on a private port, behind the tcp front.
 
-// newMember is replaced by tests.
-var newMember = (*proxy.Front).NewMember
+// These are replaced by tests.
+var newMember, adoptMember = (*proxy.Front).NewMember, (*proxy.Front).AdoptMember
 
 // openOwnSocket returns the socket that the program is to inherit. The caller closes it once the program has it.
 func (s *supervisor) openOwnSocket(p *program) (socket *os.File, err error) {
@@ -43,14 +43,35 @@ func (s *supervisor) openOwnSocket(p *program) (socket *os.File, err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.favourServingMember()
 	p.socketName, _ = os.Readlink(fmt.Sprint("/proc/self/fd/", numbersOf([]*os.File{socket})[0]))
 	return socket, nil
+}
+
+// favour lets a program's fronts choose who gets the clients of their addresses. Two spellings of one address, such as localhost:80 and
+// 127.0.0.1:80, have a front each. But the kernel has one group for both, and obeys the front that has prepared that last, even after
+// it has closed. The program may be nil. The caller holds mu.
+func (s *supervisor) favour(p *program) {
+	for _, own := range s.fronts {
+		for _, other := range s.fronts {
+			if p != nil && p.uses(own) && own.Overlaps(other) && own.Addr.IP.Equal(other.Addr.IP) {
+				own.Regroup()
+			}
+		}
+	}
+}
+
+// favourServingMember is favour for a serving program that no other front can pass clients to.
+func (s *supervisor) favourServingMember() {
+	if p := s.serving; p != nil && p.member != nil {
+		s.favour(p)
+	}
 }
 
 // adoptOwnSocket is openOwnSocket for a program that has its socket. If that cannot be reached, the program is to be replaced.
 func (s *supervisor) adoptOwnSocket(p *program) {
 	err := p.withOwnSocket(func(socket int) (err error) {
-		p.member, err = p.front.AdoptMember(socket)
+		p.member, err = adoptMember(p.front, socket)
 		return err
 	})
 	if p.member == nil {

@@ -180,6 +180,30 @@ func TestAProgramThatInheritsIsAdoptedWithItsSocket(t *testing.T) {
 	})
 }
 
+// A client that went to the front's own socket meanwhile would have to be moved, and the kernel now and then resets one.
+func TestAProgramThatInheritsGetsItsClientsAllThroughItsAdoption(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	p := r.serve(supervisortest.Command("v1"))
+	r.needGroups()
+	steps := []string{filepath.Join(r.dir, "before-member"), filepath.Join(r.dir, "after-member")}
+	for _, step := range steps {
+		_ = os.Mkdir(step, 0o700)
+		_ = os.WriteFile(filepath.Join(step, "hold"), nil, 0o600)
+	}
+	r.killSupervisor()
+	for _, step := range steps {
+		held := filepath.Join(step, "held")
+		supervisortest.Eventually(t, "the next supervisor has come to "+step, func() bool { return isFile(held) })
+		pid := r.supervisorPID()
+		r.expect("/", "v1")
+		if !r.seen.Alive(pid) { // The agent kills one that has been silent for long.
+			t.Fatal("a client had to wait for the supervisor after this one")
+		}
+		_ = os.Remove(held)
+	}
+	r.awaitAdoption(p)
+}
+
 func TestAProgramThatInheritsCanMoveToAnOverlappingAddress(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_INHERIT)
 	r.run.DrainMs = time.Hour.Milliseconds()
@@ -201,6 +225,43 @@ func TestAProgramThatInheritsCanMoveToAnOverlappingAddress(t *testing.T) {
 	r.address = narrow
 	r.askWhoItIs()("v2")
 	supervisortest.Eventually(t, "it passes a check", func() bool { return r.program(p.Id).HealthySinceNs != 0 })
+}
+
+func TestAServiceKeepsItsClientsWhenItsAddressIsSpeltAnotherWay(t *testing.T) {
+	t.Parallel()
+	const inherit, proxied = api.Run_FRONT_INHERIT, api.Run_FRONT_HTTP
+	for name, finish := range map[string]func(r *rig, old, next *api.Program) (serving string){
+		"switched": func(r *rig, _, next *api.Program) string {
+			r.switchBy(longPermit(), next.Id)
+			r.await(next.Id, api.Program_PHASE_SERVING)
+			return "v2"
+		},
+		"stopped": func(r *rig, _, next *api.Program) string {
+			r.stop(next.Id)
+			r.await(next.Id, forgotten)
+			return "v1"
+		},
+		"adopted": func(r *rig, old, _ *api.Program) string {
+			r.killSupervisor()
+			r.awaitAdoption(old)
+			return "v1"
+		},
+	} {
+		for _, kinds := range [][2]api.Run_Front{{inherit, inherit}, {inherit, proxied}, {proxied, inherit}} {
+			t.Run(fmt.Sprint(name, kinds), func(t *testing.T) {
+				r := newRig(t, kinds[0])
+				old, address := r.serve(supervisortest.Command("v1")), r.address
+				host, port, _ := net.SplitHostPort(address)
+				r.run.Front, r.address = kinds[1], net.JoinHostPort("::ffff:"+host, port)
+				next := r.startUnswitched(supervisortest.Command("v2"))
+				r.awaitLog("v2 is starting")
+				r.needGroups()
+				r.address = address
+				r.expect("/", "v1")
+				r.expect("/", finish(r, old, next))
+			})
+		}
+	}
 }
 
 func TestAnotherServiceCannotJoinTheSocketsOfOneThatInherits(t *testing.T) {

@@ -36,7 +36,7 @@ var sweptPaths = map[string]*regexp.Regexp{
 }
 
 // cachedBuilds matches a cache of builds, and the only names that it deletes.
-const cachedBuilds = `^builds/($|[0-9a-f]{64}/|trash-[A-Z2-7]{26,}/)`
+const cachedBuilds = `^builds/($|[0-9a-f]{64}(\.mirror)?/|trash-[A-Z2-7]{26,}/)`
 
 // keepFromPurge records a folder that a purge of the package might otherwise delete. The folder need not exist yet.
 // If it does, a disk that takes no record is no error: to stop the service would not make its files any safer.

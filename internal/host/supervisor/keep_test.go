@@ -34,9 +34,10 @@ func prepareAbsolute(dir string) error {
 
 func TestAPurgeSparesAnAbsoluteDataFolderAmongFleetwavesOwn(t *testing.T) {
 	const state = "var/lib/fleetwave/"
-	own := []string{"etc/fleetwave/agent.env", state + "agent/data/services/web/supervisor.log", state + "agent/data/ports/80",
+	own := []string{"etc/fleetwave/agent.env", state + "agent/data/services/web/supervisor.log", state + "agent/data/ports/map",
 		state + "agent/identity/key.pem", state + "controller/data/raft/log.db", state + "store/identity/key.pem"}
 	root := onMachine(t, own...)
+	_ = os.WriteFile(filepath.Join(root, state, "agent/data/services/web/memory.a"), []byte("fleetwave memory 1\n"), 0o600)
 	var kept []string
 	for _, dir := range []string{"etc/fleetwave/db", state + "agent/data/services/db", state + "agent/data/services/web/deep/er",
 		state + "agent/data/ports/a *[b]\n-c", state + "controller/data/raft/db", state + "store/data", state + "relay/identity"} {
@@ -82,7 +83,7 @@ func TestADataFolderIsRefusedWhereARoleWouldDeleteIt(t *testing.T) {
 	for dir, refused := range map[string]bool{
 		"a/agents/db": true, "a/builds": true, "a/memory/db": true, "b/services/web/db": true, "link/build-tmp/db": true, "s/logs": true,
 		"a/builds/db": false, "s/builds/db/deep": false, "s/logs/db": false, "s/builds/" + strings.Repeat("0", 64) + "/db": true,
-		"a/builds/trash-" + strings.Repeat("A", 26): true, keptLinks: true,
+		"a/builds/trash-" + strings.Repeat("A", 26): true, keptLinks: true, "a/builds/" + strings.Repeat("0", 64) + ".mirror": true,
 		"c/raft/snapshots/db": true, "a/services/db": false, "a/builds-db": false, "b/db": false, "srv/builds/db": false,
 	} {
 		if err := prepareAbsolute(filepath.Join(root, dir)); (err != nil) != refused {

@@ -70,7 +70,7 @@ func newProgram(order *api.StartProgram, now time.Duration) *program {
 		resolved:    map[string]string{},
 		namedFronts: map[string]*proxy.Front{},
 		status: &api.Program{
-			Id: order.GetProgram(), Release: order.GetRelease(), Phase: api.Program_PHASE_STARTING, StartedNs: int64(now),
+			Id: order.GetProgram(), Release: order.GetRelease(), Phase: api.Program_PHASE_STARTING, StartedNs: int64(now), Preparing: true,
 		},
 	}
 	p.wanted, p.retire = context.WithCancel(context.Background())

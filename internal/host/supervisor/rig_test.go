@@ -51,6 +51,11 @@ func TestMain(m *testing.M) {
 			}
 			return front.NewMember(sockets, others...)
 		}
+		adoptMember = func(front *proxy.Front, socket int) (*proxy.Member, error) {
+			holdIfAsked(filepath.Join(os.Args[3], "before-member"))
+			defer holdIfAsked(filepath.Join(os.Args[3], "after-member"))
+			return front.AdoptMember(socket)
+		}
 		// A test chooses the runtime by exiting its name in the supervisor's folder.
 		openRuntime = func(dir string) contain.Runtime {
 			if os.Remove(filepath.Join(dir, "lose-survivor")) == nil {
@@ -60,6 +65,7 @@ func TestMain(m *testing.M) {
 					time.Sleep(time.Millisecond)
 				}
 			}
+			holdIfAsked(dir)
 			if os.Remove(filepath.Join(dir, "die-once")) == nil {
 				panic("out of threads")
 			} else if _, err := os.Stat(filepath.Join(dir, "die")); err == nil {
@@ -76,6 +82,13 @@ func TestMain(m *testing.M) {
 		syscall.Exit(Main(os.Args[2:]))
 	}
 	os.Exit(m.Run())
+}
+
+// holdIfAsked renames a folder's file "hold", if it has one, to "held", and waits until the test has removed that.
+func holdIfAsked(dir string) {
+	for _ = os.Rename(filepath.Join(dir, "hold"), filepath.Join(dir, "held")); isFile(filepath.Join(dir, "held")); {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // A rig plays the agent to one real supervisor.

@@ -90,10 +90,11 @@ func serve(dir string) error {
 	signal.Notify(terminated, syscall.SIGTERM, syscall.SIGINT)
 
 	debug.SetGCPercent(gcPercent)
+	awaitPredecessor(dir, os.Getenv(runDirEnv))
 	s := newSupervisor(dir)
 	s.containers = openRuntime(dir)
 	s.runDir, s.owner = os.Getenv(runDirEnv), contain.OwnerOf(dir)
-	s.folder = s.owner
+	s.folder, s.listener = s.owner, listener.(*net.UnixListener)
 	secretsDir, err := s.adopt(fronts)
 	if err != nil {
 		return err
@@ -104,7 +105,7 @@ func serve(dir string) error {
 		go s.offerIn(s.dir)
 	}
 	go s.stayAwake()
-	go s.acceptAgents(listener.(*net.UnixListener))
+	go s.acceptAgents(s.listener)
 
 	folderCheck := time.NewTicker(folderCheckEvery)
 	defer folderCheck.Stop()

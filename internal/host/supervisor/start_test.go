@@ -19,10 +19,12 @@ func TestAStarterWhosePermitHasRunOutWaitsForOneThatHasNot(t *testing.T) {
 	}}})
 	for _, ends := range []time.Duration{clock.Boot(), longPermit()} {
 		supervisortest.Eventually(t, "it awaits a permit", func() bool { return r.fresh(id).AwaitsPermit })
-		if strings.Contains(r.log(), "started as process") {
+		if strings.Contains(r.log(), "started as process") || !r.fresh(id).Preparing {
 			t.Fatal("it has started without a permit")
 		}
 		r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Renew{Renew: &api.RenewPermit{Program: id, ByNs: int64(ends)}}})
 	}
-	r.await(id, api.Program_PHASE_READY)
+	if r.await(id, api.Program_PHASE_READY).Preparing {
+		t.Error("it is ready, and still said to be in preparation")
+	}
 }

@@ -53,6 +53,9 @@ type supervisor struct {
 	now        func() time.Duration // the boot clock
 	finished   context.Context
 	finish     context.CancelFunc
+	// listener is the one that this process has inherited, and handingOver is held during an attempt to pass that on.
+	listener    *net.UnixListener
+	handingOver sync.Mutex
 
 	// mu guards the fields below, and every program's status. Nothing that can wait for a disk or a peer is done under
 	// it.
@@ -96,6 +99,8 @@ func (s *supervisor) execute(order *api.SupervisorOrder) {
 		} else if p != nil {
 			s.stop(p)
 		}
+	case *api.SupervisorOrder_HandOver:
+		go s.handOver(s.agent, o.HandOver)
 	case *api.SupervisorOrder_Exit:
 		s.leaving = len(s.programs) == 0
 		s.shutDown()
@@ -209,6 +214,7 @@ func (s *supervisor) openFront(address string, resolved map[string]string, named
 		front.SetKind(old.frontKind()) // Some of the serving program's clients come this way from now on.
 	}
 	s.fronts[address] = front
+	s.favourServingMember()
 	return front, nil
 }
 
@@ -280,6 +286,7 @@ func (s *supervisor) inUse(front *proxy.Front) bool {
 
 // closeUnusedFronts closes addresses that the service has moved away from. While nothing serves they all stay open.
 func (s *supervisor) closeUnusedFronts() {
+	s.favour(s.serving)
 	for address, front := range s.fronts {
 		if s.serving != nil && !s.inUse(front) {
 			front.Close()
@@ -301,6 +308,7 @@ func (s *supervisor) switchTo(p *program, permitEnds time.Duration) {
 	if !s.router.Switch(p.backend, permitted) {
 		return
 	}
+	s.favour(p)
 	s.closeOverlappingFronts(p)
 	s.admit(p)
 	p.setFrontKinds()

@@ -165,6 +165,13 @@ func TestATokenHasItsNumberOfHostsAtATime(t *testing.T) {
 	}
 }
 
+func TestAStolenTokenMakesUpOnlyAFewRelays(t *testing.T) {
+	f := newTarget(t)
+	if made := len(f.makeUp(f.token(relay, ""), "ghost", 50)); made != 32 {
+		t.Errorf("one token has made up %d relays", made)
+	}
+}
+
 func TestATokenWithLabelsGetsNoSecretByWhatItLeavesOpen(t *testing.T) {
 	f := newTarget(t)
 	for name, settings := range map[string]string{

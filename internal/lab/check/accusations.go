@@ -70,7 +70,7 @@ func (r *record) onlyBadBuildsAreBarred() {
 					continue
 				}
 				seen[bar.Build] = true
-				rejected := slices.ContainsFunc(r.rolloutsOf(service), func(o *rollout) bool {
+				rejected := r.mayHaveRestoredBar(service, bar.Build) || slices.ContainsFunc(r.rolloutsOf(service), func(o *rollout) bool {
 					return o.build() == bar.Build && (o.rejected() != never || o.rejectedInStageAt() != nil)
 				})
 				if made := r.programs[r.ran[bar.Build]]; !rejected && made != nil && made.Behaviour.Sound() && !r.lostATrial(made.ID, g.returned) {

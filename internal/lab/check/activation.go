@@ -22,7 +22,7 @@ const (
 	recoveryTime = 30 * second
 	// fetchPatience is the least that such a host waits for its goal's build before it starts the fallback.
 	fetchPatience = 15 * second
-	// namedGoodReleases is how many good releases a goal names, the stable one included.
+	// namedGoodReleases is how many good releases a goal names, the stable one included, until a host asks for an older one of its own.
 	namedGoodReleases = 5
 	// slowLinkAllowance is what a host under a delay is given to roll back, beyond the deadline. A lab's deadline is
 	// seconds where a real one is minutes, but round trips do not shrink with it.
@@ -76,6 +76,9 @@ func (r *record) whyForbidden(h *instance, a activation) (promise, why string) {
 			return "", ""
 		}
 	}
+	if slices.ContainsFunc(r.unlisted, func(o *rollout) bool { return r.unlistedAllows(h, a, o) }) {
+		return "", ""
+	}
 	if r.mayFollowTheLastStage(h, a) && r.excuse(a.excuse(notYetPlaced)) {
 		return "", ""
 	}
@@ -127,7 +130,8 @@ func (r *record) forbids(h *instance, a activation, o *rollout, later []*rollout
 	// A host goes back further than the fallback only if its goal does not arrive, and never past a build that it could run.
 	couldRun := func(n *rollout) bool { return !r.mayHaveFailed(h, n, a.until) && !r.mayStillFetch(h, n, a) }
 	awaited := slices.ContainsFunc(newer, func(n *rollout) bool { return r.mayStillFetch(h, n, a) })
-	if slices.ContainsFunc(newer, couldRun) || len(newer) > 1 && !awaited || len(newer) >= namedGoodReleases {
+	ranIt := slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == o.build() && p.started < a.forked })
+	if slices.ContainsFunc(newer, couldRun) || len(newer) > 1 && !awaited || len(newer) >= namedGoodReleases && !ranIt {
 		return "P4", "although its goal was rollout " + newer[len(newer)-1].Id
 	}
 	return "", ""
@@ -196,13 +200,21 @@ func (r *record) mayBeIsolated(h *instance, a activation) bool {
 	}
 	serving := h.seenAt(a.forked).by
 	if serving == nil || serving.failed <= a.started || len(r.harmsTo(h, serving, a.forked-recoveryTime, a.started)) > 0 || r.stopped(h.Name, serving.started, a.started) ||
-		r.madeWayInVain(h, serving, a) {
+		r.madeWayInVain(h, serving, a) || h.leftWithNothing(serving, a) {
 		return true
 	}
 	// A healthy program was serving, so the start needed a permit. The switch needs none if that program has failed since,
 	// and the host is still cut off.
 	last := h.seenAt(a.from).by
 	return serving.failed <= a.until && (last == nil || last.failed <= a.until) && r.mayBeCutOff(h, a.from-cutOffMemory, a.until)
+}
+
+// leftWithNothing reports whether the program that last answered had been stopped permitPatience before, and every later one had crashed.
+// Clients then wait on the held socket, so no probe shows it. If one of them fails, that breaks P3.
+func (h *instance) leftWithNothing(last *process, a activation) bool {
+	later := slices.DeleteFunc(slices.Clone(h.processes), func(p *process) bool { return p.started <= last.started || p.started >= a.started })
+	return last.signalled+permitPatience <= a.started && len(later) > 0 &&
+		!slices.ContainsFunc(later, func(p *process) bool { return p.crashed > a.forked })
 }
 
 // knewOfWithdrawal reports whether the host must have known that o was withdrawn. It must if it started another build
@@ -268,7 +280,10 @@ func (r *record) rollbacksAreFast() {
 				until = min(until, again.ordered)
 			}
 			// The build had succeeded before. Unless it is barred, it is the goal once more when its successor is withdrawn.
-			if again.Previous.GetBuild() == o.build() && o.undone() < again.withdrawn && again.withdrawn < o.recalled {
+			// If that overtakes the rollout, one entry does both, and the lab may learn of either first.
+			overtook := o.Ending.GetCause() == api.Cause_CAUSE_OVERTAKEN && again.build() == o.Previous.Build && again.Stage == o.Stage &&
+				again.Withdrawal.GetCommitted().GetFleetMs() == o.Ending.GetEnded().GetFleetMs()
+			if again.Previous.GetBuild() == o.build() && (overtook || o.undone() < again.withdrawn) && again.withdrawn < o.recalled {
 				until = min(until, again.withdrawalOrdered()-observationLag)
 			}
 		}

@@ -85,6 +85,17 @@ func TestStories(t *testing.T) {
 		st.call(16, "StartRollout", ok, &api.StartRolloutRequest{Key: "k", Build: "old"}, st.accepts(16, "again", "old"))
 		return st.runs(17, "old", h1).timesOut(20, "again").runs(left, "new", h1).withdraws(60, "new").runs(61, "old", h1, h2)
 	}
+	// Or the withdrawal overtakes it, and the lab learns of the withdrawal first.
+	overtaken := func(build string) *story {
+		st := shipped()
+		st.previous = st.rollouts["new"].Release
+		st.call(16, "StartRollout", ok, &api.StartRolloutRequest{Key: "k", Build: build}, st.accepts(16, "again", build))
+		st.runs(17, build, h1).withdraws(20, "new").shows(21, "again", func(o *api.Rollout) {
+			o.Ending = &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_OVERTAKEN, Reason: "because",
+				Decided: stamp(20), Ended: stamp(20)}
+		})
+		return st.runs(21, "old", h2).answers(50, build, h1)
+	}
 	// But one that is rejected is barred, and the withdrawal leads to the build before it.
 	rejectedAndBack := func(left float64) *story {
 		st := shipped()
@@ -168,6 +179,8 @@ func TestStories(t *testing.T) {
 		"slow, but out of reach":             {trying("new").timesOut(20, "new").fault(19, 30, isolate, host, h1).runs(45, "old", h1), ""},
 		"back, and the goal again later":     {returns(21), ""},
 		"late, and the goal again later":     {returns(45), "P5.*due back"},
+		"overtaken, and the goal at once":    {overtaken("old"), ""},
+		"overtaken, and not the goal":        {overtaken("b"), "P5.*due back"},
 		"a switch alone, from a sick build":  {switchesAlone(20, 30).logs(20, history.Unhealthy, "bad", h1), ""},
 		"a switch alone, from a healthy one": {switchesAlone(20, 30), "P5.*switched.*withdrawn"},
 		"a switch long after being cut off":  {switchesAlone(6, 7).logs(25, history.Unhealthy, "bad", h1), "P5.*switched.*withdrawn"},
@@ -250,15 +263,20 @@ type telling struct {
 }
 
 func TestAHostThatFetchesNothingGoesBackOnlyToABuildThatAGoalNames(t *testing.T) {
-	for missed, forbidden := range map[int]bool{2: false, 4: false, 5: true} {
+	// The host has run "old", and none of the others.
+	for _, c := range []struct {
+		missed    int
+		starts    string
+		forbidden bool
+	}{{2, "old", false}, {4, "old", false}, {6, "old", false}, {5, "v0", false}, {6, "v0", true}} {
 		st := newStory().fails(9)
-		for i := range missed {
+		for i := range c.missed {
 			build, at := fmt.Sprint("v", i), float64(10+5*i)
 			st.ship(at, build).runs(at+1, build, h2).succeeds(at+4, build)
 		}
-		got := strings.Join(st.runs(50, "old", h1).judge().Violations, "\n")
-		if strings.Contains(got, "P4") != forbidden {
-			t.Errorf("after %d missed rollouts, got:\n%s", missed, got)
+		got := strings.Join(st.runs(50, c.starts, h1).judge().Violations, "\n")
+		if strings.Contains(got, "P4") != c.forbidden {
+			t.Errorf("%+v: got:\n%s", c, got)
 		}
 	}
 }

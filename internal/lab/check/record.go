@@ -51,6 +51,7 @@ type record struct {
 	exits      []history.Event
 	instances  []*instance
 	rollouts   []*rollout // in order of acceptance
+	unlisted   []*rollout // were lost to the restore that ends the era, before any call had shown them
 	goals      map[string][]goal
 	numbers    map[string]uint32 // by host
 	ticks      []tick

@@ -38,6 +38,7 @@ func (r *record) eras(events []history.Event) (eras []*record) {
 		} else if c.What == history.Restore {
 			end := slices.IndexFunc(events, func(e history.Event) bool { return moment(e.At) >= c.began })
 			before := era(events[:end])
+			before.unlisted = before.rolloutsOnlyInReadings(backup.began)
 			eras, lost = append(eras, before), append(lost, window{backup, c, before})
 		}
 	}
@@ -109,13 +110,101 @@ func (r *record) ofLostGoal(h *instance, a activation) bool {
 		// the window, when it may have had a permit, the old goal covers that until the restore is sure to have taken effect.
 		answersByItself := r.Scenario.Service(h.service).Front == "inherit" && within(a.forked, a.started) && a.from <= w.restore.done &&
 			w.before.ever(a.forked-longestPermit, a.forked, func(t moment) bool { return !w.before.tickAt(t).leaderless })
-		if within(a.from, a.until) || answersByItself {
+		// A permit outlasts the controllers that gave it, even if their restore has begun meanwhile.
+		outlasted := a.verb == "started" && w.restore.began < a.forked && a.forked <= w.restore.done && w.before.tickAt(w.restore.began).leaderless &&
+			w.before.ever(a.forked-longestPermit, w.restore.began, func(t moment) bool { return !w.before.tickAt(t).leaderless })
+		if within(a.from, a.until) || answersByItself || outlasted {
 			if _, why := w.before.whyForbidden(h, a); why == "" {
 				return true
 			}
 		}
 		return a.from > w.restore.began && r.mayBeIsolated(h, a) &&
 			slices.ContainsFunc(h.processes, func(p *process) bool { return p.Build == a.Build && within(p.forked, p.signalled) })
+	})
+}
+
+// rolloutsOnlyInReadings returns the rollouts that a leader's status first showed after some moment, and that no call did. The lab asks for
+// each that it sees there, but the controllers may be destroyed first. Only the build and the outcome of such a rollout are known.
+func (r *record) rolloutsOnlyInReadings(since moment) (found []*rollout) {
+	byID := map[string]*rollout{}
+	for _, s := range r.readings {
+		listed := slices.ContainsFunc(r.rollouts, func(o *rollout) bool { return o.Id == s.Rollout })
+		if s.Rollout == "" || listed {
+			continue
+		}
+		o := byID[s.Rollout]
+		if o == nil {
+			o = &rollout{Rollout: &api.Rollout{Id: s.Rollout, Service: s.Service}, seen: s.at, ended: never, withdrawn: never, recalled: never}
+			o.ordered = o.seen - observationLag
+			if byID[s.Rollout] = o; o.seen >= since {
+				found = append(found, o)
+			}
+		}
+		switch {
+		case s.Outcome == "" && s.Build != "":
+			o.Release = &api.Release{Build: s.Build}
+		case s.Outcome == scenario.Succeeded:
+			o.Ending, o.ended = &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED}, min(o.ended, s.at)
+		case s.Outcome == scenario.RolledBack:
+			o.Ending, o.ended = &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK}, min(o.ended, s.at)
+		}
+		if s.Withdrawn {
+			o.withdrawn, o.recalled = min(o.withdrawn, s.at), min(o.recalled, s.at)
+		}
+	}
+	// A list that was asked for afterwards should have had it.
+	return slices.DeleteFunc(found, func(o *rollout) bool {
+		return slices.ContainsFunc(r.calls, func(c *call) bool {
+			request, _ := c.request.(*api.ListRolloutsRequest)
+			return request.GetService() == o.Service && c.invoked > o.seen && len(c.rollouts()) > 0
+		})
+	})
+}
+
+// unlistedAllows reports whether a rollout that is known only from readings justifies an activation. No other rule sees such a rollout,
+// so this one also demands that its build was not barred, and had passed the stage before the host's.
+func (r *record) unlistedAllows(h *instance, a activation, o *rollout) bool {
+	if o.Service != h.service || o.build() != a.Build || o.ordered > a.until {
+		return false
+	}
+	stages := r.Scenario.Service(h.service).Stages
+	stage := slices.IndexFunc(stages, func(s scenario.Stage) bool { return s.Region == h.Region })
+	mayEnter := stage <= 0 || h.CanaryOf != ""
+	for _, same := range r.rolloutsOf(o.Service) {
+		if same.build() != o.build() {
+			continue
+		}
+		if same.rejected() < o.ordered && !r.isOfSettings(same) && !r.mayBeLifted(o.Service, o.build(), max(same.ordered, same.running), o.seen) {
+			return false
+		}
+		mayEnter = mayEnter || int(same.StageIndex) == stage-1 && same.succeeded()
+	}
+	_, why := r.forbids(h, a, o, nil)
+	return mayEnter && why == ""
+}
+
+// mayHaveRestoredBar reports whether a rollout of a build was rejected in time to be in a backup that has been restored. If that was during
+// the backup, only the era before has the answers that show it, and the verdict is judged there.
+func (r *record) mayHaveRestoredBar(service, build string) bool {
+	return slices.ContainsFunc(r.lost, func(w window) bool {
+		return slices.ContainsFunc(w.before.rolloutsOf(service), func(o *rollout) bool {
+			if o.build() != build || o.rejected() == never {
+				return false
+			}
+			stamp, after := o.Ending.GetEnded(), max(o.ordered, o.running)
+			if o.Withdrawal != nil {
+				stamp = o.Withdrawal.Committed
+			}
+			for _, s := range o.sightings {
+				if o.Withdrawal != nil && s.isRead() && s.Withdrawal == nil {
+					after = max(after, s.invoked)
+				}
+			}
+			if at, trusted := r.momentOf(stamp); trusted {
+				after = max(after, at-stampError)
+			}
+			return after <= w.backup.done
+		})
 	})
 }
 

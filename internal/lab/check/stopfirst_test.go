@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/internal/lab/history"
@@ -39,6 +40,15 @@ func TestAHostThatIsCutOffAfterMakingWayMayStartItsLastGoodBuild(t *testing.T) {
 		return s.withdraws(57, "old").logs(60, history.Terminated, "old", h1).fault(60, 70, scenario.Isolate, scenario.Host, h1).
 			logs(67, history.Started, "old", h1)
 	}
+	// The service is not stop-first, but the host has stopped its program because another did not start beside it.
+	madeRoom := func(crashes bool) *story {
+		s := newStory().ship(10, "new").runs(11, "new", h1, h2).succeeds(15, "new").logs(18, history.Started, "new", h1)
+		if crashes {
+			s.logs(19, history.Crashed, "new", h1)
+		}
+		first := slices.IndexFunc(s.events, func(e history.Event) bool { return e.Process != nil && e.Process.Build == "new" })
+		return s.add(20, history.Event{Process: &history.Process{What: history.Terminated, Host: h1, Service: "web", PID: s.events[first].Process.PID}})
+	}
 	const forbidden = "P4.*started build old.*\nP4.*switched to build old"
 	judgeAll(t, map[string]telling{
 		"after asking in vain":     {cutOff(stopped(true)).runs(27, "old", h1), ""},
@@ -46,6 +56,9 @@ func TestAHostThatIsCutOffAfterMakingWayMayStartItsLastGoodBuild(t *testing.T) {
 		"not cut off":              {stopped(true).runs(27, "old", h1), forbidden},
 		"not stop-first":           {cutOff(stopped(false)).runs(27, "old", h1), forbidden},
 		"with a successor":         {cutOff(stopped(true)).logs(21, history.Started, "new", h1).runs(27, "old", h1), forbidden},
+		"after a failed start":     {cutOff(madeRoom(true)).runs(27, "old", h1), ""},
+		"and without waiting":      {cutOff(madeRoom(true)).runs(22, "old", h1), forbidden},
+		"after one that lives":     {cutOff(madeRoom(false)).runs(27, "old", h1), forbidden},
 		"withdrawn after the stop": {returnsToWithdrawn(22), ""},
 		"and a probe timed out": {stopped(true).fault(20, 45, scenario.Isolate, scenario.Host, h1).withdraws(17, "new").runs(19, "old", h2).add(30.1, timedOut).
 			logs(32, history.Started, "new", h1).runs(46, "old", h1), "P5.*knowing"},

@@ -43,7 +43,10 @@ type excuse struct {
 
 // The names of the excuses.
 const (
-	failedInAWave    = "it failed in a wave from an outside cause, on two hosts or on the only one"
+	hadBadSettings   = "it was rolled out with bad settings, and failed under them"
+	failedTwice      = "two hosts, or the only one, each had two separate accidents in its rollout (X5)"
+	failedInTwoTries = "it failed by accident on two hosts, in each of two rollouts in a row (T3)"
+	hadNoControl     = "it failed by accident in two rollouts, five minutes apart, with no stable release to compare (X50)"
 	cameAfterABadOne = "it came after a build that was rejected"
 	failedAlone      = "it failed three times by accident, where too few canaries were left for a trial"
 	lostItsTrial     = "it failed its whole trial by accident, and its parent did not"
@@ -60,6 +63,8 @@ func (c *checker) noteAttempt(e world.ProgramEvent) {
 	if e.Change == world.Starts {
 		c.attempts[e.Program] = &attempt{where: e.Host.Name, build: b, rollout: e.Program.Release.Rollout, began: c.w.now()}
 		b.starts = append(b.starts, c.attempts[e.Program])
+	} else if e.Change == world.GetsReady {
+		c.readyAt[e.Host.Name] = append(c.readyAt[e.Host.Name], c.w.now())
 	} else if start := c.attempts[e.Program]; e.Fails() && start != nil && start.failedAt == 0 {
 		if start.failedAt, start.cause = c.w.now(), e.Cause; hasBadSettings(e.Program.Release) {
 			start.cause = badSettings
@@ -74,6 +79,7 @@ func (c *checker) noteAttempt(e world.ProgramEvent) {
 
 // noteHostLoss marks the programs that a host is about to take down with it.
 func (c *checker) noteHostLoss(h *host) {
+	c.cutAt[h.Name] = append(c.cutAt[h.Name], c.w.now())
 	for _, p := range h.LivePrograms(serviceName) {
 		c.attempts[p].lostItsHost = true
 	}
@@ -294,21 +300,6 @@ func (c *checker) verdictOn(b *build) *api.Rollout {
 	return nil
 }
 
-// excuseVerdict says why a rollout may have failed through no fault of its build, or returns nil.
-func (c *checker) excuseVerdict(r *api.Rollout) *excuse {
-	since := c.watching(r.Id).acceptedAt
-	harmed := map[string]bool{}
-	for _, a := range c.w.source.buildOf[r.Release.Build].starts {
-		if a.cause == "" || a.failedAt < since || c.w.hostNamed[a.where].isCanary() {
-			continue
-		}
-		if harmed[a.where] = true; len(harmed) >= min(2, int(r.HostCount)) {
-			return &excuse{failedInAWave, a.where, a.failedAt}
-		}
-	}
-	return nil
-}
-
 // checkCulprit requires that a commit which is named as a culprit has brought in a defect.
 func (c *checker) checkCulprit(culprit *commit, because string) {
 	w := c.w
@@ -324,9 +315,11 @@ func (c *checker) checkCulprit(culprit *commit, because string) {
 		return
 	}
 	for _, p := range pairs {
-		if rejected := c.verdictOn(p.suspect); rejected != nil && c.excuseVerdict(rejected) != nil {
-			c.use(c.excuseVerdict(rejected), p.suspect)
-			return
+		if rejected := c.verdictOn(p.suspect); rejected != nil {
+			if why := c.excuseVerdict(rejected); why != nil && why.name != hadBadSettings {
+				c.use(why, p.suspect)
+				return
+			}
 		}
 		if last := c.thirdAccident(p); last != nil && strings.Contains(because, "too few canaries") {
 			c.use(&excuse{failedAlone, last.where, last.failedAt}, p.suspect)

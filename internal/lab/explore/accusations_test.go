@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -61,15 +62,70 @@ func TestALossOfItsHostIsABuildsFailureOnlyTheSecondTime(t *testing.T) {
 	}
 }
 
-func TestAVerdictIsExcusedOnlyByAccidentsOnTwoHosts(t *testing.T) {
-	for second, want := range map[string]bool{"a": false, "b": true} {
+func TestAVerdictIsExcusedOnlyByBadSettingsOrAKnownIssue(t *testing.T) {
+	const s = time.Second
+	// A rollout is accepted at 600 s. A letter is something that happens on a host: x an accident, r a start that gets ready, p a power cut.
+	// An earlier rollout, if there is one, stalled at some time after an accident on each host.
+	type history struct {
+		a, b               string
+		first, bad, wasBad bool
+		stalledAt, endedAt time.Duration
+	}
+	for h, want := range map[history]string{
+		{a: "x", b: "x"}:                         "",
+		{a: "rxxx", b: "rxxxr"}:                  "",
+		{a: "xrx", b: "x"}:                       "",
+		{a: "xrx", b: "xrx"}:                     failedTwice,
+		{a: "rprp", b: "rprp"}:                   failedTwice,
+		{a: "rprp", b: "rprp", endedAt: 602 * s}: "",
+		{a: "x", b: "x", first: true, stalledAt: 200 * s, wasBad: true}: "",
+		{a: "rprp", b: "xrx"}:                                 "",
+		{a: "rprx", b: "rprx"}:                                "",
+		{a: "x", b: "x", bad: true}:                           hadBadSettings,
+		{a: "xx", bad: true}:                                  "",
+		{a: "rxx", b: "rxx", stalledAt: 500 * s}:              failedInTwoTries,
+		{a: "rx", b: "rx", stalledAt: 500 * s}:                "",
+		{a: "xrx", b: "xrx", first: true}:                     "",
+		{a: "xxx", b: "xxx", first: true, stalledAt: 500 * s}: "",
+		{a: "xxx", b: "xxx", first: true, stalledAt: 200 * s}: hadNoControl,
+	} {
 		w := newRun(0, busyPace, nil)
-		w.source.buildOf["sound"] = &build{starts: []*attempt{{where: "a", failedAt: 1, cause: "a kill"}, {where: second, failedAt: 2, cause: "a kill"}}}
-		for _, name := range []string{"a", "b"} {
-			w.hostNamed[name] = &host{Host: &world.Host{Process: &world.Process{Node: &api.Node{}}}}
+		w.spec.Policy = &api.Policy{}
+		w.populate(fleetSize{controllers: 1, relays: 1, hosts: 2})
+		c, sound := w.checker, &build{}
+		w.source.buildOf["sound"] = sound
+		r := &api.Rollout{Id: "r", HostCount: 2, Release: &api.Release{Build: "sound"}, Previous: &api.Release{}}
+		if h.first {
+			r.Previous = nil
 		}
-		if got := w.checker.excuseVerdict(&api.Rollout{HostCount: 4, Release: &api.Release{Build: "sound"}}) != nil; got != want {
-			t.Errorf("with accidents on a and %s, excused is %t", second, got)
+		if h.bad {
+			r.Release.Run = &api.Run{Env: map[string]string{markVariable: badMark}}
+		}
+		c.watching(r.Id).acceptedAt, w.service().Rollouts = 600*s, []*api.Rollout{r}
+		c.watching(r.Id).takenBackAt = h.endedAt
+		if h.stalledAt > 0 {
+			earlier := &api.Rollout{Id: "earlier", HostCount: 2, Release: r.Release, Ending: &api.Ending{Cause: api.Cause_CAUSE_STALLED}}
+			if h.wasBad {
+				earlier.Release = &api.Release{Build: "sound", Run: &api.Run{Env: map[string]string{markVariable: badMark}}}
+			}
+			c.watching(earlier.Id).takenBackAt, w.service().Rollouts = h.stalledAt, []*api.Rollout{earlier, r}
+		}
+		for i, events := range []string{h.a, h.b} {
+			name := w.hosts[i].Name
+			sound.starts = append(sound.starts, &attempt{where: name, failedAt: h.stalledAt, cause: "a kill"})
+			for j, event := range events {
+				switch at := 600*s + time.Duration(j)*s; event {
+				case 'x':
+					sound.starts = append(sound.starts, &attempt{where: name, began: at, failedAt: at, cause: "a kill"})
+				case 'r':
+					sound.starts, c.readyAt[name] = append(sound.starts, &attempt{where: name, began: at}), append(c.readyAt[name], at)
+				case 'p':
+					c.cutAt[name] = append(c.cutAt[name], at)
+				}
+			}
+		}
+		if got := cmp.Or(c.excuseVerdict(r), &excuse{}).name; got != want {
+			t.Errorf("%+v: the excuse is %q, want %q", h, got, want)
 		}
 	}
 }

@@ -40,3 +40,23 @@ func TestOnlyAPermitForItsPresentGroupEndsAHostsWait(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostKnowsOfARecoveryOnlyOnceItsSupervisorHasSaidSo(t *testing.T) {
+	program := func(id uint64, phase api.Program_Phase, healthy bool) *api.Program {
+		return &api.Program{Id: id, Phase: phase, Healthy: healthy}
+	}
+	const serving, starting = api.Program_PHASE_SERVING, api.Program_PHASE_STARTING
+	for name, c := range map[string]struct {
+		heard *api.Program
+		want  bool
+	}{
+		"it had failed":        {program(1, serving, false), false},
+		"it has recovered":     {program(1, serving, true), true},
+		"another had failed":   {program(2, serving, false), true},
+		"it was only starting": {program(1, starting, false), true},
+	} {
+		if got := knowsOfHealth(&api.SupervisorState{Programs: []*api.Program{c.heard}}, program(1, serving, true)); got != c.want {
+			t.Errorf("%s: knows is %t", name, got)
+		}
+	}
+}

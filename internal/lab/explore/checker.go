@@ -46,6 +46,8 @@ type checker struct {
 	order      stageOrder
 
 	attempts map[*world.Program]*attempt
+	// readyAt has the times at which some program got ready on each host, and cutAt those at which the host lost its power.
+	readyAt, cutAt map[string][]time.Duration
 	// accused has the bars and the culprits that stood at the last entry of the log.
 	accused map[string]bool
 	changes map[string]change // by mark
@@ -101,7 +103,7 @@ func newChecker(w *run) *checker {
 		w: w, started: map[string]string{}, goals: map[uint64]*api.Goal{},
 		periods: map[*host][]period{}, offGoal: map[*host]time.Duration{}, orders: map[*api.SupervisorOrder]knowledge{},
 		attempts: map[*world.Program]*attempt{}, changes: map[string]change{}, borrowed: map[uint32]bool{},
-		incidents: map[api.Incident_Kind]bool{},
+		incidents: map[api.Incident_Kind]bool{}, readyAt: map[string][]time.Duration{}, cutAt: map[string][]time.Duration{},
 	}
 }
 
@@ -300,8 +302,15 @@ func (c *checker) AgentStarting(h *world.Host) hostdriver.Tracer {
 func (c *checker) Ordered(s *world.Supervisor, order *api.SupervisorOrder) {
 	if order.Order != nil {
 		h := c.w.hostNamed[s.Host.Name]
-		c.orders[order] = knowledge{goal: h.agent.goal, cutOff: !h.serving().GetHealthy() && h.agent.cutOff(c.w.now())}
+		c.orders[order] = knowledge{goal: h.agent.goal, cutOff: !knowsOfHealth(s.Heard, h.serving()) && h.agent.cutOff(c.w.now())}
 	}
+}
+
+// knowsOfHealth reports whether the serving program is healthy, unless the last that the agent has heard of it is that it had failed.
+func knowsOfHealth(heard *api.SupervisorState, serving *api.Program) bool {
+	return serving.GetHealthy() && !slices.ContainsFunc(heard.GetPrograms(), func(p *api.Program) bool {
+		return p.Id == serving.Id && p.Phase == api.Program_PHASE_SERVING && !p.Healthy
+	})
 }
 
 func (c *checker) ProgramChanging(e world.ProgramEvent) {

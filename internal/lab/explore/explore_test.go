@@ -52,12 +52,22 @@ func TestASeedReplaysExactly(t *testing.T) {
 // No seed has this: a host misses a success only in a large fleet, and every store's fault ends soon.
 func TestAHostThatCanFetchNothingRunsAnOlderGoodBuild(t *testing.T) {
 	t.Parallel()
+	starveAndCrash(t, 2)
+}
+
+func TestAHostThatHasMissedManySuccessesRunsItsOldBuild(t *testing.T) {
+	t.Parallel()
+	starveAndCrash(t, 7)
+}
+
+// starveAndCrash has a host miss some successes, and then lose its program.
+func starveAndCrash(t *testing.T, missed int) {
 	w := newRun(1, stormPace, nil)
 	w.spec.Policy = &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000, DeadlineMs: deadline.Milliseconds()}
 	w.populate(fleetSize{controllers: 3, relays: 2, hosts: 200, builders: 1})
 	h := w.hosts[0]
-	for _, starved := range []bool{false, true, true} {
-		h.starved = starved
+	for n := range missed + 1 {
+		h.starved = n > 0
 		w.people.mergeFix()
 		if !w.runUntil(5*deadline, func() bool { return w.service().Stable().GetBuild() == w.source.tree().id }) {
 			t.Fatalf("a commit has not shipped; violations: %v", w.violations)

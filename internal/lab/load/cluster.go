@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
@@ -182,11 +183,14 @@ func (w *cluster) token(ctx context.Context, role api.Role) (string, error) {
 
 // startServers starts relays or stores, dealing them to the regions in turn.
 func (w *cluster) startServers(ctx context.Context, role api.Role, n int, list *[]*process) error {
-	token, err := w.token(ctx, role)
-	if err != nil {
-		return err
-	}
+	var token string
 	for i := range n {
+		if i%state.MaxServersPerToken == 0 {
+			var err error
+			if token, err = w.token(ctx, role); err != nil {
+				return err
+			}
+		}
 		kind := fleet.RoleName(role)
 		cores := serverCores
 		if !w.Plain {

@@ -23,6 +23,8 @@ var Bugs = []Bug{
 		Edits: []Edit{
 			{"internal/distribution/cache/link.go", "\tdirty.add(l.path, allChunks, 0)\n", ""},
 			{"internal/distribution/cache/link.go", "\tdefer l.writer.dirty.add(l.path, allChunks, len(piece))\n", ""},
+			// A link's mirror is synced, and would give the host its fallback.
+			{"internal/distribution/cache/mirror.go", "|| !c.IsWhole() {", "|| !c.IsWhole() || c.link.Load() != nil {"},
 		},
 		Check: scenario("host-chains-cut-off"),
 	},
@@ -72,7 +74,8 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "skip-the-permit", Promise: "P5", What: "a host acts on the last goal that it heard",
-		Edits: []Edit{{"internal/host/reconcile/advance.go", "if m.withoutPermit {", "if true {"}},
+		Edits: []Edit{{"internal/host/reconcile/advance.go", "if m.withoutPermit {", "if true {"},
+			{"internal/host/reconcile/advance.go", "m.permits.askedAt >= m.permits.resumedAt+askAfterStall", "true"}},
 		Check: scenario("late-starters"),
 	},
 	{

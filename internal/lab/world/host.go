@@ -143,7 +143,7 @@ func (a *agent) ConnectSupervisor(service string, changed func(*api.SupervisorSt
 		s = &Supervisor{Host: a.Host, Service: service}
 		a.supervisors[service] = s
 	}
-	s.client = &supervisorClient{supervisor: s, agent: a, changed: changed}
+	s.client, s.Heard = &supervisorClient{supervisor: s, agent: a, changed: changed}, nil
 	s.announce()
 	return s.client
 }

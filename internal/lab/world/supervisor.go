@@ -20,6 +20,8 @@ type Supervisor struct {
 	Host     *Host
 	Service  string
 	Programs []*Program
+	// Heard is the last state that has reached the present agent, or nil.
+	Heard *api.SupervisorState
 
 	started int32
 	// client is the latest agent to have connected.
@@ -107,7 +109,10 @@ func (s *Supervisor) announce() {
 		state.Programs = append(state.Programs, shown)
 	}
 	s.heardAt = max(s.heardAt, process.Now()+process.delay(HearSupervisor))
-	c.agent.later(s.heardAt-process.Now(), func() { c.changed(state) })
+	c.agent.later(s.heardAt-process.Now(), func() {
+		s.Heard = state
+		c.changed(state)
+	})
 }
 
 func (s *Supervisor) bootNs() int64 { return int64(s.Host.boot()) }

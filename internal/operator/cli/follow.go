@@ -196,6 +196,9 @@ func adviceAfterRollback(r *api.Rollout) string {
 	switch cause := r.Ending.Cause; {
 	case cause == api.Cause_CAUSE_DEADLINE:
 		return "\nThe build may be shipped again. First see what `fleetwave doctor` finds."
+	case r.Ending.WorseWithoutControl && r.Previous == nil:
+		return "\nThe build may be shipped again, and is barred if it still fails after five minutes. To see what the program printed, run " +
+			"`fleetwave logs program " + r.Service + " --failing`."
 	case r.Ending.WorseWithoutControl:
 		return "\nThe build may be shipped again, and is barred if its traffic then goes worse while the stable build's does not."
 	case cause == api.Cause_CAUSE_STALLED:

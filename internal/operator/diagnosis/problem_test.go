@@ -66,6 +66,9 @@ func TestEachCauseIsOneProblem(t *testing.T) {
 		"the incident is the outage": {survey(), []*api.ServiceStatus{
 			{Service: "a", Incident: incident, Health: &api.ServiceHealth{Hosts: 3, Healthy: 1, Down: some("h1", "h2")}},
 		}, []string{"a is down on 2 of its 3 hosts"}},
+		"a frozen service cannot see the end of spoilt builds": {survey(), []*api.ServiceStatus{
+			{Service: "a", FrozenBecause: "the mirror", Incident: &api.Incident{Kind: api.Incident_KIND_BUILDS, SpoiltBuilds: true}},
+		}, []string{"Incident in a, which may be over: commits that had passed were built into programs that fail", "a is frozen until someone thaws it"}},
 		"what stops every rollout comes first among the nodes": {survey("c2", "s1", "s2"), nil,
 			[]string{"2 stores do not answer: s1, s2", "Controller c2 does not answer"}},
 		"canaries that were never labelled are not dead": {survey(), []*api.ServiceStatus{

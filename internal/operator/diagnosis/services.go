@@ -173,6 +173,12 @@ func incidentProblem(s *api.ServiceStatus) Problem {
 			"Healthy programs keep running, and commits ship by themselves once it is over", "The evidence: "+s.Incident.Reason),
 		Next: "repair what the error names, and do not restart healthy programs meanwhile",
 	}
+	if s.Incident.SpoiltBuilds && s.FrozenBecause != "" {
+		p.Title = "Incident in " + s.Service + ", which may be over: commits that had passed were built into programs that fail"
+		p.Detail = sentences("Only a run of a new build can show whether that is still so, and a frozen service starts none",
+			"The evidence: "+s.Incident.Reason)
+		p.Next = "repair what the error names, and then `fleetwave thaw " + s.Service + "`"
+	}
 	if !running(s) {
 		p.HoldsUp = []string{s.Service}
 	}

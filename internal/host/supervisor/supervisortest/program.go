@@ -30,6 +30,8 @@ const (
 	HasChild = "has-child"
 	// WaitsForFile does not listen until its folder has a file named "go".
 	WaitsForFile = "waits-for-file"
+	// Hides keeps its open files from any process that may not trace all others.
+	Hides = "hides"
 )
 
 // Command runs the test's own binary as a server that answers with its name. TestMain must call RunProgram.
@@ -58,6 +60,9 @@ func serve(name string, has func(string) bool) error {
 	fmt.Println(name, "is starting")
 	if has(Crashes) {
 		return fmt.Errorf("%s crashes", name)
+	}
+	if has(Hides) {
+		_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_DUMPABLE, 0, 0)
 	}
 	for has(NeverReady) || has(WaitsForFile) && !exists("go") {
 		time.Sleep(5 * time.Millisecond)

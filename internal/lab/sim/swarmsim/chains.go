@@ -8,7 +8,7 @@ import (
 // This file follows package cache in what a machine keeps of a build: its files, or a link, which is only the pieces that came.
 
 // A base with this many links in its chain is assembled on disk.
-const storeLinks, hostLinks = 1, 16
+const storeLinks, hostLinks = 1, 4
 
 func (m *Machine) isStore() bool { return m.uplink == nil }
 

@@ -1,29 +1,16 @@
 package rollout_test
 
-import (
-	"slices"
-	"testing"
-	"time"
+import "testing"
 
-	"github.com/fleetwave/fleetwave/api"
-)
-
-// The suspect fails for the last time, its parent starts, and only then do the failures reach the leader. The hosts run version 0.1.0.
-func TestBugX9ALateReportHidesThatTheParentStartedTooLate(t *testing.T) {
+// The hosts run version 0.1.0, and so report the parent's start 5 s before its program runs. By then the suspect has failed for the last time.
+func TestBugX9AnOldHostHidesThatTheParentWasStillBeingPrepared(t *testing.T) {
 	r := newCanaryRig(t, 2, 2)
-	for _, h := range r.hosts {
-		h.released = true
-	}
+	r.releaseAll()
 	r.crashes = is("sound")
-	r.delayControls()
-	r.lie = func(a *api.Aggregate) {
-		if run := r.Svc().Line().Head().Canaries.Running; run.GetRound() > 0 && r.Time.Milliseconds() < run.Opened.GetFleetMs()+(6*time.Second).Milliseconds() {
-			a.Facts = slices.DeleteFunc(a.Facts, func(set *api.FactSet) bool { return set.Fact.Subject == run.Id })
-		}
-	}
+	r.prepareControlsSlowly()
 	r.land("sound")
-	r.runUntil("a round of a trial", func() bool { return r.Svc().Line().Head().Canaries.Last.GetRound() > 0 })
-	if r.Svc().Line().Head().Canaries.Last.Outlasted {
+	r.runUntil("a third round", func() bool { return len(r.runsOf("sound")) == 4 })
+	if run := r.runsOf("sound")[3]; run.Outlasted && run.Opened.FleetMs < r.Svc().CanaryRuns[len(r.Svc().CanaryRuns)-1].Opened.FleetMs+5000 {
 		t.Error("the round has counted")
 	}
 }

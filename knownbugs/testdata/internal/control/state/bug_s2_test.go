@@ -7,12 +7,16 @@ import (
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
 
-// This is the log of a restored fleet. The backup has the thief's registration, and lacks the owner's, whose upload the stores still have.
-func TestBugS2ARestoreForgetsThatAnIdWasDisputed(t *testing.T) {
+// Controllers of version 0.1.0 asked for no proof, so the thief's registration is not marked as unproven.
+func TestBugS2ARegistrationOfTheFirstVersionGetsAnotherServicesUpload(t *testing.T) {
 	l, id := reverting(t, 10), BuildID("private")
-	l.Must(&api.Command{By: "thief", Kind: &api.Command_RegisterBuild{RegisterBuild: &api.RegisterBuildRequest{Build: id, Unproven: true}}})
-	l.Do(&api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: id, Stores: []string{"store-a", "store-b"}}}})
-	if l.Svc().Owns(id) {
-		t.Error("the build counts as the thief's, although nothing says that the thief has uploaded it")
+	for _, l.OtherService = range []string{"thief", "owner"} {
+		l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: &api.Service{Name: l.OtherService, Run: &api.Run{Command: []string{"./run"}}}}})
+		l.Must(&api.Command{By: l.OtherService, Kind: &api.Command_RegisterBuild{RegisterBuild: &api.RegisterBuildRequest{Build: id}}})
+	}
+	for _, entry := range l.Catalogue().Builds {
+		if entry.Service == "thief" && entry.Stage.Build == id {
+			t.Error("the stores are told to hand the build to the thief, although nothing says that the thief has its bytes")
+		}
 	}
 }

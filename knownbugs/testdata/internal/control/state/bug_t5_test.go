@@ -9,9 +9,9 @@ func TestBugT5AFixInAnotherFileThatFollowsASecondBadCommitIsMissed(t *testing.T)
 	}
 }
 
-// Without the culprit "needs" does not build, so it is taken for the second bad commit, and the true one is not looked for.
-func TestBugT5AFixThatFollowsACommitThatNeedsTheCulpritAndASecondBadOneIsMissed(t *testing.T) {
-	if reverted := revertsOf(t, 0, "bad needs bad2 fix", "fix"); len(reverted) != 1 {
-		t.Errorf("%v were reverted, although only the second bad commit had to be", reverted)
+// The search finds two commits that fail without the culprit, and does not look for a third.
+func TestBugT5AFixThatFollowsACommitThatNeedsTheCulpritAndTwoMoreBadOnesIsMissed(t *testing.T) {
+	if reverted := revertsOf(t, 0, "bad needs bad2 bad3 fix", "fix"); len(reverted) != 2 {
+		t.Errorf("%v were reverted, although only the two later bad commits had to be", reverted)
 	}
 }

@@ -1,0 +1,193 @@
+package rollout_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+)
+
+// newRevertingRig returns a service that reverts its culprits. It has two canaries in each of three regions, and each is a group by itself.
+func newRevertingRig(t *testing.T) *rig {
+	r := newCanaryRig(t, 6, 1)
+	source := r.Svc().Spec.Source
+	source.OnCulprit, source.MaxRevertsPerHour, source.BuildTimeoutMs = api.Source_ON_CULPRIT_REVERT, 10, (2 * time.Minute).Milliseconds()
+	return r
+}
+
+// mayRevert reports whether a builder that asked now would be told to revert a commit.
+func (r *rig) mayRevert(id string) bool {
+	c := r.Svc().CommitByID(id)
+	return r.Svc().RevertPending(c) && !r.Svc().MayBeFixed(r.Time, c, nil)
+}
+
+// passElsewhere has "bad" convicted in one region, while the next commit has passed only in another.
+func (r *rig) passElsewhere(next string) {
+	r.T.Helper()
+	r.land("bad", next)
+	r.runUntil("a conviction", func() bool { return r.Culprits() != nil })
+	line := r.Svc().Line()
+	failedIn := line.Entry(r.Svc().CommitByID("bad")).Canaries.FailedIn()
+	if runs := line.Head().Canaries; !runs.PassedIn() || runs.PassedIn(failedIn...) {
+		r.T.Fatalf("the test needs a commit that has passed only outside %v: %v", failedIn, r.runsOf(next))
+	}
+}
+
+func TestARevertWaitsForAFixThatHasPassedOnlyInAnotherRegion(t *testing.T) {
+	r := newRevertingRig(t)
+	r.crashes = is("bad")
+	r.passElsewhere("fix")
+	r.runUntil("the fix shipping", func() bool {
+		if r.mayRevert("bad") {
+			t.Fatal("the culprit may be reverted, although its fix is on the branch")
+		}
+		return r.Svc().CommitByID("fix").Shipped != nil
+	})
+}
+
+func TestALaterCommitThatFailsFirstDoesNotEndTheWaitForTheLastChance(t *testing.T) {
+	r := newRevertingRig(t)
+	r.crashes = is("bad")
+	r.passElsewhere("fix")
+	r.Time += step
+	r.Merge("bad2")
+	r.Broke("bad2")
+	r.runUntil("the fix shipping", func() bool {
+		if r.mayRevert("bad") {
+			t.Fatal("the culprit may be reverted, although its fix is on the branch")
+		}
+		return r.Svc().CommitByID("fix").Shipped != nil
+	})
+}
+
+// newRegionalRig returns a service on which "bad" and "bad2" crash only in region a, and "fix" mends "bad". Its builder makes one build at each step.
+func newRegionalRig(t *testing.T) *rig {
+	r := newRevertingRig(t)
+	broken := is("bad", "bad2", "fix", "bad2-bad", "fix-bad", "x", "y") // What follows a dash is left out.
+	r.crashes = func(h *host, build string) bool { return h.Region == "a" && broken(h, build) }
+	r.afterStep = func() {
+		if i := slices.IndexFunc(r.Svc().Agenda(), func(e *state.Entry) bool { return e.Status == state.Unbuilt }); i >= 0 {
+			e := r.Svc().Agenda()[i]
+			r.BuiltAs(e.Id, strings.Join(append([]string{e.Id}, e.Without...), "-"))
+		}
+	}
+	r.Merge("bad", "bad2", "fix")
+	return r
+}
+
+func (r *rig) wantOnlyTheSecondReverted() {
+	r.T.Helper()
+	r.runUntil("a revert", func() bool { return r.mayRevert("bad") || r.mayRevert("bad2") })
+	if r.mayRevert("bad") {
+		r.T.Error("the culprit may be reverted, although its fix is on the branch")
+	}
+}
+
+func TestAPassInAnotherRegionDoesNotEndTheSearchForASecondCulprit(t *testing.T) {
+	newRegionalRig(t).wantOnlyTheSecondReverted()
+}
+
+func TestAFixThatIsBuiltWithoutASecondCulpritWaitsForTheRegionOfTheFirst(t *testing.T) {
+	r := newRegionalRig(t)
+	build := r.afterStep
+	r.afterStep = nil
+	r.Built("bad")
+	r.runUntil("a conviction", func() bool { return r.Culprits() != nil })
+	r.runUntil("a second conviction", func() bool {
+		if slices.Equal(r.Svc().CommitByID("fix").Without, []string{"bad2"}) {
+			return true
+		}
+		build()
+		return false
+	})
+	r.runFor(canaryBake)
+	for _, id := range []string{"x", "y"} { // These take the region's two canaries.
+		r.land(id)
+		r.runFor(3 * step)
+	}
+	r.afterStep = build
+	r.wantOnlyTheSecondReverted()
+}
+
+func TestARevertGoesAheadOnceACommitThatPassedElsewhereHasFailedWhereTheCulpritDid(t *testing.T) {
+	r := newRevertingRig(t)
+	r.Svc().Spec.Policy.EveryMs = time.Hour.Milliseconds()
+	r.crashes = func(h *host, build string) bool {
+		runs := r.runsOf("bad")
+		return is("bad")(h, build) || build != r.Svc().Stable().Build && len(runs) > 0 && h.Region == runs[0].Regions[0]
+	}
+	r.passElsewhere("next")
+	for i := 0; i < 10 && !r.mayRevert("bad"); i++ {
+		r.Time += step
+		r.land(fmt.Sprint("later", i), fmt.Sprint("latest", i)) // Newer commits must not keep it off the canaries.
+		r.runFor(time.Second)
+	}
+	if runs := r.runsOf("next"); !r.mayRevert("bad") || runs[len(runs)-1].Result != api.CanaryRun_RESULT_FAILED {
+		t.Errorf("the revert may go ahead: %v; the runs of the next commit are %v", r.mayRevert("bad"), r.runsOf("next"))
+	}
+}
+
+func TestARevertDoesNotWaitForEverForARegionWhoseCanariesHaveDied(t *testing.T) {
+	r := newRevertingRig(t)
+	r.Svc().Spec.Policy.EveryMs = time.Hour.Milliseconds()
+	r.crashes = is("bad")
+	r.passElsewhere("next")
+	for _, h := range r.hosts[:6] {
+		h.dead = h.Region == r.runsOf("bad")[0].Regions[0]
+	}
+	r.runUntil("the revert", func() bool { return r.mayRevert("bad") })
+}
+
+func TestTheLeaderHasTheSearchGoOnPastASecondCulprit(t *testing.T) {
+	r := newRevertingRig(t)
+	r.Merge("bad", "needs", "next", "fix")
+	r.Broke("bad")
+	for _, id := range []string{"fix", "next", "needs"} {
+		r.FailedOn("builder-a", id)
+	}
+	r.Broke("needs") // without the culprit
+	r.FailedOn("builder-a", "fix")
+	if r.mayRevert("bad") {
+		t.Fatal("the revert does not wait for the search")
+	}
+	r.runFor(time.Second)
+	if without := r.Svc().CommitByID("next").Without; len(without) != 2 || r.mayRevert("bad") {
+		t.Errorf("the next commit is built without %v; the revert may go ahead: %v", without, r.mayRevert("bad"))
+	}
+}
+
+func TestTheCommitsThatARevertWaitsForDoNotQueueForTheRegionOfTheFault(t *testing.T) {
+	r := newRevertingRig(t)
+	chances := []string{"a", "b", "c", "d"}
+	r.crashes = is(append(chances, "bad")...)
+	r.land("bad")
+	r.Merge(chances...)
+	r.runUntil("a conviction", func() bool { return r.Culprits() != nil })
+	r.Built(chances...)
+	most := 0
+	r.runUntil("a result for each", func() bool {
+		most = max(most, len(r.Svc().CanaryRounds))
+		return !slices.ContainsFunc(chances, func(id string) bool { return r.runsOf(id) == nil })
+	})
+	if most != len(chances) {
+		t.Errorf("at most %d were tried at once", most)
+	}
+}
+
+func TestAFailureOnTopOfCommitsThatDoNotBuildIsPutDownToTheWholeRange(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.crashes = is("mends")
+	r.Merge("breaks", "between", "mends")
+	r.Built("mends")
+	r.Broke("breaks", "between")
+	r.runFor(time.Minute)
+	for _, said := range []string{r.waitingFor(), r.whereIs("mends").Explanation} {
+		if !strings.Contains(said, "any of the 3 commits from breaks to it") {
+			t.Errorf("it says only: %s", said)
+		}
+	}
+}

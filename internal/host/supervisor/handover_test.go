@@ -1,0 +1,180 @@
+package supervisor
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+// handOver asks the supervisor until it has gone, since an attempt may meet a slow request.
+func (r *rig) handOver() {
+	pid := r.supervisorPID()
+	heard, _ := answering.Load(filepath.Clean(r.dir)) // It belongs to this connection, so the successor is not asked.
+	supervisortest.Eventually(r, "the supervisor hands over", func() bool {
+		wait.Nudge(heard.(*answers).handOver)
+		return !r.seen.Alive(pid)
+	})
+}
+
+func TestASupervisorHandsOverWithoutFailingARequest(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		p := r.serve(supervisortest.Command("v1"))
+		ctx, stop := context.WithCancel(r.Context())
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		defer stop()
+		clients.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				if got := supervisortest.Get(r.address, "/"); got != "v1" {
+					r.Errorf("a client got %q", got)
+					return
+				}
+			}
+		})
+		if r.run.Front == api.Run_FRONT_HTTP { // Only this front can ask busy clients to connect again.
+			load := supervisortest.StartLoad(r.address, 4)
+			defer load.Stop(r)
+			load.Await(r, "v1")
+		}
+		r.handOver()
+		r.awaitAdoption(p)
+	})
+}
+
+func TestAHandOverLeavesTheProgramContained(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_NONE, func(r *rig) {
+		r.run.Health.Command = []string{"true"}
+		p := r.serve(script(leavesAStray, []string{"sleep", "300"}))
+		stray := r.stray()
+		r.handOver()
+		r.awaitAdoption(p)
+		if !r.seen.Alive(stray) {
+			r.Fatal("one of its processes was killed")
+		}
+		_ = syscall.Kill(int(p.Pid), syscall.SIGKILL)
+		r.awaitFault(p.Id, api.Program_FAULT_CRASHED, "ended")
+		r.expectGone(stray)
+	})
+}
+
+func TestASupervisorIsReplacedByItsOriginOnceItsLastClientHasLeft(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_TCP)
+	p := r.serve(supervisortest.Command("v1"))
+	pid, conn := r.supervisorPID(), mustDial(r)
+	in := bufio.NewReader(conn)
+	request := func() {
+		fmt.Fprint(conn, "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n")
+		if _, err := http.ReadResponse(in, &http.Request{Method: http.MethodHead}); err != nil {
+			t.Fatalf("the client that stayed got %v", err)
+		}
+	}
+	request()
+	go replaceByOrigin(t.Context(), filepath.Dir(r.dir), 0, func(string) bool { return r.seen.Alive(pid) })
+	time.Sleep(2 * maxQuietWait)
+	r.expect("/", "v1")
+	request()
+	conn.Close()
+	r.awaitAdoption(p)
+	r.expect("/", "v1")
+}
+
+func TestASupervisorDoesNotHandOverWhileItHasAnotherProgram(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.serve(supervisortest.Command("v1"))
+	next := r.startUnswitched(supervisortest.Command("v2"))
+	r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_HandOver{}})
+	time.Sleep(maxQuietWait)
+	r.switchBy(longPermit(), next.Id)
+	r.expect("/", "v2")
+}
+
+// An attempt that is bound to fail would hold up every other client for a second, again and again.
+func TestNewClientsDoNotWaitForAClientThatStays(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.serve(supervisortest.Command("v1"))
+	head := func(conn net.Conn) (isLast bool) {
+		fmt.Fprint(conn, "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return response.Close
+	}
+	staying := mustDial(r)
+	defer staying.Close()
+	head(staying)
+	// Only an answer that is given during an attempt is the last on its connection.
+	r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_HandOver{}})
+	for range 20 {
+		supervisortest.Eventually(t, "a new client is served during an attempt", func() bool {
+			conn := mustDial(r)
+			defer conn.Close()
+			isLast := head(conn)
+			if !isLast {
+				r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_HandOver{}})
+			}
+			return isLast
+		})
+	}
+}
+
+// withHiddenProgram runs a test with a program whose open files its supervisor cannot see. Root sees them, so it runs the test in
+// a process that may not trace others.
+func withHiddenProgram(t *testing.T, test func(*rig, *api.Program)) {
+	if mayTrace, _ := unix.PrctlRetInt(unix.PR_CAPBSET_READ, unix.CAP_SYS_PTRACE, 0, 0, 0); mayTrace == 1 && os.Geteuid() == 0 {
+		t.Parallel()
+		runtime.LockOSThread() // The thread ends with the test.
+		if err := unix.Prctl(unix.PR_CAPBSET_DROP, unix.CAP_SYS_PTRACE, 0, 0, 0); err != nil {
+			t.Skip(err)
+		}
+		if output, err := exec.Command(supervisortest.Command("")[0], "-test.run", "^"+t.Name()+"$").CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	r := newRig(t, api.Run_FRONT_NONE)
+	p := r.serve(supervisortest.Command("v1", supervisortest.Hides))
+	supervisortest.Eventually(t, "the program has hidden", func() bool { return strings.Contains(r.log(), "is listening") })
+	if _, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/1", p.Pid)); err == nil {
+		t.Skip("this process may trace any other")
+	}
+	test(r, p)
+}
+
+// The program would hang once it had filled the pipe.
+func TestASupervisorStaysIfItsSuccessorCouldNotReadTheProgramsOutput(t *testing.T) {
+	withHiddenProgram(t, func(r *rig, _ *api.Program) {
+		pid := r.supervisorPID()
+		r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_HandOver{}})
+		time.Sleep(2 * maxQuietWait)
+		if !r.seen.Alive(pid) {
+			r.Error("the supervisor has handed over")
+		}
+	})
+}
+
+func TestAnAdoptedProgramWhoseOutputCannotBeReadIsToBeReplaced(t *testing.T) {
+	withHiddenProgram(t, func(r *rig, p *api.Program) {
+		r.killSupervisor()
+		if adopted := r.awaitAdoption(p); adopted.Fault != api.Program_FAULT_HOST {
+			r.Errorf("it is {%v}", adopted)
+		}
+	})
+}

@@ -1,0 +1,46 @@
+# X71. One outage failed a comparison, and barred a sound build
+
+Partly fixed: see "What is left". [T11](T11-outage-in-the-last-wave.md) is the same for the traffic.
+
+## How it showed
+
+By reading: LIMITS.md described it, and the README did not list it as a bug. In the leader's tests, an outage of 15 s in a last wave then barred a sound build.
+
+## Cause
+
+In a last wave no host is left on the old build, so the comparison is with the time before the rollout. An outage that has begun since makes any build look worse.
+
+## Fix
+
+As with the traffic, such a result rolls the build back as soon as before, but the rollout ends as stalled. The train tries again after 5 s, and a policy with a single wave then gets a first wave of half of the hosts.
+A bad build fails there against the old hosts, and is barred. In a last wave a comparison bars only if the rollout began five minutes after the first such stall. By then an outage that is still going on is in the past too.
+
+## Cost
+
+By reasoning: a bad build that first fails a comparison in a last wave runs in one more rollout before it is barred. One that fails only when every host has it runs in two more, and is barred over five minutes later.
+A build from `ship` is not tried again by itself, so after one such rollout it is rolled back but not barred. No format has changed.
+
+## Tests
+
+`rollout.TestAnOutageThatFailsAComparisonInTheLastWaveBarsNothing` and `rollout.TestABuildThatFailsAComparisonInALastWaveIsBarredInALaterRollout` fail without the fix. It has not been tried on real processes.
+
+## What is left
+
+- A `max`, or a command that does not look at the old hosts, has no control in any wave. One outage that breaks it before the last wave bars a sound build, and `knownbugs/run X71` shows that.
+  The leader could ask the same of the old hosts. That was not built: a command that rejects every build looks the same, and the service file promises a bar for it, which `comparisons` in `check/fleet` demands.
+- A second outage in a last wave, five minutes or more after the first, still bars. So can a single one, if the query looks further back than five minutes. Nothing tells these from a fault that shows only on every host.
+
+## Attacked
+
+**The fix let a bad build succeed.** The retry began 5 s after the rollback, and its last wave was compared with that moment. A query by hosts, like the one in the documents, then still shows the bad build,
+which so passed a comparison with itself. In the leader's test rig, a build that is bad only when every host has it succeeded in its second rollout. Before the fix it was barred.
+
+That is mended. A rollout that begins within five minutes of such a stall is compared with the time before the stalled one (`beforeStalls`). `rollout.TestARetryIsNotComparedWithTheTimeWhenItsOwnBuildRan` fails without that.
+The price is paid on a busy branch, where no five minutes pass between rollouts. With a lasting outage and a commit every minute or every three, the train stood still for six minutes, barred one sound build, and then went on.
+Before the fix that bar came at once. A query that looks back for over five minutes still sees some of the bad build in the third rollout, and a verdict leaves the same mark as a stall ([X74](X74-compared-with-a-barred-builds-time.md)).
+
+Only the leader's decisions have changed, so old entries replay as they did. After a comparison's stall, the advice of `ship` speaks only of the traffic.
+
+**The mend was attacked in turn.** Its price does not take a busy branch. In the rig, an outage began in a last wave and lasted, and one more commit came between 30 s and 465 s later, in steps of 15 s.
+If it came after 315 to 345 s, its sound build was barred: the first stall was five minutes old, so a comparison could bar, but the second was not, so it was made with the time before the outage.
+At the other 27 moments nothing was barred, and the commit shipped. The mend was kept, since without it a bad build succeeds. No change was tried, and only the README's row, not `knownbugs/run X71`, covers this case.
