@@ -100,6 +100,11 @@ func (d deployed) log() string {
 // awaitOnly waits until the service gives this answer, and every other program has been drained and stopped.
 func (d deployed) awaitOnly(t *testing.T, answer string) {
 	t.Helper()
+	defer func() {
+		if t.Failed() {
+			t.Logf("the service answers %q, and its log is:\n%s", d.get("/"), d.log())
+		}
+	}()
 	supervisortest.Eventually(t, "only the expected version runs", func() bool {
 		if d.get("/") != answer {
 			return false

@@ -3,7 +3,8 @@
 Why things are as they are. Each entry is one decision: the problem, the options, their figures, and the wrong guesses.
 Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures and the names in its code are those of the
 day on which it was written; [restructuring](restructuring.md) lists the names that have changed. The
-[glossary](../docs/GLOSSARY.md) has the product's terms.
+[glossary](../docs/GLOSSARY.md) has the product's terms. Some entries name a commit that is not in the history, such as fcd27638.
+Those were steps between a12d05ce and 82284fac, which holds them all.
 
 "The design" is the plan that was made before any code, and P1 to P11 are [the promises](../docs/GUARANTEES.md). Times
 are often given as a multiple of the *floor*, the least time that the links allow. *Copies* are the bytes that crossed a

@@ -31,6 +31,7 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 | `supervisor.TestAFailedStartShows...` | The program that was to fail its start counted as ready if it took 20 ms to exit. | It can no longer get ready. |
 | `supervisor.TestAProcessThatLeavesItsCgroupIsStillStopped` | A bug: a program that died just before its adoption left its other processes running. | See H3. |
 | `store-disks` in `check/fleet` | A bug: the publisher stayed for 90 s with a hung store, if that had been the first to answer. | X-stalled-upload. |
+| `examples`, the case `virtualenv` | A bug in gunicorn 20.1. Its workers get the stop signal from the host, and again from their master. If the second one kills them, the master can fail in its handler of SIGCHLD, lose track of a worker, and wait 30 s for it. Fleetwave kills it at the end of `drain`, as documented, but the test waits no longer than that. On busy cores one of 8 rollbacks failed so, and another took 26 s. | The example gives gunicorn `--graceful-timeout 3`. The test is as it was, and now shows the program's log when it fails. 48 switches under the same load all passed. |
 
 ## A second reader's verdicts
 

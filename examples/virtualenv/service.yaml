@@ -7,7 +7,9 @@ source:
   output: out
 
 run:
-  command: venv/bin/gunicorn --bind 127.0.0.1:$PORT --workers 2 app:app
+  # The stop signal reaches the workers too, and gunicorn 20.1 can then lose track of one and wait out its whole timeout.
+  # A short one costs nothing: the http front lets the requests finish before the signal.
+  command: venv/bin/gunicorn --bind 127.0.0.1:$PORT --workers 2 --graceful-timeout 3 app:app
   listen: ":8801"
   health:
     http: /
