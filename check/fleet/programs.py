@@ -1,5 +1,5 @@
 """Other ways to run a program: with an inherited socket, in a container, with data, and beside a hostile neighbour."""
-import base64, glob, json, os, random, re, shutil, stat, sys, time
+import base64, glob, json, os, random, re, select, shutil, stat, sys, time
 
 from fleet import PATIENCE
 from machines import FRONT, PORT, read, sh, until
@@ -118,7 +118,10 @@ def data(f):
         f.apply(deadline=12)
         f.ending(f.ship("too-large", megabytes=8))
         os.remove(f"{f.data('h1')}/filler")
+        agents = [os.pidfd_open(pid) for pid in f.processes("h2", "node")]
         f.kill("h2")
+        for agent in agents:  # A dying process loses its command line before its locks.
+            select.select([agent], [], [], 10), os.close(agent)
         with f.excused("h2"):
             sh(f"nsenter --net=/run/netns/h2 --mount=/proc/{f.holders['h2'].pid}/ns/mnt {f.binary} drain --data {f.dir}/data/h2", env=f.environment("h2"))
             f.start("h2")
