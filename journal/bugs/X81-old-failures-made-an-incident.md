@@ -27,4 +27,7 @@ already counted 20, which is the most that it reports.
 
 The first fix compared with the reports at the verdict, and so could miss a real outage. If that began after the election, and the counts did not rise again after the verdict, there was no incident
 and a sound build kept the blame. `rollout.TestANewLeaderMakesAnIncidentOfFailuresThatBeginBeforeItsVerdict` passed before that fix and failed with it. Noting each host's first report passes both tests,
-and 60 new seeds of `explore` with stages and outages. Nobody else has attacked this second fix.
+and 60 new seeds of `explore` with stages and outages.
+
+Somebody else then attacked the second fix, in the rig. It held with a leader that was elected while three hosts of four were silent, and with a further election just after their return.
+But the same false incident comes under a leader that was there before the first wave, if the hosts are silent at the first start. That is [X115](X115-old-failures-of-silent-hosts.md).
