@@ -86,13 +86,13 @@ func TestStories(t *testing.T) {
 		return st.runs(17, "old", h1).timesOut(20, "again").runs(left, "new", h1).withdraws(60, "new").runs(61, "old", h1, h2)
 	}
 	// Or the withdrawal overtakes it, and the lab learns of the withdrawal first.
-	overtaken := func(build string) *story {
+	overtaken := func(build string, cause api.Cause, ended float64) *story {
 		st := shipped()
 		st.previous = st.rollouts["new"].Release
 		st.call(16, "StartRollout", ok, &api.StartRolloutRequest{Key: "k", Build: build}, st.accepts(16, "again", build))
 		st.runs(17, build, h1).withdraws(20, "new").shows(21, "again", func(o *api.Rollout) {
-			o.Ending = &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_OVERTAKEN, Reason: "because",
-				Decided: stamp(20), Ended: stamp(20)}
+			o.Ending = &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: cause, Reason: "because",
+				Decided: stamp(ended), Ended: stamp(ended)}
 		})
 		return st.runs(21, "old", h2).answers(50, build, h1)
 	}
@@ -179,8 +179,10 @@ func TestStories(t *testing.T) {
 		"slow, but out of reach":             {trying("new").timesOut(20, "new").fault(19, 30, isolate, host, h1).runs(45, "old", h1), ""},
 		"back, and the goal again later":     {returns(21), ""},
 		"late, and the goal again later":     {returns(45), "P5.*due back"},
-		"overtaken, and the goal at once":    {overtaken("old"), ""},
-		"overtaken, and not the goal":        {overtaken("b"), "P5.*due back"},
+		"overtaken, and the goal at once":    {overtaken("old", api.Cause_CAUSE_OVERTAKEN, 20), ""},
+		"overtaken, and not the goal":        {overtaken("b", api.Cause_CAUSE_OVERTAKEN, 20), "P5.*due back"},
+		"overtaken by a later entry":         {overtaken("old", api.Cause_CAUSE_OVERTAKEN, 20.5), "P5.*due back.*\nP5.*due back"},
+		"stalled, and not overtaken":         {overtaken("old", api.Cause_CAUSE_STALLED, 20), "P5.*due back.*\nP5.*due back"},
 		"a switch alone, from a sick build":  {switchesAlone(20, 30).logs(20, history.Unhealthy, "bad", h1), ""},
 		"a switch alone, from a healthy one": {switchesAlone(20, 30), "P5.*switched.*withdrawn"},
 		"a switch long after being cut off":  {switchesAlone(6, 7).logs(25, history.Unhealthy, "bad", h1), "P5.*switched.*withdrawn"},
