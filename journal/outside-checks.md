@@ -293,3 +293,44 @@ The judges caught all of their doctored records. The reproductions of the bugs o
 
 One of the product's authors then played the six scenarios of `check/trains` a second time, with the same binary and seeds and no CI beside them. All passed.
 **The five of `check/fleet`, and `data`, had not been played again** when this was written.
+
+## At 82284fac
+
+Somebody who wrote none of the product ran both checks once, whole and unchanged, with the seeds 12101 and 12102 and the static binary of `make build`. They ran at the same time on twelve cores.
+Other work shared the machine, whose load reached about 250.
+
+    FAIL: 1 violations in 1 of 47 scenarios, 1 conflicts, 0 harness errors; 308 rollouts, 950 faults, 654 orders, 3169 starts, 112183 requests, 546 s, seed 12101
+    FAIL: 1 of 73 scenarios failed, 1 violations, 0 harness errors; 552 commits, 34 reverts, 440 rollouts, 149 faults, 5384 starts, 150410 requests, 50197 answers of where, 427 s, seed 12102
+
+All the further scenarios then ran with the seed 12103, and with a static build of version 0.1.0 as the previous one.
+
+    PASS: 0 violations in 0 of 23 scenarios, 0 conflicts, 0 harness errors; 284 rollouts, 638 faults, 799 orders, 2644 starts, 79735 requests, 396 s, seed 12103
+    PASS: 0 of 6 scenarios failed, 0 violations, 0 harness errors; 34 commits, 5 reverts, 32 rollouts, 80 faults, 377 starts, 14365 requests, 3736 answers of where, 125 s, seed 12103
+
+| Check | Scenario | Promise | Bug | What happened |
+|---|---|---|---|---|
+| `check/fleet` | `rollback-without-stores` | P5 | [F4](bugs/F4-no-rollback-without-stores.md) | The rollback was committed, but could not be confirmed. |
+| `check/trains` | `second-culprit-without-canaries` | D39 | [T20](bugs/T20-a-second-culprit-without-canaries.md) | The second culprit was never named. The train gave a range of three commits. |
+
+Both are among the README's known issues, and nothing new showed. The judges caught all of their doctored records, and the conflict is the usual one in `withdrawn-cut-off`. No scenario needed a second try.
+Every scenario that was put down to the load at fcd27638 passed. So did `new-version`, which meets [X45](bugs/X45-an-old-commands-repeat-is-refused.md) only by chance: that bug is still open.
+The reproductions of the bugs of version 0.1.0 were not run.
+
+**The checks against their first version.** By their differences, they have only gained scenarios and rules, and no limit has changed. The promises have changed only in the column *Judged by*.
+A record is judged in parts only after a `restore` or an `overrule`, which none of the first scenarios has.
+
+**Two mistakes of the harness,** both suspected at fcd27638, were confirmed and mended after those runs.
+
+- The judge of a wave's size counted a host that had been excluded and replaced. That was staged: the third host of a wave of two started 3 s after the order. An excluded host now leaves its place from the moment of the order.
+  The judge still caught five doctored copies of that record: the third host starts before the order, a fourth starts, the order is refused, it names a host outside the wave, or it comes before the rollout.
+- `data` drained a host as soon as its killed agent had no command line. In 11 of 20 tries with a stand-in, such a process still held its lock, and in none once it had ended. The scenario now waits for that, for 10 s at most.
+
+With both mends, `data`, `new-keys` and `self-test` passed with the seed 12105.
+
+**Three changes that only their author had read.**
+
+| Change | Finding |
+|---|---|
+| The second fix of [X81](bugs/X81-old-failures-made-an-incident.md) | It holds where the leader changes, but is too narrow. The same false incident needs no new leader: [X115](bugs/X115-old-failures-of-silent-hosts.md). |
+| The second edit of the planted bug `skip-the-permit` | Sound. The two edits make `mayActivate` return just what the one edit did at a12d05ce. It is caught, by a switch after a rollback (P5). |
+| `overtook`, in the lab's rule that rollbacks are fast | Sound, by reading. It excuses a host only if the entry that ended the rollout also made its build the goal again, and the withdrawal is judged by itself. But no story failed when it was made always true. Two new ones do, for the cause and for the time. None tests its build or its stage. |
