@@ -53,9 +53,9 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 	var uploading []*state.Entry
 	first := svc.Floor()
 	searching := slices.ContainsFunc(svc.Line(), func(e *state.Entry) bool { return (e.Suspect || svc.RevertPending(e.Commit)) && !e.Fixed })
-	for _, e := range slices.Backward(svc.Line()) {
+	for _, e := range svc.PassedChances() {
 		// The agenda does not know of regions, so it takes a commit that has passed outside those of a fault for done.
-		if e.Status == state.Passed && svc.HoldsUpARevert(e) && !k.cleared(e) && e.Canaries.Running == nil && ready(svc, e) && !offLimits(svc, e, first) {
+		if !k.cleared(e) && e.Canaries.Running == nil && ready(svc, e) && !offLimits(svc, e, first) {
 			place(e, k.trustedIn(k.regionsFor(e)...))
 		}
 	}

@@ -321,8 +321,9 @@ func (c *canaryRound) whyCancel(svc *state.Service) string {
 	first, last := c.runs[0], c.runs[len(c.runs)-1]
 	run, commit := first.record, svc.CommitByID(first.record.Commit)
 	limit := canaryPatience + fleet.Millis(first.policy.BakeMs) + first.stragglerPatience(true)
+	isTried := func(e *state.Entry) bool { return e.Build == run.Build }
 	switch {
-	case run.Commit != "" && (svc.Line().Entry(commit) == nil || cmp.Or(commit.Build, commit.Storing) != run.Build):
+	case run.Commit != "" && (svc.Line().Entry(commit) == nil || cmp.Or(commit.Build, commit.Storing) != run.Build && !slices.ContainsFunc(svc.PassedChances(), isTried)):
 		return "its commit has left the branch, or is being built again"
 	case run.Commit != "" && run.Opened == nil && fleet.Millis(run.Started.FleetMs) > c.began && !c.builds.BuiltOrUploading(c.now(), svc, commit):
 		return "its builder has stopped uploading it"

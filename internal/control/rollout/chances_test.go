@@ -9,6 +9,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // newRevertingRig returns a service that reverts its culprits. It has two canaries in each of three regions, and each is a group by itself.
@@ -111,6 +112,67 @@ func TestAFixThatIsBuiltWithoutASecondCulpritWaitsForTheRegionOfTheFirst(t *test
 	}
 	r.afterStep = build
 	r.wantOnlyTheSecondReverted()
+}
+
+// passElsewhereWithoutTheSecond has "fix" pass without "bad2", which crashes everywhere, before "bad" is built. That crashes only in the region
+// of its first run, which is another.
+func (r *rig) passElsewhereWithoutTheSecond(alsoCrashThere ...string) {
+	r.T.Helper()
+	build, region := r.afterStep, ""
+	r.crashes = func(h *host, build string) bool {
+		if region == "" && is("bad")(h, build) {
+			region = h.Region
+		}
+		return is("bad2", "fix", "bad2-bad", "fix-bad")(h, build) || h.Region == region && is(append(alsoCrashThere, "bad")...)(h, build)
+	}
+	r.afterStep = nil
+	r.Built("bad2", "fix")
+	r.runUntil("a build without the second", func() bool { return len(r.Svc().CommitByID("fix").Without) > 0 })
+	r.BuiltAs("fix", "fix-bad2")
+	r.runUntil("its pass", func() bool { return r.runsOf("fix-bad2") != nil })
+	r.afterStep = build
+	if r.runUntil("a failure", func() bool { return region != "" }); r.Svc().Line().Head().Canaries.PassedIn(region) {
+		r.T.Fatalf("the test needs a build that has passed only outside %s: %v", region, r.runsOf("fix-bad2"))
+	}
+}
+
+func TestAFixThatHasPassedElsewhereWithoutASecondCulpritIsTriedWhereTheFirstFailed(t *testing.T) {
+	r := newRegionalRig(t)
+	r.passElsewhereWithoutTheSecond()
+	r.wantOnlyTheSecondReverted()
+}
+
+// The build without the second culprit takes any group, since that one has failed in no region.
+func TestASecondCulpritThatDoesNotBuildDoesNotHideAFixThatPassesElsewhere(t *testing.T) {
+	r := newRevertingRig(t)
+	r.crashes = is("bad")
+	r.land("bad")
+	r.runUntil("a failure", func() bool { return r.runsOf("bad") != nil })
+	r.Merge("bad2", "fix")
+	r.Broke("bad2", "fix")
+	r.runUntil("a conviction", func() bool { return r.Svc().RevertPending(r.Svc().CommitByID("bad")) })
+	if without := r.Svc().CommitByID("fix").Without; !slices.Equal(without, []string{"bad2"}) {
+		t.Fatalf("the fix is built without %v", without)
+	}
+	r.BuiltAs("fix", "fix-bad2")
+	r.runUntil("the culprit being found fixed", func() bool {
+		if r.mayRevert("bad") {
+			t.Fatal("the culprit may be reverted, although its fix is on the branch")
+		}
+		return !r.Svc().RevertPending(r.Svc().CommitByID("bad"))
+	})
+	if runs := r.runsOf("fix-bad2"); len(runs) != 2 {
+		t.Errorf("the test needs a first run in another region: %v", runs)
+	}
+}
+
+func TestARevertGoesAheadOnceAFixWithoutASecondCulpritHasFailedWhereTheFirstDid(t *testing.T) {
+	r := newRegionalRig(t)
+	r.passElsewhereWithoutTheSecond("fix-bad2")
+	r.runUntil("the revert", func() bool { return r.mayRevert("bad") })
+	if runs := r.runsOf("fix-bad2"); len(runs) != 2 || runs[1].Result != api.CanaryRun_RESULT_FAILED || r.Time > fleet.Millis(runs[1].Ended.FleetMs)+canaryBake {
+		t.Errorf("the revert is due at %v, and the runs are %v", r.Time, runs)
+	}
 }
 
 func TestARevertGoesAheadOnceACommitThatPassedElsewhereHasFailedWhereTheCulpritDid(t *testing.T) {

@@ -78,6 +78,7 @@ func (w *walk) withoutLaterCulprits(e *Entry) *Entry {
 			case probe.fixes(f) && w.earlier == nil:
 				f.Fixed, f.fixHiddenBy = true, between
 			case !probe.awaitsResult():
+				w.svc.noteIfPassedElsewhere(probe, f)
 				continue
 			}
 			probe.Ahead, probe.Fault, probe.mayBeTheFix, probe.probe = true, e.Fault, true, true
@@ -85,6 +86,29 @@ func (w *walk) withoutLaterCulprits(e *Entry) *Entry {
 		}
 	}
 	return nil
+}
+
+// noteIfPassedElsewhere has a fault's revert wait for a probe that has yet to be tried where the fault has shown. The commit goes on to
+// its next build meanwhile, so the probe gets a copy of the commit that names its own.
+func (svc *Service) noteIfPassedElsewhere(probe, fault *Entry) {
+	build := probe.attempts.settled.GetBuild()
+	if probe.Status == Passed && !probe.fixes(fault) && probe.Canaries.Cancelled < MaxCancelledRuns && svc.Build(build) != nil {
+		probe.Commit, probe.Fault = &api.Commit{Id: probe.Id, Seq: probe.Seq, Build: build}, fault
+		fault.passedElsewhere = append(fault.passedElsewhere, probe)
+	}
+}
+
+// PassedChances returns the builds that have passed and that a revert still waits for, newest first. Each must be tried in its fault's regions.
+func (svc *Service) PassedChances() (entries []*Entry) {
+	for _, e := range slices.Backward(svc.line) {
+		if e.Status == Passed && svc.HoldsUpARevert(e) {
+			entries = append(entries, e)
+		}
+		if len(e.passedElsewhere) > 0 && svc.RevertPending(e.Commit) {
+			entries = append(entries, e.passedElsewhere...)
+		}
+	}
+	return entries
 }
 
 // whatMayHideAFix returns the sets of later culprits that a fault's possible fix is tried without, in turn. The smallest go first, since all
@@ -172,6 +196,9 @@ const (
 func (svc *Service) searchForHiddenFix(culprit *Entry) fixSearch {
 	if len(culprit.possibleFixes) == 0 || svc.BuildsElsewhere() {
 		return searchIsOver
+	}
+	if len(culprit.passedElsewhere) > 0 {
+		return stillSearching
 	}
 	newest, convicted := slices.Max(culprit.possibleFixes), 0
 	var searching, found, unsearched bool

@@ -137,7 +137,7 @@ func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicti
 }
 
 // HoldsUpARevert reports whether an entry may be the fix for a culprit that is to be reverted, which therefore waits for its result.
-// One that is built without later culprits does not count: it is given up after any result, so its first run must be in the fault's regions.
+// One that is built without later culprits does not count: it is likely to pass, and a pass outside the fault's regions would cost another run.
 func (svc *Service) HoldsUpARevert(e *Entry) bool {
 	for f := e.Fault; f != nil && e.mayBeTheFix && !e.probe; f = f.Fault {
 		if svc.RevertPending(f.Commit) {
