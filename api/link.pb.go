@@ -981,7 +981,9 @@ type Challenge struct {
 	IgnoreLatency bool `protobuf:"varint,104,opt,name=ignore_latency,json=ignoreLatency,proto3" json:"ignore_latency,omitempty"`
 	// With failed_in: the proof says when. With by_traffic only the requests count that the host has served since it was first sent this challenge,
 	// and otherwise healthy_for_ms is the limit. A host of version 0.1.0 answers as if it were not set, which shows that it has not looked at the time.
-	Dated         bool `protobuf:"varint,105,opt,name=dated,proto3" json:"dated,omitempty"`
+	Dated bool `protobuf:"varint,105,opt,name=dated,proto3" json:"dated,omitempty"`
+	// With failed_in and healthy_for_ms: the limit is for the release's first failure, and not its last. An older host gives no valid proof.
+	FirstFailure  bool `protobuf:"varint,106,opt,name=first_failure,json=firstFailure,proto3" json:"first_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,6 +1084,13 @@ func (x *Challenge) GetIgnoreLatency() bool {
 func (x *Challenge) GetDated() bool {
 	if x != nil {
 		return x.Dated
+	}
+	return false
+}
+
+func (x *Challenge) GetFirstFailure() bool {
+	if x != nil {
+		return x.FirstFailure
 	}
 	return false
 }
@@ -2256,7 +2265,7 @@ const file_link_proto_rawDesc = "" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"\xae\x02\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\xd3\x02\n" +
 	"\tChallenge\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -2268,7 +2277,8 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"by_traffic\x18F \x01(\bR\tbyTraffic\x12%\n" +
 	"\x0eignore_latency\x18h \x01(\bR\rignoreLatency\x12\x14\n" +
-	"\x05dated\x18i \x01(\bR\x05dated\"/\n" +
+	"\x05dated\x18i \x01(\bR\x05dated\x12#\n" +
+	"\rfirst_failure\x18j \x01(\bR\ffirstFailure\"/\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"\x84\x02\n" +

@@ -29,6 +29,9 @@ func Prove(proofKey []byte, c *api.Challenge) []byte {
 	if c.GetDated() {
 		terms = append(terms, 2)
 	}
+	if c.GetFirstFailure() {
+		terms = append(terms, 3)
+	}
 	return mac(proofKey, []byte(c.GetService()), []byte(c.GetRelease()), c.GetNonce(),
 		[]byte(c.GetFailedIn()), []byte(c.GetNoFailureIn()), terms)[:ProofBytes]
 }

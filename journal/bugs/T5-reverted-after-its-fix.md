@@ -145,10 +145,21 @@ In six, which were not traced, a commit that fails in only one region got past t
 By reading, the state is derived as before unless an entry has `late_fixes` or `search_on`, and an older leader refuses a report that has either. The late fixes are at most eight, every wait ends with `source.timeout` and four bakes,
 a commit that a force push drops stands for the next one, and a push that loses a race looks for fixes again. Each new test fails without its fix, apart from the two that check that a wait ends. `revertsOf` and the changed reproduction are as strict.
 
-One case was seen in the code, and neither played nor mended. The build without the second culprit may have passed in another region earlier, while only that one was suspected. It then counts as failed. To wait for it would change how old entries replay. The README lists it, but the reproductions do not show it.
+One case was seen in the code, and neither played nor mended. The build without the second culprit may have passed in another region earlier, while only that one was suspected. It then counts as failed. That was [mended later](#a-build-without-the-second-culprit-that-had-passed-in-another-region).
 
 Somebody else attacked the three mends, and they held. Their tests fail without them. With two culprits that fail in one region, and a new leader every 17 s or 29 s, only the second was to be reverted, in six runs.
 In the one of those that was played without the mends, the first was. With a new leader every 7 s or 11 s neither was, with or without them ([X96](X96-no-conviction-while-leaders-keep-changing.md)).
+
+## A build without the second culprit that had passed in another region
+
+On `bad, bad2, fix`, the fix was built without `bad2` while only that was suspected, and passed in one region. Then `bad` failed in another. The pass did not show the fix, but it was a result, so the search took
+the build for done and `bad` was to be reverted. There was a second way to the same end: if `bad2` did not build, the build without it had no region to keep to.
+
+The culprit's entry now lists such builds (`PassedChances`). Its revert waits for them, and the leader tries each where the culprit failed, as it does a fix that has passed elsewhere as it is.
+To keep the commit on that build would have been simpler, but would have changed how old entries replay. So the commit shows its next build while this run goes on, and only the leader's decisions have changed.
+
+It costs such a revert one run, or `source.timeout` and four bakes if that region's canaries have died. The tests are `TestAFixThatHasPassedElsewhereWithoutASecondCulpritIsTriedWhereTheFirstFailed`,
+`TestASecondCulpritThatDoesNotBuildDoesNotHideAFixThatPassesElsewhere` and `TestARevertGoesAheadOnceAFixWithoutASecondCulpritHasFailedWhereTheFirstDid`. All three fail without the fix.
 
 ## What is left
 
@@ -157,7 +168,7 @@ minutes. Too many reverts are late already ([N5](N5-a-round-that-was-not-side-by
 A sound commit that does not build without the culprit counts as one of the three. So does the fix itself, if only a later commit is a possible fix, as on `bad, bad2, fix, bad3, other`.
 With a third, a possible fix would need seven tries, and a commit keeps only eight results.
 A fix that follows the conviction, and that git cannot link to the culprit, cannot be waited for on a branch whose newest commit is always untried.
-An outage of builds that lasts for the whole of the second culprit's trial also ends the wait.
+An outage of builds that lasts for the whole of the second culprit's trial also ends the wait. `knownbugs/run T5` shows each case that the README lists.
 
 We tried treating every last chance as a possible fix, in seed 3 of `incidents`. The late culprits rose from 1 of 18 to 8, the median time to a revert from 208 s to 278 s, and a sound commit's time to success from 360 s to 621 s at the 99th percentile.
 Two bad commits could still have hidden a fix, so it was not kept.

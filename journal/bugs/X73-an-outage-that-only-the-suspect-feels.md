@@ -9,7 +9,7 @@ By reading: GUARANTEES.md listed the first three of these cases under P9 as if t
 - The commit is the first to use something that is down.
 - It notices an outage sooner than its parent does, which passes its bake first.
 - A dependency or a mirror fails in step with the trial, each time for the suspect alone.
-- Its parent has a [head start](X39-a-culprit-fails-before-its-parent-is-ready.md), and in both rounds an outage that harms only new starts begins within it. This case was only read, and nothing was tried.
+- Its parent has a [head start](X39-a-culprit-fails-before-its-parent-is-ready.md), and in both rounds an outage that harms only new starts begins within it. No fix has been tried for this case.
   It could be avoided by giving no head start, but some culprits would then never be convicted.
 
 In a wave, an outage that the stable build feels only later bars the build in the same way.
@@ -24,7 +24,7 @@ Fleetwave knows an outage only by a sound build that fails too. Take two histori
 The hosts report the same in both until that hour is over, and an outage can outlast any wait. So no rule can be right in both, and nothing was built. Further rounds would make only
 the third case rarer, and would delay every revert, which is [late already](N5-a-round-that-was-not-side-by-side.md#late-culprits).
 
-`knownbugs/run X73` shows the first case. With `on_culprit: wait` or `propose`, a person decides.
+`knownbugs/run X73` shows each of the four cases. With `on_culprit: wait` or `propose`, a person decides.
 
 ## Read by somebody else
 

@@ -1,6 +1,6 @@
 # X95. A new leader counted a round whose parent had become ready too late
 
-Fixed. The price is [X96](X96-no-conviction-while-leaders-keep-changing.md).
+Fixed. The price is [X96](X96-no-conviction-while-leaders-keep-changing.md). Since that was narrowed, a round also counts if the hosts prove its order.
 
 ## How it showed
 

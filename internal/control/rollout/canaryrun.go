@@ -82,6 +82,8 @@ type canaryRun struct {
 	datedAt, worseAskedAt   time.Duration
 	// cannotDate has the suspect's hosts that have answered either question without looking at the time.
 	cannotDate *roaring.Bitmap
+	// hindsight is for a control that an earlier leader has opened, once the suspect has crashed.
+	hindsight hindsight
 	// failedAt is when the run was first known to have failed, and failedBecause says how. Both are zero until then.
 	failedAt      time.Duration
 	failedBecause string
@@ -165,14 +167,17 @@ func (r *canaryRun) noteAttempts(wasLive *roaring.Bitmap) {
 	}
 }
 
+// surelySince returns the milliseconds that have passed since some time, by any host's clock. Either clock may be 1% off.
+func (r *canaryRun) surelySince(at time.Duration) int64 { return (r.now() - at).Milliseconds() * 98 / 100 }
+
 // dateFailure asks the suspect's hosts whether it has failed within the time that has passed since the control was heard to have started.
-// They get the question later than it is asked, so any delay of a message can only make them say no. Either clock may be 1% off.
+// They get the question later than it is asked, so any delay of a message can only make them say no.
 func (r *canaryRun) dateFailure() {
 	s := r.suspect
 	if s == nil || r.firstStart == 0 || s.failures == 0 || !r.failedSince.provenAmong(s.hosts).IsEmpty() {
 		return
 	}
-	within := (r.now() - r.firstStart).Milliseconds() * 98 / 100
+	within := r.surelySince(r.firstStart)
 	if within > 0 && (r.datedAt < s.lastFailure || r.now() >= r.datedAt+redateAfter) {
 		r.datedAt = r.now()
 		r.failedSince = r.newProofs(&api.Challenge{Service: r.service, Release: s.release.Id, FailedIn: s.record.Id, HealthyForMs: within, Dated: true})
@@ -226,10 +231,10 @@ func (r *canaryRun) startedInTime(hosts *roaring.Bitmap, suspect *canaryRun) boo
 
 // mayHaveBeenReadyLate reports whether an earlier leader opened a control, and this one has not heard that it was healthy on a host before
 // it saw the suspect crash. That does not matter if the suspect has never been ready, which this leader may know only from its hosts.
-func (r *canaryRun) mayHaveBeenReadyLate(host uint32, lasted time.Duration) bool {
+func (r *canaryRun) mayHaveBeenReadyLate(hosts *roaring.Bitmap, lasted time.Duration) bool {
 	s := r.suspect
 	wasReady := lasted > 0 || s.reported(api.Fact_KIND_FAILED_TWICE, s.record.Id).Intersects(s.hosts)
-	return fleet.Millis(r.record.Opened.FleetMs) < r.began && s.failures > 0 && wasReady && r.heardHealthy[host] > min(s.failedAt, s.lastFreshFailure)
+	return r.inheritsACrash() && wasReady && !hosts.IsEmpty() && r.heardHealthy[hosts.Minimum()] > min(s.failedAt, s.lastFreshFailure)
 }
 
 // decide returns the round's next command, or none, and the work that its runs need done.
@@ -349,6 +354,7 @@ func (r *canaryRun) decide(first *canaryRun) *ending {
 	}
 	r.dateFailure()
 	r.dateTraffic()
+	r.lookBack()
 	failed := r.provenFailures()
 	everywhere := !failed.IsEmpty() && roaring.AndNot(r.live, failed).IsEmpty()
 	if r.failedAt == 0 && (everywhere || r.tooMany(roaring.AndNot(failed, r.doubted))) {
@@ -426,32 +432,43 @@ func (r *canaryRun) outlast(suspect *canaryRun, failed *roaring.Bitmap) *ending 
 		return nil
 	}
 	lasted, end := suspect.lasted(suspect.provenFailures()), &ending{Result: api.CanaryRun_RESULT_CANCELLED, FailedHosts: fleet.EncodeHosts(failed)}
+	readyInTime := r.provedReadyInTime()
+	if readyInTime {
+		lasted = suspect.failedAt - fleet.Millis(suspect.record.Opened.FleetMs) // It may have given up before this leader could see it healthy.
+	}
 	life := lasted + margin
 	if r.record.Round == 2 {
 		// The parent may only be slower to notice an outage. So before a conviction it serves a whole bake.
 		life = max(life, fleet.Millis(r.policy.BakeMs))
 	}
-	if r.outlasting == nil {
+	if r.outlasting == nil || r.outlasting.challenge.HealthyForMs < life.Milliseconds() {
 		r.outlasting = r.askHealth(life)
 	}
 	candidates := r.healthyFor(life)
 	r.outlasting.want(candidates)
 	proven := roaring.And(candidates, r.outlasting.proven)
 	seemsLate, proved := (lasted == 0 || suspect.failureIsUndated()) && !r.startedInTime(proven, suspect), r.orderIsProved(proven)
-	startedLate := seemsLate || !proved
+	startedLate, readyLate := seemsLate || !proved, r.mayHaveBeenReadyLate(proven, lasted)
+	if readyInTime && proven.Contains(r.hindsight.host) {
+		proved, startedLate, readyLate = true, false, false
+	}
+	// A failure of unknown age does not begin the wait for the next one anew, or each new leader would.
+	lastKnown := max(suspect.lastFreshFailure, fleet.Millis(suspect.record.Opened.FleetMs))
 	switch {
 	case !r.needNotWaitBeyond(proven, failed) || proven.IsEmpty():
 		return nil
 	case suspect.failedComparison() != "" && r.pendingComparison(suspect.failedAt, func(*api.Comparison) bool { return false }) != "":
 		return nil
+	case (startedLate || readyLate) && r.hindsight.host != 0 && r.now() < suspect.failedAt+hindsightPatience:
+		return nil
 	case !proved && !seemsLate && r.orderCannotBeProved():
 		end.Reason = orderUnknown
-	case startedLate && r.now() < suspect.lastFailure+nextFailurePatience || !proved && r.now() < r.worseAskedAt+nextFailurePatience:
+	case startedLate && r.now() < lastKnown+nextFailurePatience || !proved && r.now() < r.worseAskedAt+nextFailurePatience:
 		return nil
 	case startedLate:
 		// Whatever made the suspect fail may have been over by then.
 		end.Reason = startedTooLate
-	case r.mayHaveBeenReadyLate(proven.Minimum(), lasted):
+	case readyLate:
 		end.Reason = readyTooLate
 	default:
 		if end.Reason = r.pace.judge(lasted, r.healthySince[proven.Minimum()]-(suspect.failedAt-lasted)-time.Millisecond); end.Reason == "" {
@@ -580,5 +597,5 @@ func (c *canaryRound) control(svc *state.Service) Cohort {
 }
 
 func (r *canaryRun) allProofs() []*proofs {
-	return []*proofs{r.health, r.failure, r.worseTraffic, r.moreErrors, r.compared, r.outlasting, r.failedSince, r.worseSince}
+	return []*proofs{r.health, r.failure, r.worseTraffic, r.moreErrors, r.compared, r.outlasting, r.failedSince, r.worseSince, r.hindsight.healthy, r.hindsight.firstFailure}
 }

@@ -60,6 +60,7 @@ type host struct {
 	started    map[string]bool
 	failed     string // the last rollout whose release failed here
 	failedAt   time.Duration
+	firstFault time.Duration // of that release
 	now        *time.Duration
 	failures   uint32 // of that release
 	rounds     int    // of those failures, the first and each that followed a sound start
@@ -209,7 +210,7 @@ func (r *rig) follow(h *host) {
 func (h *host) fail(release *api.Release) {
 	h.failedAt = *h.now
 	if h.failed != release.Rollout {
-		h.failed, h.failures, h.rounds = release.Rollout, 0, 0
+		h.failed, h.failures, h.rounds, h.firstFault = release.Rollout, 0, 0, *h.now
 	}
 	if h.failures == 0 || h.serving.GetId() == release.Id {
 		h.rounds++
@@ -288,9 +289,14 @@ func (r *rig) answer(c *api.Challenge) {
 		}
 		c := fleet.ShallowCopy(c)
 		c.IgnoreLatency, c.Dated = c.IgnoreLatency && !h.released, c.Dated && !h.released && !h.undating
+		c.FirstFailure = c.FirstFailure && c.Dated
 		lags := c.ByTraffic && !c.IgnoreLatency && h.lags
 		if c.FailedIn != "" {
-			lately := c.HealthyForMs == 0 || h.released || r.Time-h.failedAt <= fleet.Millis(c.HealthyForMs)
+			at := h.failedAt
+			if c.FirstFailure {
+				at = h.firstFault
+			}
+			lately := c.HealthyForMs == 0 || h.released || r.Time-at <= fleet.Millis(c.HealthyForMs)
 			if !h.dead && (!c.ByTraffic && h.failed == c.FailedIn && lately || (lags || c.ByTraffic && h.worse && !(c.Dated && h.recovered)) && h.serving.GetId() == c.Release) {
 				batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, fleet.Prove(fleet.ProofKey(secret, h.Node), c))
 			}

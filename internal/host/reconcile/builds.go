@@ -91,6 +91,7 @@ func (m *Machine) rememberGood() {
 		return first(func(r *api.Release) bool { return r.Rollout == rollout }, known...) == nil
 	}
 	m.memory.Records = slices.DeleteFunc(m.memory.Records, func(r *api.Record) bool { return past(r.Rollout) })
+	maps.DeleteFunc(m.firstFaultAt, func(rollout string, _ time.Duration) bool { return past(rollout) })
 	maps.DeleteFunc(m.faultAt, func(rollout string, _ time.Duration) bool { return past(rollout) })
 	maps.DeleteFunc(m.failedAt, func(rollout string, _ time.Duration) bool { return past(rollout) })
 }

@@ -68,6 +68,9 @@ func (m *Machine) attestFailure(c *api.Challenge) (statement string, met bool) {
 		return "that release's requests have not gone worse here", false
 	case c.HealthyForMs > 0 && record.GetFailed():
 		at, known := m.faultAt[c.FailedIn]
+		if c.FirstFailure {
+			at, known = m.firstFaultAt[c.FailedIn]
+		}
 		if !known || m.now-at > fleet.Millis(c.HealthyForMs) {
 			return "that release has not failed here so lately", false
 		}

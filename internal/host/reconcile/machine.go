@@ -98,6 +98,7 @@ type Machine struct {
 	permits           permits
 	servedUntil       time.Duration            // when something healthy was last serving
 	faultAt           map[string]time.Duration // when the supervisor saw the failure that was counted at failedAt
+	firstFaultAt      map[string]time.Duration // the same for the release's first failure, if that came since the agent started
 	failedAt          map[string]time.Duration // the last failure of each rollout's release, since the agent started
 	hostError         hostError
 	blockedStarts     int            // host errors in a row, with any release, since something healthy last served
@@ -125,6 +126,7 @@ type Machine struct {
 // checked. Both are nil if the service is new to the host.
 func New(now time.Duration, config Config, memory *api.HostMemory, goal *api.Goal) *Machine {
 	m := &Machine{Config: config, startedAt: now, now: now, memory: &api.HostMemory{}, failedAt: map[string]time.Duration{}, faultAt: map[string]time.Duration{}}
+	m.firstFaultAt = map[string]time.Duration{}
 	m.assigned = fleet.Assign(goal, config.Host)
 	if goal != nil {
 		m.goal, m.memory = goal, proto.CloneOf(memory)

@@ -178,6 +178,9 @@ func (m *Machine) strike(r *api.Release, p *api.Program, why string) {
 	if !record.Failed || p.ReadyNs != 0 || failsSecondLook {
 		record.Rounds++
 	}
+	if !record.Failed {
+		m.firstFaultAt[r.Rollout] = time.Duration(p.FaultNs)
+	}
 	record.Failed = true
 	record.LastFailure = why
 	record.StartupMs, record.RanMs = 0, 0

@@ -186,8 +186,10 @@ func (w *world) do(words []string) {
 			Release: args[0], Nonce: []byte("n"), HealthyForMs: w.duration(args[1]).Milliseconds(), NoFailureIn: args[2],
 		})
 		return
-	case "challenge-failure": // RELEASE DURATION within which it must have failed
-		w.m.Challenge(&api.Challenge{Release: args[0], Nonce: []byte("n"), FailedIn: args[0], HealthyForMs: w.duration(args[1]).Milliseconds()})
+	case "challenge-failure": // RELEASE DURATION within which it must have failed [first]
+		w.m.Challenge(&api.Challenge{
+			Release: args[0], Nonce: []byte("n"), FailedIn: args[0], HealthyForMs: w.duration(args[1]).Milliseconds(), FirstFailure: args[2] != "",
+		})
 		return
 	case "challenge-traffic": // RELEASE worse | no-worse [by-errors]
 		c := &api.Challenge{Release: args[0], Nonce: []byte("n"), ByTraffic: true, IgnoreLatency: args[2] != "", NoFailureIn: args[0]}

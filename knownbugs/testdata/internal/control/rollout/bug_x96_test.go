@@ -5,12 +5,10 @@ import (
 	"time"
 )
 
-// The culprit crashes a second after it is ready, and in each round the leader changes after its last crash.
-func TestBugX96ACulpritIsNotConvictedWhileTheLeaderChangesInEveryRound(t *testing.T) {
+// The culprit crashes a second after it is ready, and its parent takes 3 s longer to become ready. No leader lasts to measure a head start.
+func TestBugX96ACulpritWithASlowParentIsNotConvictedWhileTheLeaderChangesInEveryRound(t *testing.T) {
 	r := newCanaryRig(t, 2, 2)
-	r.raceParent(parentTakes(0))
-	r.electInEachRound(4500 * time.Millisecond)
-	if r.runFor(5 * time.Minute); !r.Svc().Line().Head().Convicted {
-		t.Error("it has not been convicted")
-	}
+	r.raceParent(parentTakes(3 * time.Second))
+	r.electInEachRound(afterLastCrash)
+	r.wantConvictionWithin(5 * time.Minute)
 }

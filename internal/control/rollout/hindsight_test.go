@@ -1,0 +1,80 @@
+package rollout_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// afterLastCrash is a time in a round at which raceParent's suspect has given up.
+const afterLastCrash = 4500 * time.Millisecond
+
+func (r *rig) wantConvictionWithin(d time.Duration) {
+	r.T.Helper()
+	if r.runFor(d); !r.Svc().Line().Head().Convicted {
+		r.T.Errorf("it has not been convicted: %v", r.runsOf("suspect"))
+	}
+}
+
+func TestACulpritIsConvictedAlthoughEachRoundGetsANewLeaderAfterItsLastCrash(t *testing.T) {
+	for _, takes := range []time.Duration{0, 500 * time.Millisecond} {
+		t.Run(fmt.Sprint("the parent takes ", takes), func(t *testing.T) {
+			r := newCanaryRig(t, 2, 2)
+			r.raceParent(parentTakes(takes))
+			r.electInEachRound(afterLastCrash)
+			r.wantConvictionWithin(time.Minute)
+		})
+	}
+}
+
+func TestANewLeaderDoesNotBeginTheWaitForTheSuspectsNextFailureAnew(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.crashes = is("suspect")
+	r.land("suspect")
+	for range 10 {
+		r.runFor(7 * time.Second)
+		r.elect()
+	}
+	r.wantConvictionWithin(0)
+}
+
+// The suspect crashes three times, about 1.2 s apart. A leader that had seen it would not count a parent that was ready only after the first.
+func TestHindsightDoesNotCountAParentThatWasReadyAfterTheFirstCrash(t *testing.T) {
+	for takes := 1400 * time.Millisecond; takes < afterLastCrash; takes += 5 * step {
+		t.Run(fmt.Sprint("the parent takes ", takes), func(t *testing.T) {
+			r := newCanaryRig(t, 2, 2)
+			r.raceParent(parentTakes(takes))
+			if r.electInEachRound(afterLastCrash); r.firstRoundCounts() {
+				t.Error("the round has counted")
+			}
+		})
+	}
+}
+
+// Such a host would say yes to any time.
+func TestHindsightTakesNoProofFromAHostOfVersion010(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.releaseAll()
+	r.raceParent(parentTakes(2 * time.Second))
+	if r.electInEachRound(afterLastCrash); r.firstRoundCounts() {
+		t.Error("the round has counted")
+	}
+}
+
+// The parent's host answers nothing for a while, and then a question about a time that has long passed.
+func TestALateProofDoesNotMakeAParentSeemReadySooner(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.raceParent(parentTakes(2 * time.Second))
+	r.electInEachRound(afterLastCrash)
+	race := r.afterStep
+	r.afterStep = func() {
+		race()
+		_, open := r.inTrialFor()
+		for _, h := range r.hosts {
+			h.mute = h.serving.GetCommit() == "base" && open > 0 && open < afterLastCrash+3*time.Second
+		}
+	}
+	if r.firstRoundCounts() {
+		t.Error("the round has counted")
+	}
+}
