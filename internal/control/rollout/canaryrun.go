@@ -168,7 +168,9 @@ func (r *canaryRun) noteAttempts(wasLive *roaring.Bitmap) {
 }
 
 // surelySince returns the milliseconds that have passed since some time, by any host's clock. Either clock may be 1% off.
-func (r *canaryRun) surelySince(at time.Duration) int64 { return (r.now() - at).Milliseconds() * 98 / 100 }
+func (r *canaryRun) surelySince(at time.Duration) int64 {
+	return (r.now() - at).Milliseconds() * 98 / 100
+}
 
 // dateFailure asks the suspect's hosts whether it has failed within the time that has passed since the control was heard to have started.
 // They get the question later than it is asked, so any delay of a message can only make them say no.

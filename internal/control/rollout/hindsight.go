@@ -27,7 +27,7 @@ type hindsight struct {
 	// The parent seems to have become healthy between from and to. healthy asks about the middle.
 	from, to time.Duration
 	healthy  *proofs
-	// healthyBy is the earliest time by which that has been proved, or zero.
+	// healthyBy is a time by which it has proved that it was, or zero.
 	healthyBy time.Duration
 	// firstFailure asks whether the suspect first failed after that, and was made at askedAt.
 	firstFailure *proofs

@@ -61,20 +61,25 @@ func TestHindsightTakesNoProofFromAHostOfVersion010(t *testing.T) {
 	}
 }
 
-// The parent's host answers nothing for a while, and then a question about a time that has long passed.
+// The parent's host answers nothing for 2 s. By then it has been healthy for as long as it was asked.
 func TestALateProofDoesNotMakeAParentSeemReadySooner(t *testing.T) {
-	r := newCanaryRig(t, 2, 2)
-	r.raceParent(parentTakes(2 * time.Second))
-	r.electInEachRound(afterLastCrash)
-	race := r.afterStep
-	r.afterStep = func() {
-		race()
-		_, open := r.inTrialFor()
-		for _, h := range r.hosts {
-			h.mute = h.serving.GetCommit() == "base" && open > 0 && open < afterLastCrash+3*time.Second
-		}
-	}
-	if r.firstRoundCounts() {
-		t.Error("the round has counted")
+	const change = 3800 * time.Millisecond
+	for from := change; from < change+5*step; from += step {
+		t.Run(fmt.Sprint("from ", from), func(t *testing.T) {
+			r := newCanaryRig(t, 2, 2)
+			r.raceParent(parentTakes(1500 * time.Millisecond))
+			r.electInEachRound(change)
+			race := r.afterStep
+			r.afterStep = func() {
+				race()
+				_, open := r.inTrialFor()
+				for _, h := range r.hosts {
+					h.mute = h.serving.GetCommit() == "base" && open >= from && open < from+2*time.Second
+				}
+			}
+			if r.firstRoundCounts() {
+				t.Error("the round has counted")
+			}
+		})
 	}
 }
