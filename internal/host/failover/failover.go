@@ -43,6 +43,8 @@ const (
 	jittersOfSecondMove = 6
 	// A return starts the search for a leader again. With more regions than this, that would lose too much of a rollback's ten minutes.
 	fewRegions = 5
+	// A search of more regions than this stays in each for less time, so that a round of them takes no longer: about seven minutes.
+	regionsAtFullPatience = 9
 )
 
 // Config is what a Link needs to know.
@@ -207,6 +209,7 @@ func (l *Link) moveOn(now time.Duration) {
 	l.moves++
 	l.avoid(c.relay.Name)
 	l.startRace(now, l.betterRelays(), 0)
+	l.race.searching = c.leaveAt != 0 && l.moves > 1
 }
 
 func (l *Link) tryToReturn(now time.Duration) {
@@ -345,10 +348,14 @@ func (l *Link) jitter(share float64) time.Duration {
 // patience is how long the host stays with a relay that has no leader.
 func (l *Link) patience() time.Duration {
 	jitter := l.jitter(l.jitterShare)
-	if l.moves == 1 {
-		jitter *= jittersOfSecondMove
+	stay := l.doubled(firstPatience, l.moves, maxPatience)
+	switch l.moves {
+	case 0:
+		return stay + jitter
+	case 1:
+		return stay + jittersOfSecondMove*jitter
 	}
-	return l.doubled(firstPatience, l.moves, maxPatience) + jitter
+	return (stay + jitter) * regionsAtFullPatience / time.Duration(max(l.regions(), regionsAtFullPatience))
 }
 
 // backoff is how long the host stays with a relay before it looks for a better one.

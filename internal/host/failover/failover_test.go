@@ -112,9 +112,9 @@ func TestAHostOnASlowLinkWaitsLongerOnceMovingHasNotHelped(t *testing.T) {
 }
 
 // movesWithoutALeader returns the times at which a host connects anew in a minute in which no relay has a leader.
-func movesWithoutALeader(seed uint64, fanIn uint32) (moves []time.Duration) {
+func movesWithoutALeader(seed uint64, fanIn uint32, all []*api.Node) (moves []time.Duration) {
 	l := newLink(fmt.Sprint("host-", seed))
-	l.Random = rand.New(rand.NewPCG(seed, 2)).Float64
+	l.Random, l.Relays = rand.New(rand.NewPCG(seed, 2)).Float64, func() []*api.Node { return slices.Clone(all) }
 	for now := time.Second; now <= time.Minute; now += 100 * time.Millisecond {
 		if relay := l.Step(now, Situation{HeardAt: now}).Dial; relay != nil {
 			l.Connected(now, relay)
@@ -129,7 +129,7 @@ func TestALargeFleetWithoutALeaderDoesNotKeepMoving(t *testing.T) {
 	const hosts = 500
 	further := 0
 	for seed := range uint64(hosts) {
-		moves := movesWithoutALeader(seed, 4500)
+		moves := movesWithoutALeader(seed, 4500, relays)
 		if moves[0] > 20*time.Second {
 			t.Fatalf("a host first looked for another relay after %v", moves[0])
 		}
@@ -138,7 +138,7 @@ func TestALargeFleetWithoutALeaderDoesNotKeepMoving(t *testing.T) {
 	if further > hosts/4 {
 		t.Errorf("%d hosts moved %d more times after their first move had not helped", hosts, further)
 	}
-	if moves := movesWithoutALeader(0, 10); len(moves) < 3 {
+	if moves := movesWithoutALeader(0, 10, relays); len(moves) < 3 {
 		t.Errorf("a host of a small fleet moved only at %v", moves)
 	}
 }
@@ -182,5 +182,90 @@ func TestAReturnDoesNotRestartTheSearchOfManyRegions(t *testing.T) {
 				t.Fatalf("host %d is still looking after %v", seed, now)
 			}
 		}
+	}
+}
+
+// searchTime returns how long a host of region 0 takes to find the only relay that has a leader, which is in region 1. Relays
+// for which roundTrip returns zero cannot be reached. The search is given up after an hour.
+func searchTime(seed uint64, regions, perRegion int, fanIn uint32, roundTrip func(region int) time.Duration) (now time.Duration) {
+	var all []*api.Node
+	for i := range regions * perRegion {
+		all = append(all, &api.Node{Name: fmt.Sprint("relay-", i), Region: fmt.Sprint(i % regions), Number: uint32(i % regions)})
+	}
+	l := newLink(fmt.Sprint("host-", seed))
+	l.Host.Region = "0"
+	l.Random, l.Relays = rand.New(rand.NewPCG(seed, 2)).Float64, func() []*api.Node { return slices.Clone(all) }
+	const tick = 100 * time.Millisecond
+	dials := map[time.Duration][]func(){}
+	after := func(wait time.Duration, event func()) { dials[now+wait] = append(dials[now+wait], event) }
+	for now = time.Second; now < time.Hour && (l.current == nil || l.current.relay.Region != "1"); now += tick {
+		if l.current != nil {
+			l.Received(now, &api.RelayToHost{Leaderless: true, FanIn: fanIn})
+		}
+		effects := l.Step(now, Situation{HeardAt: now})
+		if effects.AbandonDials {
+			clear(dials)
+		}
+		if relay := effects.Dial; relay != nil {
+			if trip := roundTrip(int(relay.Number)); trip == 0 {
+				after(10*time.Second, func() { l.DialFailed(now) })
+			} else {
+				after(trip, func() { l.Accepted(now) })
+				after(2*trip, func() { l.Connected(now, relay) })
+			}
+		}
+		for _, event := range dials[now] {
+			if l.Dialling() {
+				event()
+			}
+		}
+	}
+	return now
+}
+
+func TestAHostFindsTheOnlyLeaderInTimeForARollback(t *testing.T) {
+	const near, slow = 100 * time.Millisecond, 2500 * time.Millisecond
+	for name, c := range map[string]struct {
+		regions, perRegion int
+		fanIn              uint32
+		// Regions from this one on cannot be reached.
+		reachable int
+		toLeader  time.Duration
+	}{
+		"many regions":                {20, 1, 4000, 20, near},
+		"many small regions":          {50, 1, 10, 50, near},
+		"half of them out of reach":   {30, 3, 4000, 15, near},
+		"its relay is slow":           {3, 1, 10, 3, slow},
+		"slow, among the unreachable": {20, 1, 10, 5, slow},
+	} {
+		roundTrip := func(region int) time.Duration {
+			if region == 1 {
+				return c.toLeader
+			} else if region < c.reachable {
+				return near
+			}
+			return 0
+		}
+		for seed := range uint64(100) {
+			if took := searchTime(seed, c.regions, c.perRegion, c.fanIn, roundTrip); took > 8*time.Minute {
+				t.Errorf("%s: host %d took %v", name, seed, took)
+				break
+			}
+		}
+	}
+}
+
+func TestManyRegionsDoNotMakeALargeFleetMoveSooner(t *testing.T) {
+	var many []*api.Node
+	for i := range 30 {
+		many = append(many, &api.Node{Name: fmt.Sprint("relay-", i), Region: fmt.Sprint("region-", i)})
+	}
+	const hosts = 500
+	further := 0
+	for seed := range uint64(hosts) {
+		further += len(movesWithoutALeader(seed, 4000, many)) - 1
+	}
+	if further > hosts/4 {
+		t.Errorf("%d hosts moved %d more times after their first move had not helped", hosts, further)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const (
@@ -29,6 +30,9 @@ type race struct {
 	trials int
 	// refreshOnFailure says whether to ask for the member list if no relay connects.
 	refreshOnFailure bool
+	// searching says that moving has not yet found a leader. Each relay then has one turn in a round, so that those which cannot be
+	// reached do not hold up every move. The turn is long enough for the slowest, which would otherwise lose every race.
+	searching bool
 }
 
 func (l *Link) startRace(now time.Duration, relays []*api.Node, trials int) {
@@ -50,6 +54,10 @@ func (l *Link) advanceRace(now time.Duration) {
 		r.untried = r.untried[1:]
 		r.pending++
 		r.nextAt = now + headStart + r.jitter/staggerShare
+		if r.searching {
+			l.avoid(l.effects.Dial.Name)
+			r.nextAt = now + fleet.RelayStepTimeout
+		}
 	}
 }
 
@@ -88,5 +96,7 @@ func (l *Link) Accepted(now time.Duration) {
 func (l *Link) DialFailed(now time.Duration) {
 	r := l.race
 	r.pending--
-	r.nextAt = now + r.jitter/staggerShare
+	if !r.searching || r.pending == 0 {
+		r.nextAt = now + r.jitter/staggerShare
+	}
 }

@@ -28,6 +28,8 @@ type Backend struct {
 	clients sync.WaitGroup // the connections and requests that are being passed to the program
 	// byAddress has the backend for each of the program's fronts, by the front's address. Their clients all count as this one's.
 	byAddress map[string]*Backend
+	// byName has those of its named ports again, for the clients of their former addresses.
+	byName map[string]*Backend
 
 	// These carry requests to the program. pass chooses among them.
 	upgrades, http2 *http.Transport
@@ -36,7 +38,7 @@ type Backend struct {
 
 // NewBackend returns the backend of a program with the given settings.
 func NewBackend(address string, run *api.Run) *Backend {
-	b := &Backend{Address: address, run: run, byAddress: map[string]*Backend{}}
+	b := &Backend{Address: address, run: run, byAddress: map[string]*Backend{}, byName: map[string]*Backend{}}
 	b.Connect = func(ctx context.Context) (net.Conn, error) {
 		client, ok := ctx.Value(clientKey{}).(net.Conn)
 		if !ok || run.GetFront() != api.Run_FRONT_INHERIT {
@@ -57,6 +59,11 @@ func NewBackend(address string, run *api.Run) *Backend {
 
 // Route sends the clients of the front at an address to one of the program's ports. It must be called before the switch.
 func (b *Backend) Route(address string, port *Backend) { b.byAddress[address] = port }
+
+// RouteNamed is Route for a named port.
+func (b *Backend) RouteNamed(name, address string, port *Backend) {
+	b.byName[name], b.byAddress[address] = port, port
+}
 
 // Routed returns the port that Route gave to an address.
 func (b *Backend) Routed(address string) *Backend { return b.byAddress[address] }

@@ -196,6 +196,9 @@ func addressOf(socket int) *net.TCPAddr {
 // Named reports whether the front was opened for a named port.
 func (f *Front) Named() bool { return f.router.named }
 
+// SetPortName says which of the serving program's ports the front is for. The main one has no name.
+func (f *Front) SetPortName(name string) { f.router.portName.Store(&name) }
+
 // SocketName returns what the socket is called in /proc/PID/fd.
 func (f *Front) SocketName() string { return f.name }
 
@@ -257,17 +260,23 @@ func (f *Front) Resume() {
 }
 
 // Close gives up the address. Requests that are under way are finished. Its members get no further client.
-func (f *Front) Close() {
+func (f *Front) Close() { f.Drain(0) }
+
+// Drain is Close for an address that the service has moved away from. Clients that have connected are still served, and those of HTTP
+// have until the limit to send one more request.
+func (f *Front) Drain(limit time.Duration) {
 	f.AdmitNobody()
-	f.mu.Lock()
-	_ = unix.Shutdown(f.socket, unix.SHUT_RD) // The agent may have a copy.
-	f.mu.Unlock()
+	f.EndKeepAlive()
 	f.router.closed.Store(true)
-	f.SetKind(api.Run_FRONT_NONE)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if limit > 0 && f.isProxied() {
+		f.acceptBacklog()
+	}
+	_ = unix.Shutdown(f.socket, unix.SHUT_RD) // The agent may have a copy.
 	unix.Close(f.socket)
 	f.socket = -1
+	f.updateListener()
 	if steering := f.steering.Swap(nil); steering != nil {
 		steering.close()
 	}
@@ -275,15 +284,37 @@ func (f *Front) Close() {
 		f.group.close()
 		f.group, f.admitted = nil, nil
 	}
-	if f.http != nil {
-		go f.http.server.Shutdown(context.Background())
+	if http := f.http; http != nil {
+		time.AfterFunc(limit, func() { _ = http.server.Shutdown(context.Background()) })
 	}
+}
+
+// acceptBacklog takes the clients that closing the socket would reset. The caller holds mu.
+func (f *Front) acceptBacklog() {
+	for range unix.SOMAXCONN {
+		fd, _, err := unix.Accept4(f.socket, unix.SOCK_CLOEXEC)
+		if err != nil {
+			return
+		}
+		go func() {
+			file := os.NewFile(uintptr(fd), "client")
+			conn, err := net.FileConn(file)
+			if file.Close(); err == nil {
+				f.pass(conn)
+			}
+		}()
+	}
+}
+
+// isProxied reports whether it is this process that accepts the socket's clients. The caller holds mu.
+func (f *Front) isProxied() bool {
+	return f.kind == api.Run_FRONT_TCP || f.kind == api.Run_FRONT_HTTP || f.kind == api.Run_FRONT_KERNEL
 }
 
 // updateListener starts or stops accepting from the socket, as the kind requires. The caller holds mu.
 func (f *Front) updateListener() {
-	proxied := !f.paused && (f.kind == api.Run_FRONT_TCP || f.kind == api.Run_FRONT_HTTP || f.kind == api.Run_FRONT_KERNEL)
-	inherited := f.kind == api.Run_FRONT_INHERIT
+	proxied := f.socket >= 0 && !f.paused && f.isProxied()
+	inherited := f.socket >= 0 && f.kind == api.Run_FRONT_INHERIT
 	// Closing waits for Accept or Read to return, and a switch must not.
 	if !proxied && f.listener != nil {
 		go f.listener.Close()
@@ -333,13 +364,17 @@ func (f *Front) accept(listener net.Listener) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		f.mu.Lock()
-		kind, http := f.kind, f.http
-		f.mu.Unlock()
-		if kind == api.Run_FRONT_HTTP {
-			http.serve(conn)
-		} else {
-			go f.router.passConnection(conn.(*net.TCPConn))
-		}
+		f.pass(conn)
+	}
+}
+
+func (f *Front) pass(conn net.Conn) {
+	f.mu.Lock()
+	kind, http := f.kind, f.http
+	f.mu.Unlock()
+	if kind == api.Run_FRONT_HTTP {
+		http.serve(conn)
+	} else {
+		go f.router.passConnection(conn.(*net.TCPConn))
 	}
 }

@@ -127,7 +127,7 @@ func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 		e := &exchange{backend: b, client: w, body: body, hungUp: hungUp, versions: &router.versions, began: time.Now()}
 		err := e.pass(r)
 		var op *net.OpError
-		refused := errors.As(err, &op) && op.Op == "dial" && !body.touched.Load()
+		refused := (errors.As(err, &op) && op.Op == "dial" || errors.Is(err, ErrDiverted)) && !body.touched.Load()
 		switch {
 		case err == nil:
 		case e.malformed:

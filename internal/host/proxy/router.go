@@ -26,6 +26,8 @@ type Router struct {
 	// address is that of the front which uses this router, and named says that it was opened for a named port.
 	address string
 	named   bool
+	// portName is that of the port which the front has last served. It is nil or empty for the main port.
+	portName atomic.Pointer[string]
 	// closed is set when that front has closed. Its last clients do not wait for a backend.
 	closed atomic.Bool
 	// parting is set while that front keeps no connection alive.
@@ -47,7 +49,7 @@ type routes struct {
 func NewRouter() *Router { return &Router{routes: &routes{switched: make(chan struct{})}} }
 
 // For returns the router for the front at an address. If the serving program has no port for that address, the clients of
-// a former main address go to its main port, and those of a named port get nowhere.
+// a former main address go to its main port, and those of a named port to its port of that name, if it has one.
 func (r *Router) For(address string, named bool) *Router {
 	return &Router{routes: r.routes, address: address, named: named}
 }
@@ -55,10 +57,20 @@ func (r *Router) For(address string, named bool) *Router {
 // offerTo offers a client to the right one of a program's ports.
 func (r *Router) offerTo(program *Backend, offer func(*Backend) bool) bool {
 	defer program.clients.Done()
+	port := r.portOf(program)
+	return port != nil && offer(port)
+}
+
+// portOf returns nil if the program has no port for this router's clients.
+func (r *Router) portOf(program *Backend) *Backend {
 	if port := program.byAddress[r.address]; port != nil {
-		return offer(port)
+		return port
+	} else if name := r.portName.Load(); name != nil && *name != "" {
+		return program.byName[*name]
+	} else if r.named {
+		return nil
 	}
-	return !r.named && offer(program)
+	return program
 }
 
 // Switch sends new clients to the backend, and reports whether it did. The process may be frozen at any point, so
@@ -108,7 +120,7 @@ func (r *Router) route(ctx context.Context, offer func(*Backend) (taken bool)) b
 
 		if backend != nil && r.offerTo(backend, offer) {
 			return true
-		} else if backend == nil && r.closed.Load() {
+		} else if r.closed.Load() && (backend == nil || r.portOf(backend) == nil) {
 			return false
 		}
 		select {

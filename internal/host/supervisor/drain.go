@@ -26,7 +26,7 @@ func (s *supervisor) drain(p *program) {
 	if p.process.started.Err() == nil {
 		return // It is still the starter.
 	}
-	limit := fleet.Millis(p.run.GetDrainMs())
+	limit := p.drainLimit()
 	began := time.Now()
 	if p.member != nil {
 		p.awaitArrivals(min(limit/4, maxArrivalWait))
@@ -43,6 +43,8 @@ func (s *supervisor) drain(p *program) {
 		p.awaitClients(maxIdleWait, p.member != nil)
 	}
 }
+
+func (p *program) drainLimit() time.Duration { return fleet.Millis(p.run.GetDrainMs()) }
 
 // awaitClients returns when the program has no more clients, the program is gone, or the limit is up. Those that did not come through
 // the router count only if direct is set.

@@ -3,8 +3,10 @@ package supervisor
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -63,6 +65,56 @@ func TestAnAddressIsClosedOnceTheServiceHasMovedAway(t *testing.T) {
 		listener, err := net.Listen("tcp", old)
 		return err == nil && listener.Close() == nil
 	})
+}
+
+func TestTheClientsOfAFormerAddressGetOneMoreAnswer(t *testing.T) {
+	t.Parallel()
+	for name, move := range map[string]func(host, port string) string{
+		"spelt another way": func(host, port string) string { return net.JoinHostPort("::ffff:"+host, port) },
+		"elsewhere":         func(string, string) string { return supervisortest.Address() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, api.Run_FRONT_HTTP)
+			r.run.DrainMs = time.Minute.Milliseconds()
+			old := r.serve(supervisortest.Command("v1"))
+			silent, keptAlive := mustDial(r), mustDial(r)
+			r.ask(keptAlive, "/")
+			host, port, _ := net.SplitHostPort(r.address)
+			r.address = move(host, port)
+			r.serve(supervisortest.Command("v2"))
+			r.await(old.Id, forgotten)
+			for _, conn := range []net.Conn{silent, keptAlive} {
+				if _, body := r.ask(conn, "/"); body != "v2" {
+					t.Errorf("the client got %q", body)
+				}
+				if _, err := conn.Read(make([]byte, 1)); err != io.EOF {
+					t.Errorf("after its answer the client got %v, want io.EOF", err)
+				}
+			}
+		})
+	}
+}
+
+func TestTheClientOfANamedPortsFormerAddressReachesThatPort(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.DrainMs = time.Minute.Milliseconds()
+	serve := func(name string) (*api.Program, string) {
+		address := r.addNamedPort("admin")
+		r.run.Ports["admin"].Http = true
+		both := `(export PORT=$PORT_ADMIN; exec "$0" "$@") & exec ` + strings.Join(supervisortest.Command("main"), " ")
+		return r.serve(append([]string{"sh", "-c", both}, supervisortest.Command(name)...)), address
+	}
+	old, address := serve("admin1")
+	conn, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	serve("admin2")
+	r.await(old.Id, forgotten)
+	if _, body := r.ask(conn, "/"); body != "admin2" {
+		t.Errorf("the client got %q", body)
+	}
 }
 
 func TestClientsWaitWhileACrashedProgramIsReplaced(t *testing.T) {

@@ -32,7 +32,7 @@ func (p *program) setNamedPorts(choose func(name string) (*port, error)) error {
 			if !settings.GetHttp() {
 				passing.ProxyProtocol = p.run.GetProxyProtocol()
 			}
-			p.backend.Route(p.order.PortListens[name], p.backendOn(port, passing))
+			p.backend.RouteNamed(name, p.order.PortListens[name], p.backendOn(port, passing))
 		}
 	}
 	return nil
@@ -49,9 +49,11 @@ func (p *program) namedPortChecks() (checks []health.Check) {
 // setFrontKinds has each of the program's fronts treat new clients as its settings say.
 func (p *program) setFrontKinds() {
 	if p.front != nil {
+		p.front.SetPortName("")
 		p.front.SetKind(p.frontKind())
 	}
 	for name, front := range p.namedFronts {
+		front.SetPortName(name)
 		if p.run.Ports[name].GetHttp() {
 			front.SetKind(api.Run_FRONT_HTTP)
 		} else {

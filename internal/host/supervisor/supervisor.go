@@ -244,7 +244,7 @@ func (s *supervisor) closeOverlappingFronts(p *program) {
 	for address, front := range s.fronts {
 		for _, own := range s.fronts {
 			if p.uses(own) && !p.uses(front) && own.Overlaps(front) {
-				s.withdraw(front)
+				s.withdraw(front, p.drainLimit())
 				delete(s.fronts, address)
 				break
 			}
@@ -253,13 +253,13 @@ func (s *supervisor) closeOverlappingFronts(p *program) {
 }
 
 // withdraw closes a front, and the sockets that programs have inherited on its address.
-func (s *supervisor) withdraw(front *proxy.Front) {
+func (s *supervisor) withdraw(front *proxy.Front, drain time.Duration) {
 	for _, p := range s.programs {
 		if p.front == front && p.status.Pid != 0 && p.member != nil {
 			_ = p.withOwnSocket(func(socket int) error { return unix.Shutdown(socket, unix.SHUT_RD) })
 		}
 	}
-	front.Close()
+	front.Drain(drain)
 }
 
 // plainAddress gives the ways of writing "every address of this host" one spelling.
@@ -289,7 +289,7 @@ func (s *supervisor) closeUnusedFronts() {
 	s.favour(s.serving)
 	for address, front := range s.fronts {
 		if s.serving != nil && !s.inUse(front) {
-			front.Close()
+			front.Drain(s.serving.drainLimit())
 			delete(s.fronts, address)
 			s.save()
 		}
