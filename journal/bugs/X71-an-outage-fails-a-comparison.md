@@ -24,18 +24,12 @@ A build from `ship` is not tried again by itself, so after one such rollout it i
 
 `rollout.TestAnOutageThatFailsAComparisonInTheLastWaveBarsNothing` and `rollout.TestABuildThatFailsAComparisonInALastWaveIsBarredInALaterRollout` fail without the fix. It has not been tried on real processes.
 
-## What is left
-
-- A `max`, or a command that does not look at the old hosts, has no control in any wave. One outage that breaks it before the last wave bars a sound build, and `knownbugs/run X71` shows that.
-  The leader could ask the same of the old hosts. That was not built: a command that rejects every build looks the same, and the service file promises a bar for it, which `comparisons` in `check/fleet` demands.
-- A second outage in a last wave, five minutes or more after the first, still bars. So can a single one, if the query looks further back than five minutes. Nothing tells these from a fault that shows only on every host.
-
 ## Attacked
 
 **The fix let a bad build succeed.** The retry began 5 s after the rollback, and its last wave was compared with that moment. A query by hosts, like the one in the documents, then still shows the bad build,
 which so passed a comparison with itself. In the leader's test rig, a build that is bad only when every host has it succeeded in its second rollout. Before the fix it was barred.
 
-That is mended. A rollout that begins within five minutes of such a stall is compared with the time before the stalled one (`beforeStalls`). `rollout.TestARetryIsNotComparedWithTheTimeWhenItsOwnBuildRan` fails without that.
+That is mended. A rollout that begins within five minutes of such a stall is compared with the time before the stalled one (`beforeStalls`, now `baseline`). `rollout.TestARetryIsNotComparedWithTheTimeWhenItsOwnBuildRan` fails without that.
 The price is paid on a busy branch, where no five minutes pass between rollouts. With a lasting outage and a commit every minute or every three, the train stood still for six minutes, barred one sound build, and then went on.
 Before the fix that bar came at once. A query that looks back for over five minutes still sees some of the bad build in the third rollout, and a verdict leaves the same mark as a stall ([X74](X74-compared-with-a-barred-builds-time.md)).
 
@@ -43,4 +37,27 @@ Only the leader's decisions have changed, so old entries replay as they did. Aft
 
 **The mend was attacked in turn.** Its price does not take a busy branch. In the rig, an outage began in a last wave and lasted, and one more commit came between 30 s and 465 s later, in steps of 15 s.
 If it came after 315 to 345 s, its sound build was barred: the first stall was five minutes old, so a comparison could bar, but the second was not, so it was made with the time before the outage.
-At the other 27 moments nothing was barred, and the commit shipped. The mend was kept, since without it a bad build succeeds. No change was tried, and only the README's row, not `knownbugs/run X71`, covers this case.
+At the other 27 moments nothing was barred, and the commit shipped. The mend was kept, since without it a bad build succeeds. It was mended later: see below.
+
+## Limits
+
+A `max`, or a command that does not look at the old hosts, had no control in any wave, so one outage before the last wave barred a sound build.
+
+Now each bad finding in an early wave is followed by the same comparison of the stable build with itself (`rollout/limits.go`). If the old hosts break the limit too, the rollout stalls.
+A build may be what harms them. So a rollout that follows the pause asks the same before its first wave, and a failure bars if the stable build kept the limit then.
+The pause of [X74](X74-compared-with-a-barred-builds-time.md) also mends the late commit described under "Attacked", and queries with a range of up to 15 minutes.
+
+It costs one more query or run of the command before a rollback, which is 30 s at most. A build that harms the old hosts too is barred in its third rollout, over five minutes later, and not in its first.
+A change of leader in that rollout costs another. A command that fails a build against itself bars nothing any more, though it still rolls back. In an outage that breaks a limit, a commit that would cure it can wait for the pause.
+
+`rollout.TestAnOutageThatBreaksALimitBarsNothing`, `TestABadBuildIsBarredByALimitWhicheverHostsItHarms`, `TestANewLeaderDoesNotAssumeThatTheStableBuildKeptALimit` and `TestACommitLateInALastingOutageIsNotBarred` fail without this.
+The comparison in `TestABuildThatFailsAComparisonInALastWaveIsBarredInALaterRollout` rejected every build, the stable one too, which is how an outage looks. It now rejects only the bad build, and the test demands the same as before.
+
+## What is left
+
+`knownbugs/run X71` shows each of these.
+
+- A command that the stable build has never passed is not tried on it. One that rejects every build looks just like an outage, and the service file promises a bar for it, which `comparisons` in `check/fleet` demands.
+- A stage's first rollout has no stable build to hold to a limit. An early wave bars at once there, as `rollout.TestComparisonsTellBadDataFromMissingData` demands.
+- A second outage that begins in the rollout after the pause still bars. Nothing tells it from a fault that shows only on every host, or that harms the old ones.
+- So can a single one that lasts, if the comparison looks back further than the pause, as in X74.

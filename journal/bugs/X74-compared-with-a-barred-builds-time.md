@@ -1,6 +1,6 @@
 # X74. A bad build passes a comparison with the barred build before it
 
-Open. A fix was tried, and was worse. By reading, version 0.1.0 has it too.
+Partly fixed: see "What is left". The first attempt was worse than the bug. By reading, version 0.1.0 has it too.
 
 ## How it showed
 
@@ -15,6 +15,28 @@ A last wave is compared with how its hosts did when the rollout began. A query t
 `beforeStalls` was made to look back past verdicts too. That barred the second build. But a lasting outage is then never in the past while commits keep coming.
 With a commit every minute, nothing shipped in 20 minutes and 13 sound builds were barred, against one without the change. So it was undone.
 
-Not tried: to hold every rollout for five minutes after such a verdict, which would delay the fix too.
+## Fix
 
-`knownbugs/run X74` shows it. A query that selects by `$build` avoids it.
+The same look back, with what it lacked (`rollout/baseline.go`). A last wave is compared with the time before any rollouts that have just gone badly: stalls without a control, verdicts, and an operator's aborts and rollbacks.
+A failure against such an old baseline bars nothing. The stage then takes no commit until the stable build has run alone for as long as the comparisons look back, so the next rollout has a fresh baseline.
+There a bad build is barred, and a sound one passes in a lasting outage. A fix that passes against the old baseline does not wait.
+
+The pause is five minutes, or a bake, or the longest range of up to 15 minutes in a query.
+
+## Cost
+
+- After a second stall in a row, or a stall just after a bar, new commits wait for the pause too, even the fix, and even if the traffic caused the stall. Only services with comparisons pause. Settings and `ship` do not wait.
+- The second bad build runs in two rollouts before it is barred. A build from `ship` is barred by a last wave only if its shipper leaves the pause.
+- By reasoning: a query whose range is longer than a bake sees the bad build on the new side too, so the fix may stall once and wait for the pause.
+
+Only the leader's decisions have changed, and no format.
+
+## Tests
+
+`rollout.TestABuildIsNotComparedWithTheTimeOfABarredOne`, `TestABuildIsNotComparedWithTheTimeOfAnAbortedOne`, `TestThePauseIsAsLongAsTheQueryLooksBack` and `TestALaterStagePausesForABaselineToo` fail without the fix.
+So does `TestABusyBranchGoesOnShippingInALastingOutage`, the case that undid the first attempt: it now ships within nine minutes, and bars nothing.
+
+## What is left
+
+A command or a recording rule does not say how far it looks back, and a pause for a range of over 15 minutes would break P9. If such a comparison looks back further than the pause,
+the fresh baseline still has the bad build in it, which can then pass. To keep the old baseline for ever is the first attempt again. `knownbugs/run X74` shows it. A query that selects by `$build` avoids it.

@@ -64,6 +64,7 @@ type comparisonState struct {
 	answered  *Analysis // the latest that has been answered
 	finding   Finding   // the answer to it
 	badInARow int       // a Missing result neither adds to this nor resets it
+	wasBad    bool
 }
 
 func (c *comparisonState) record(analysis *Analysis, f Finding) {
@@ -72,6 +73,7 @@ func (c *comparisonState) record(analysis *Analysis, f Finding) {
 	switch f.Result {
 	case Bad:
 		c.badInARow++
+		c.wasBad = true
 	case Good:
 		c.badInARow = 0
 	}

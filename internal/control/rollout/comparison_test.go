@@ -1,6 +1,8 @@
 package rollout_test
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -98,7 +100,9 @@ func TestAnOutageThatFailsAComparisonInTheLastWaveBarsNothing(t *testing.T) {
 
 func TestABuildThatFailsAComparisonInALastWaveIsBarredInALaterRollout(t *testing.T) {
 	for onlyEverywhere, rollouts := range map[bool]int{false: 2, true: 3} {
-		r := newComparisonRig(t, []float64{100}, func(q *rollout.Analysis) bool { return !onlyEverywhere || q.Old.AsOfUnixMs != 0 })
+		r := newComparisonRig(t, []float64{100}, func(q *rollout.Analysis) bool {
+			return is("c2")(nil, q.New.Build) && (!onlyEverywhere || q.Old.AsOfUnixMs != 0)
+		})
 		r.land("c2")
 		r.runFor(10 * time.Minute)
 		if got := len(r.Svc().Rollouts) - 1; got != rollouts || r.Svc().Barred(statetest.BuildID("c2")) == nil {
@@ -135,5 +139,213 @@ func TestARetryIsNotComparedWithTheTimeWhenItsOwnBuildRan(t *testing.T) {
 		}
 		r.land("fix")
 		r.untilShipped("fix")
+	}
+}
+
+// The second commit has the fault of the first, which shows only when every host has it.
+func TestABuildIsNotComparedWithTheTimeOfABarredOne(t *testing.T) {
+	r := newRigWithAPast(t, []float64{25, 100}, is("bad", "on-top"))
+	r.land("bad")
+	r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
+	r.land("on-top")
+	if r.runFor(10 * time.Minute); r.Svc().Barred(statetest.BuildID("on-top")) == nil {
+		t.Fatalf("the last rollout ended with %v", r.Svc().Latest().Ending)
+	}
+	r.land("fix")
+	if r.runFor(time.Minute); r.stageOf("fix") != "live" {
+		t.Errorf("the fix is waiting for %s", r.waitingFor())
+	}
+}
+
+func TestABuildIsNotComparedWithTheTimeOfAnAbortedOne(t *testing.T) {
+	r := newRigWithAPast(t, []float64{25, 100}, is("bad", "on-top"))
+	r.land("bad")
+	r.runUntil("the last bake", func() bool { waves := r.Svc().Running().GetWaves(); return len(waves) == 2 && waves[1].Reached != nil })
+	wantCause(t, r.ending(r.abortRolloutOf("bad")), api.Cause_CAUSE_ABORTED)
+	r.runFor(5 * time.Second)
+	r.land("on-top")
+	if r.runFor(2 * time.Minute); r.stageOf("on-top") == "live" {
+		t.Error("the build has succeeded, although it is as bad as the aborted one")
+	}
+}
+
+var (
+	byRatio   = ratioOf(1.5)
+	byLimit   = &api.Comparison{Name: "limit", Prometheus: "http://prometheus", Query: "$hosts", Max: new(1.5)}
+	byCommand = &api.Comparison{Name: "command", Command: []string{"check-the-limit"}}
+)
+
+func ratioOf(most float64) *api.Comparison {
+	return &api.Comparison{Name: "ratio", Prometheus: "http://prometheus", Query: "$hosts", MaxRatio: &most}
+}
+
+// newGaugeRig returns a fleet that has run the commit "c1". Each host has a gauge, which is 10 while isHigh says so and
+// otherwise 1. The comparison takes the mean over its hosts and the time that it looks back. A command has the limit of byLimit.
+func newGaugeRig(t *testing.T, spec *api.Comparison, lookBack time.Duration, isHigh func(*rig, *host) bool) *rig {
+	r := newRig(t, 8, &api.Policy{WavesPercent: []float64{25, 100}, BakeMs: 20_000, Comparisons: []*api.Comparison{spec}})
+	highAt := map[string][]int64{}
+	r.afterStep = func() {
+		for _, h := range r.hosts {
+			if isHigh(r, h) {
+				highAt[h.Name] = append(highAt[h.Name], r.Stamp().WallUnixMs)
+			}
+		}
+	}
+	mean := func(c rollout.Cohort) float64 {
+		until, high := cmp.Or(c.AsOfUnixMs, r.Stamp().WallUnixMs), 0
+		for _, name := range c.Hosts {
+			from, _ := slices.BinarySearch(highAt[name], until-lookBack.Milliseconds())
+			to, _ := slices.BinarySearch(highAt[name], until)
+			high += to - from
+		}
+		return 1 + 9*float64(high)/float64(len(c.Hosts)*int(lookBack/step))
+	}
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		limit := byLimit.GetMax()
+		if q.MaxRatio != nil {
+			limit = *q.MaxRatio * mean(q.Old)
+		}
+		if mean(q.New) > limit {
+			return rollout.Finding{Result: rollout.Bad}
+		}
+		return rollout.Finding{Result: rollout.Good}
+	}
+	r.land("c1")
+	r.untilShipped("c1")
+	return r
+}
+
+func (r *rig) untilWave(n int) {
+	r.T.Helper()
+	r.runUntil(fmt.Sprint("wave ", n), func() bool { return len(r.Svc().Running().GetWaves()) == n })
+}
+
+// landEveryMinute merges the commits m1, m2 and so on.
+func (r *rig) landEveryMinute(minutes int) {
+	for i := range minutes {
+		r.runFor(time.Minute)
+		r.land(fmt.Sprint("m", i+1))
+	}
+}
+
+func TestAnOutageThatBreaksALimitBarsNothing(t *testing.T) {
+	for _, spec := range []*api.Comparison{byLimit, byCommand} {
+		for wave := 1; wave <= 2; wave++ {
+			for _, minutes := range []int{0, 15} {
+				outage := false
+				r := newGaugeRig(t, spec, 20*time.Second, func(*rig, *host) bool { return outage })
+				r.land("sound")
+				r.untilWave(wave)
+				first := r.Svc().Running()
+				outage = true
+				r.runFor(10 * time.Second)
+				r.landEveryMinute(minutes)
+				outage = false
+				r.untilShipped("sound")
+				if wantCause(t, first.Ending, api.Cause_CAUSE_STALLED); len(r.Svc().Bars) > 0 {
+					t.Errorf("by %s, an outage of %d minutes from wave %d has brought %v", spec.Name, minutes, wave, r.Svc().Bars)
+				}
+			}
+		}
+	}
+}
+
+func TestABusyBranchGoesOnShippingInALastingOutage(t *testing.T) {
+	outage := false
+	r := newGaugeRig(t, byRatio, time.Minute, func(*rig, *host) bool { return outage })
+	r.land("sound")
+	r.untilWave(2)
+	outage = true
+	if r.landEveryMinute(9); len(r.Svc().Bars) > 0 || r.Svc().CommitByID("sound").Shipped == nil {
+		t.Errorf("the bars are %v, and the service is waiting for %s", r.Svc().Bars, r.waitingFor())
+	}
+}
+
+func TestACommitLateInALastingOutageIsNotBarred(t *testing.T) {
+	for after := 300 * time.Second; after <= 360*time.Second; after += 30 * time.Second {
+		outage := false
+		r := newGaugeRig(t, byRatio, time.Minute, func(*rig, *host) bool { return outage })
+		r.land("sound")
+		r.untilWave(2)
+		outage = true
+		r.runFor(after)
+		r.land("late")
+		if r.runFor(3 * time.Minute); len(r.Svc().Bars) > 0 || r.stageOf("late") != "live" {
+			t.Errorf("a commit after %v is %s, and the bars are %v", after, r.stageOf("late"), r.Svc().Bars)
+		}
+	}
+}
+
+func TestABadBuildIsBarredByALimitWhicheverHostsItHarms(t *testing.T) {
+	isBad := func(h *host) bool { return h.serving != nil && h.serving.Commit != "c1" }
+	for name, c := range map[string]struct {
+		isHigh   func(*rig, *host) bool
+		rollouts int
+	}{
+		"its own": {func(_ *rig, h *host) bool { return isBad(h) }, 1},
+		"all":     {func(r *rig, _ *host) bool { return slices.ContainsFunc(r.hosts, isBad) }, 3},
+		"all, once all have it": {func(r *rig, _ *host) bool {
+			return !slices.ContainsFunc(r.hosts, func(h *host) bool { return !isBad(h) })
+		}, 3},
+	} {
+		for _, spec := range []*api.Comparison{byLimit, byCommand} {
+			for _, laterCommits := range []int{0, 8} {
+				r := newGaugeRig(t, spec, 20*time.Second, c.isHigh)
+				r.land("bad")
+				r.landEveryMinute(laterCommits)
+				r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
+				first := slices.IndexFunc(r.Svc().Rollouts, func(o *api.Rollout) bool { return o.Ending.GetCause() == api.Cause_CAUSE_VERDICT })
+				if first != c.rollouts || r.Svc().Stable().Commit != "c1" {
+					t.Errorf("%s, by %s: the verdict came in rollout %d, and %s is stable", name, spec.Name, first, r.Svc().Stable().Commit)
+				}
+			}
+		}
+	}
+}
+
+func TestANewLeaderDoesNotAssumeThatTheStableBuildKeptALimit(t *testing.T) {
+	outage := false
+	r := newGaugeRig(t, byLimit, 20*time.Second, func(*rig, *host) bool { return outage })
+	outage = true
+	r.land("sound")
+	r.runUntil("the third try", func() bool { return len(r.Svc().Rollouts) == 4 && len(r.Svc().Running().GetWaves()) > 0 })
+	r.elect()
+	wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_STALLED)
+}
+
+func TestALaterStagePausesForABaselineToo(t *testing.T) {
+	outage := false
+	r := newGaugeRig(t, byRatio, time.Minute, func(_ *rig, h *host) bool { return outage && h.Region == "b" })
+	r.stageRegions(&api.RolloutStage{}, &api.RolloutStage{})
+	r.land("sound")
+	r.runUntil("the second stage", func() bool { return r.Svc().Running().GetStageIndex() == 1 && len(r.Svc().Running().Waves) == 2 })
+	outage = true
+	r.landEveryMinute(10)
+	if stable := r.Svc().StableIn(1).Commit; len(r.Svc().Bars) > 0 || stable == "c1" {
+		t.Errorf("the stage runs %s, and the bars are %v", stable, r.Svc().Bars)
+	}
+}
+
+func TestThePauseIsAsLongAsTheQueryLooksBack(t *testing.T) {
+	overTenMinutes := func(most float64) *api.Comparison {
+		spec := ratioOf(most)
+		spec.Query = `sum(rate(errors{host=~"$hosts"}[10m])) / avg_over_time(requests[1d])`
+		return spec
+	}
+	r := newGaugeRig(t, overTenMinutes(1.25), 10*time.Minute, func(r *rig, _ *host) bool {
+		return !slices.ContainsFunc(r.hosts, func(h *host) bool { return h.serving.GetCommit() != "bad" })
+	})
+	r.land("bad")
+	if r.runFor(15 * time.Minute); len(r.Svc().Bars) == 0 {
+		t.Errorf("the bad build's last rollout ended with %v", r.Svc().Latest().Ending)
+	}
+
+	outage := false
+	r = newGaugeRig(t, overTenMinutes(1.05), 10*time.Minute, func(*rig, *host) bool { return outage })
+	r.land("sound")
+	r.untilWave(2)
+	outage = true
+	if r.runFor(15 * time.Minute); len(r.Svc().Bars) > 0 || r.stageOf("sound") != "live" {
+		t.Errorf("the sound build's last rollout ended with %v", r.Svc().Latest().Ending)
 	}
 }

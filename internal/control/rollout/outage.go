@@ -55,30 +55,6 @@ func (p *progress) outageMayExplainFailures() bool {
 	return len(earlier) == 0 || p.soonAfter(earlier[len(earlier)-1])
 }
 
-// outageMayExplainComparison reports whether a failed comparison must bar nothing. The last wave is compared with the time before
-// the rollout. That shows an outage only if it had begun long before.
-func (p *progress) outageMayExplainComparison() bool {
-	earlier := p.unexplainedStalls()
-	return state.InLastWave(p.Rollout) && (len(earlier) == 0 || p.soonAfter(earlier[len(earlier)-1]))
-}
-
-// beforeStalls returns the moment with which the last wave is compared. That is the rollout's beginning, unless it closely follows
-// rollouts that went badly without a control: their build has left its mark on that time, and would pass a comparison with itself.
-// A verdict ends the search, or a lasting outage would bar every build of a busy branch.
-func (p *progress) beforeStalls() *api.Stamp {
-	began := p.Accepted
-	for _, r := range slices.Backward(p.svc.Rollouts) {
-		switch e := r.Ending; {
-		case e == nil || r.StageIndex != p.StageIndex:
-		case e.Outcome == api.Outcome_OUTCOME_SUCCEEDED || e.Cause == api.Cause_CAUSE_VERDICT || fleet.Millis(began.FleetMs-e.Ended.FleetMs) >= longStallPause:
-			return began
-		case e.WorseWithoutControl:
-			began = r.Accepted
-		}
-	}
-	return began
-}
-
 func (p *progress) soonAfter(stalled *api.Rollout) bool {
 	return fleet.Millis(p.Accepted.FleetMs-stalled.Ending.Ended.FleetMs) < longStallPause
 }

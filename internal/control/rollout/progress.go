@@ -46,6 +46,7 @@ type progress struct {
 	best        bestProgress
 	firstHost   firstHost
 	control     controlHistory
+	limits      limitChecks
 	attestation *attestation
 	accusation  accusation
 
@@ -56,11 +57,13 @@ type progress struct {
 }
 
 func newProgress(t *term, svc *state.Service, r *api.Rollout) *progress {
-	return &progress{
+	p := &progress{
 		bake: newBake(t, r.Service, r.Release, cmp.Or(svc.PolicyWithLogins, r.Policy)), Rollout: r, tried: roaring.New(), evidence: newEvidence(),
 		firstHost:  firstHost{startedAt: map[uint32]time.Duration{}, lastFailure: map[uint32]time.Duration{}},
 		accusation: accusation{startedAt: map[string]*roaring.Bitmap{}},
 	}
+	p.limits = newLimitChecks(p.policy, svc.Rollout(r.Previous.GetRollout()))
+	return p
 }
 
 // observe brings the progress up to date with the replicated state and the hosts' reports.
@@ -103,9 +106,10 @@ func (p *progress) decide(waitingFor string) decision {
 	}
 	d := p.nextWaveStep()
 	d.challenges = append(d.challenges, challenges...)
-	if ends, baking := state.BakedAt(p.Rollout); baking {
+	if ends, baking := state.BakedAt(p.Rollout); baking && p.failedComparison() == "" {
 		d.analyses = p.dueAnalyses(len(p.Waves), fleet.Millis(state.OpenWave(p.Rollout).Reached.FleetMs), ends, p.oldCohort)
 	}
+	d.analyses = append(d.analyses, p.dueLimitChecks()...)
 	if d.wait.what != "" && d.wait.ends == 0 {
 		d.wait.ends = state.GiveUpAt(p.Rollout)
 	}
@@ -116,12 +120,14 @@ func (p *progress) decide(waitingFor string) decision {
 // as they were before the rollout.
 func (p *progress) oldCohort() Cohort {
 	if !state.InLastWave(p.Rollout) {
-		return p.cohort(p.Previous, roaring.AndNot(p.present, p.assigned))
+		return p.cohort(p.Previous, p.oldHosts())
 	}
 	old := p.cohort(p.Previous, p.healthy)
-	old.AsOfUnixMs = p.beforeStalls().WallUnixMs
+	old.AsOfUnixMs = baseline(p.svc, p.Rollout).WallUnixMs
 	return old
 }
+
+func (p *progress) oldHosts() *roaring.Bitmap { return roaring.AndNot(p.present, p.assigned) }
 
 // checkForFailure sets p.failure if the rollout must be rolled back.
 func (p *progress) checkForFailure(waitingFor string) {
@@ -151,7 +157,7 @@ func (p *progress) checkForFailure(waitingFor string) {
 		p.fail(api.Cause_CAUSE_VERDICT, reason)
 	} else if p.awaitsProofs() {
 		return
-	} else if reason := p.worseThanControl(); reason != "" && len(p.Waves) > 0 {
+	} else if reason := cmp.Or(p.checkedComparison(), p.traffic.whyBad()); reason != "" && len(p.Waves) > 0 {
 		p.fail(api.Cause_CAUSE_STALLED, reason+", which an outage could explain too")
 		p.failure.GetFail().WorseWithoutControl = true
 	} else if reason := p.whyStalled(); reason != "" {

@@ -153,7 +153,7 @@ func (s *service) heldAtGate(svc *state.Service, stage int, w *api.WaitingReleas
 	if s.canaries.onlyLaterStageFails() && !metIncident(svc, stage, w.Release) {
 		incident = wait{} // It may be the cure, and so gets one try.
 	}
-	if held := cmp.Or(s.train.cannotStart(svc, stage), incident); held.what != "" {
+	if held := cmp.Or(s.train.cannotStart(svc, stage), incident, s.pauseForBaseline(svc, stage)); held.what != "" {
 		return held
 	}
 	if held := unreadBranch(svc); held.what != "" && w.Release.Commit != "" && w.Release.Build != svc.StableIn(stage).GetBuild() {

@@ -35,7 +35,7 @@ func (p *progress) whyBuildIsBad() string {
 }
 
 func (p *progress) worseByComparison() string {
-	if reason := p.failedComparison(); reason != "" && !p.outageMayExplainComparison() {
+	if reason := p.checkedComparison(); reason != "" && !p.outageMayExplainComparison() {
 		return reason
 	}
 	return ""

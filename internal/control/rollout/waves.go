@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -75,6 +76,9 @@ func (p *progress) nextWaveStep() decision {
 func (p *progress) openNextWave() decision {
 	if held := p.term.service(p.Service).rollbacks.holdsWaves(p.svc); held.what != "" {
 		return decision{wait: held}
+	}
+	if slices.ContainsFunc(p.limits, p.awaitsCheckAlone) {
+		return decision{wait: waitf("the comparisons of the stable build to show whether there is an outage")}
 	}
 	wave := len(p.Waves)
 	if wave == len(p.Policy.WavesPercent)-1 {

@@ -200,7 +200,8 @@ func adviceAfterRollback(r *api.Rollout) string {
 		return "\nThe build may be shipped again, and is barred if it still fails after five minutes. To see what the program printed, run " +
 			"`fleetwave logs program " + r.Service + " --failing`."
 	case r.Ending.WorseWithoutControl:
-		return "\nThe build may be shipped again, and is barred if its traffic then goes worse while the stable build's does not."
+		return "\nThe build may be shipped again, and is barred if it then does worse while the stable build does not. " +
+			"If that too ends without a verdict, wait five minutes before the next try."
 	case cause == api.Cause_CAUSE_STALLED:
 		return "\nThe build may be shipped again. First repair or exclude the hosts that could not run it."
 	case cause == api.Cause_CAUSE_INCIDENT:

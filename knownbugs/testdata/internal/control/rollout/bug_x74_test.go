@@ -1,17 +1,23 @@
 package rollout_test
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
-// The second commit has the fault of the first, which shows only when every host has it.
-func TestBugX74ABadBuildIsComparedWithTheTimeOfABarredOne(t *testing.T) {
-	r := newRigWithAPast(t, []float64{25, 100}, is("bad", "on-top"))
+// The fault shows only when every host has it. The query looks back for ten minutes without saying so, as through a recording rule.
+// So after the pause it still sees the build's first rollout.
+func TestBugX74AQueryThatLooksFarBackComparesABadBuildWithItself(t *testing.T) {
+	r := newGaugeRig(t, ratioOf(1.25), 10*time.Minute, func(r *rig, _ *host) bool {
+		return !slices.ContainsFunc(r.hosts, func(h *host) bool { return h.serving.GetCommit() != "bad" })
+	})
 	r.land("bad")
-	r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
-	r.land("on-top")
-	if r.runFor(2 * time.Minute); r.stageOf("on-top") == "live" {
-		t.Error("the build has succeeded, although it is as bad as the barred one")
+	r.untilWave(1)
+	wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_STALLED)
+	if r.runFor(10 * time.Minute); r.stageOf("bad") == "live" {
+		t.Error("the build has succeeded, after it failed the same comparison")
 	}
 }

@@ -1,0 +1,95 @@
+package rollout
+
+import (
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A last wave has no hosts on the old build, so it is compared with a moment in the past: its baseline. A build that went badly shows
+// in its hosts' figures for some time afterwards, and another with the same fault would pass a comparison with that time. So the baseline
+// lies before it. But an old baseline knows nothing of an outage that has begun since. So only a fresh one can bar a build, and
+// after a failure against an old one the stage pauses until it can have a fresh one.
+
+// baseline is the rollout's beginning, unless it closely follows rollouts that went badly. Then it is the beginning of the first of those.
+func baseline(svc *state.Service, of *api.Rollout) *api.Stamp {
+	began := of.Accepted
+	if of.Previous == nil {
+		return began // There is nothing to compare with.
+	}
+	marksLast := lookBack(of.Policy)
+	for _, r := range slices.Backward(svc.Rollouts[:slices.Index(svc.Rollouts, of)]) {
+		switch e := r.Ending; {
+		case r.StageIndex != of.StageIndex:
+		case e.Outcome == api.Outcome_OUTCOME_SUCCEEDED || fleet.Millis(began.FleetMs-e.Ended.FleetMs) >= marksLast:
+			return began
+		case wentBadly(r):
+			began = r.Accepted
+		}
+	}
+	return began
+}
+
+func hasFreshBaseline(svc *state.Service, r *api.Rollout) bool {
+	return baseline(svc, r).FleetMs == r.Accepted.FleetMs
+}
+
+// wentBadly reports whether a rollout was ended because its build did badly on hosts, or an operator may have thought so.
+func wentBadly(r *api.Rollout) bool {
+	byJudgement := []api.Cause{api.Cause_CAUSE_VERDICT, api.Cause_CAUSE_OPERATOR, api.Cause_CAUSE_ABORTED}
+	return len(r.Waves) > 0 && (r.Ending.WorseWithoutControl || slices.Contains(byJudgement, r.Ending.Cause))
+}
+
+// maxLookBack bounds the pause that a query can cause. A longer one would make commits miss their 30 minutes.
+const maxLookBack = 15 * time.Minute
+
+// queryRange matches the duration in a query's rate(x[10m]) or f(x)[10m:30s].
+var queryRange = regexp.MustCompile(`\[\s*(\d\w*)`)
+
+// lookBack is how far the comparisons look into the past, as far as that can be told. $window is about a bake.
+func lookBack(policy *api.Policy) time.Duration {
+	longest := max(longStallPause, fleet.Millis(policy.BakeMs))
+	for _, c := range policy.Comparisons {
+		for _, match := range queryRange.FindAllStringSubmatch(c.Query, -1) {
+			if d, err := time.ParseDuration(match[1]); err == nil && d <= maxLookBack {
+				longest = max(longest, d)
+			}
+		}
+	}
+	return longest
+}
+
+// pauseForBaseline holds every commit back from a stage whose last rollout has stalled without a control or a fresh baseline.
+// On a busy branch there would otherwise never be one: no bad build would be barred, and no sound one would pass in a lasting outage.
+func (t *term) pauseForBaseline(svc *state.Service, stage int) wait {
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if int(r.StageIndex) != stage {
+			continue
+		}
+		if len(svc.Spec.Policy.Comparisons) == 0 || !r.Ending.GetWorseWithoutControl() || hasFreshBaseline(svc, r) {
+			break
+		}
+		if ends := fleet.Millis(r.Ending.Ended.FleetMs) + lookBack(svc.Spec.Policy); t.now() < ends {
+			return waitf("the stable build to run alone, so that the next can be compared with it (%s)", r.Ending.Reason).until(ends)
+		}
+		break
+	}
+	return wait{}
+}
+
+// outageMayExplainComparison reports whether a failed comparison must bar nothing.
+func (p *progress) outageMayExplainComparison() bool {
+	hasControl := !state.InLastWave(p.Rollout) && !p.limits.brokenBeside()
+	return !hasControl && !(p.followsPause() && p.limits.keptAlone())
+}
+
+// followsPause reports whether the rollout's commits have stalled before, and the stable release has since run alone for so long that
+// an outage which is still going on fills the baseline too.
+func (p *progress) followsPause() bool {
+	earlier := p.unexplainedStalls()
+	return len(earlier) > 0 && !p.soonAfter(earlier[len(earlier)-1]) && hasFreshBaseline(p.svc, p.Rollout)
+}

@@ -1,0 +1,87 @@
+package rollout
+
+import (
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A limit, such as max, does not look at the old hosts, and a command need not. An outage breaks it whichever build runs. So the stable
+// release is held to it too, by a comparison with itself, as the parent is in a trial.
+
+// A limitCheck holds the stable release to one of the policy's comparisons.
+type limitCheck struct {
+	index int // in the policy
+	limit *api.Comparison
+	// beside is asked of the old hosts after each bad finding in an early wave. But a build can harm those too. So after a pause,
+	// alone is asked before the first wave.
+	beside, alone comparisonState
+}
+
+type limitChecks []*limitCheck
+
+// newLimitChecks leaves out a command that the stable release has never passed. That may reject every build, outage or not.
+func newLimitChecks(policy *api.Policy, stable *api.Rollout) (checks limitChecks) {
+	if stable == nil {
+		return nil
+	}
+	for i, spec := range policy.Comparisons {
+		sameCommand := func(passed *api.Comparison) bool { return slices.Equal(passed.Command, spec.Command) }
+		if spec.Max != nil || len(spec.Command) > 0 && slices.ContainsFunc(stable.Policy.Comparisons, sameCommand) {
+			limit := fleet.ShallowCopy(spec)
+			limit.MaxRatio = nil
+			checks = append(checks, &limitCheck{index: i, limit: limit})
+		}
+	}
+	return checks
+}
+
+// brokenBeside reports whether the old hosts have broken a limit during the rollout.
+func (checks limitChecks) brokenBeside() bool {
+	return slices.ContainsFunc(checks, func(c *limitCheck) bool { return c.beside.wasBad })
+}
+
+// keptAlone reports whether the stable release broke no limit just before the first wave. A leader that came later does not know.
+func (checks limitChecks) keptAlone() bool {
+	return !slices.ContainsFunc(checks, func(c *limitCheck) bool { return c.alone.answered == nil || c.alone.wasBad })
+}
+
+func (p *progress) awaitsCheckAlone(c *limitCheck) bool {
+	return len(p.Waves) == 0 && c.alone.answered == nil && p.followsPause()
+}
+
+func (p *progress) awaitsCheckBeside(c *limitCheck) bool {
+	ofNew := p.comparisons[c.index]
+	return ofNew.badInARow > 0 && !state.InLastWave(p.Rollout) && (c.beside.answered == nil || c.beside.answered.asked < ofNew.answered.asked)
+}
+
+// checkedComparison is failedComparison, once the old hosts have been asked too.
+func (p *progress) checkedComparison() string {
+	if slices.ContainsFunc(p.limits, p.awaitsCheckBeside) {
+		return ""
+	}
+	return p.failedComparison()
+}
+
+// dueLimitChecks returns the analyses of the stable release to start now.
+func (p *progress) dueLimitChecks() (due []*Analysis) {
+	for _, c := range p.limits {
+		owner, window := &c.alone, fleet.Millis(p.Policy.BakeMs)
+		if p.awaitsCheckBeside(c) {
+			owner, window = &c.beside, p.comparisons[c.index].answered.Window
+		} else if !p.awaitsCheckAlone(c) || !p.hadTimeForReports() {
+			continue
+		}
+		if owner.running == nil {
+			old := p.cohort(p.Previous, p.oldHosts())
+			owner.running = &Analysis{
+				Comparison: c.limit, Service: p.Service, Rollout: p.Id, Wave: max(1, len(p.Waves)), Window: window,
+				New: old, Old: old, owner: owner, asked: p.now(),
+			}
+			due = append(due, owner.running)
+		}
+	}
+	return due
+}
