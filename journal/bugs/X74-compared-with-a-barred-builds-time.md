@@ -36,7 +36,15 @@ Only the leader's decisions have changed, and no format.
 `rollout.TestABuildIsNotComparedWithTheTimeOfABarredOne`, `TestABuildIsNotComparedWithTheTimeOfAnAbortedOne`, `TestThePauseIsAsLongAsTheQueryLooksBack` and `TestALaterStagePausesForABaselineToo` fail without the fix.
 So does `TestABusyBranchGoesOnShippingInALastingOutage`, the case that undid the first attempt: it now ships within nine minutes, and bars nothing.
 
+## Attacked
+
+240 random runs in the leader's rig each had one outage or one fault, commits at random, and changes of leader. No sound build was barred, and no bad one succeeded.
+
+**But the pause could starve the fix.** Older commits and the newest take turns. So the search for the culprit had every fresh baseline, and the fix always followed a bad build, whose mark failed it.
+In ten runs it had not shipped after an hour. Now the newest commit goes first after a pause, and `rollout.TestAFixDoesNotAlwaysFollowTheBadCommitsBeforeIt` fails without that.
+Then 240 new runs passed, with every fix live within eight minutes. In one of the first runs nothing was barred in 20 minutes, because the leader changed in each of three rollouts after a pause. Looking at the marks in an early wave led to [X100](X100-a-fix-inherits-its-hosts-figures.md).
+
 ## What is left
 
 A command or a recording rule does not say how far it looks back, and a pause for a range of over 15 minutes would break P9. If such a comparison looks back further than the pause,
-the fresh baseline still has the bad build in it, which can then pass. To keep the old baseline for ever is the first attempt again. `knownbugs/run X74` shows it. A query that selects by `$build` avoids it.
+the fresh baseline still has the bad build in it, which can then pass. And in an early wave, one that looks back beyond the bake can still bar a fix, as in X100. To keep the old baseline for ever is the first attempt again. `knownbugs/run X74` shows both. A query that selects by `$build` avoids them.

@@ -3,6 +3,7 @@ package rollout
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -54,36 +55,56 @@ var queryRange = regexp.MustCompile(`\[\s*(\d\w*)`)
 func lookBack(policy *api.Policy) time.Duration {
 	longest := max(longStallPause, fleet.Millis(policy.BakeMs))
 	for _, c := range policy.Comparisons {
-		for _, match := range queryRange.FindAllStringSubmatch(c.Query, -1) {
-			if d, err := time.ParseDuration(match[1]); err == nil && d <= maxLookBack {
-				longest = max(longest, d)
-			}
+		longest = max(longest, fixedRange(c))
+	}
+	return longest
+}
+
+// fixedRange is the longest range that a query spells out, of those up to maxLookBack, or zero.
+func fixedRange(c *api.Comparison) (longest time.Duration) {
+	for _, match := range queryRange.FindAllStringSubmatch(c.Query, -1) {
+		if d, err := time.ParseDuration(match[1]); err == nil && d <= maxLookBack {
+			longest = max(longest, d)
 		}
 	}
 	return longest
 }
 
-// pauseForBaseline holds every commit back from a stage whose last rollout has stalled without a control or a fresh baseline.
-// On a busy branch there would otherwise never be one: no bad build would be barred, and no sound one would pass in a lasting outage.
-func (t *term) pauseForBaseline(svc *state.Service, stage int) wait {
+// seesEarlierBuilds reports whether a query takes in what its hosts did before they had their present build.
+func seesEarlierBuilds(c *api.Comparison) bool {
+	return fixedRange(c) > 0 && !strings.Contains(c.Query, "$build")
+}
+
+// lackedBaseline returns a stage's last rollout if that has stalled without a control or a fresh baseline, or else nil.
+func lackedBaseline(svc *state.Service, stage int) *api.Rollout {
 	for _, r := range slices.Backward(svc.Rollouts) {
 		if int(r.StageIndex) != stage {
 			continue
 		}
-		if len(svc.Spec.Policy.Comparisons) == 0 || !r.Ending.GetWorseWithoutControl() || hasFreshBaseline(svc, r) {
-			break
+		if len(svc.Spec.Policy.Comparisons) > 0 && r.Ending.GetWorseWithoutControl() && !hasFreshBaseline(svc, r) {
+			return r
 		}
+		break
+	}
+	return nil
+}
+
+// pauseForBaseline holds every commit back after such a rollout. On a busy branch there would otherwise never be a fresh baseline:
+// no bad build would be barred, and no sound one would pass in a lasting outage.
+func (t *term) pauseForBaseline(svc *state.Service, stage int) wait {
+	if r := lackedBaseline(svc, stage); r != nil {
 		if ends := fleet.Millis(r.Ending.Ended.FleetMs) + lookBack(svc.Spec.Policy); t.now() < ends {
 			return waitf("the stable build to run alone, so that the next can be compared with it (%s)", r.Ending.Reason).until(ends)
 		}
-		break
 	}
 	return wait{}
 }
 
 // outageMayExplainComparison reports whether a failed comparison must bar nothing.
 func (p *progress) outageMayExplainComparison() bool {
-	hasControl := !state.InLastWave(p.Rollout) && !p.limits.brokenBeside()
+	// An early wave tends to take the same hosts as the one before it, and so inherits its marks.
+	marked := !hasFreshBaseline(p.svc, p.Rollout) && slices.ContainsFunc(p.Policy.Comparisons, seesEarlierBuilds)
+	hasControl := !state.InLastWave(p.Rollout) && !p.limits.brokenBeside() && !marked
 	return !hasControl && !(p.followsPause() && p.limits.keptAlone())
 }
 

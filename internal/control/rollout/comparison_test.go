@@ -162,11 +162,10 @@ func TestABuildIsNotComparedWithTheTimeOfAnAbortedOne(t *testing.T) {
 	r.land("bad")
 	r.runUntil("the last bake", func() bool { waves := r.Svc().Running().GetWaves(); return len(waves) == 2 && waves[1].Reached != nil })
 	wantCause(t, r.ending(r.abortRolloutOf("bad")), api.Cause_CAUSE_ABORTED)
-	r.runFor(5 * time.Second)
 	r.land("on-top")
-	if r.runFor(2 * time.Minute); r.stageOf("on-top") == "live" {
-		t.Error("the build has succeeded, although it is as bad as the aborted one")
-	}
+	r.Must(thawOrder())
+	r.untilWave(1)
+	wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_STALLED)
 }
 
 var (
@@ -347,5 +346,32 @@ func TestThePauseIsAsLongAsTheQueryLooksBack(t *testing.T) {
 	outage = true
 	if r.runFor(15 * time.Minute); len(r.Svc().Bars) > 0 || r.stageOf("sound") != "live" {
 		t.Errorf("the sound build's last rollout ended with %v", r.Svc().Latest().Ending)
+	}
+}
+
+// For a minute after a bad build has run, every host is above the limit.
+func TestAFixDoesNotAlwaysFollowTheBadCommitsBeforeIt(t *testing.T) {
+	r := newGaugeRig(t, byLimit, time.Minute, func(r *rig, _ *host) bool {
+		return !slices.ContainsFunc(r.hosts, func(h *host) bool { return !strings.HasPrefix(h.serving.GetCommit(), "m") })
+	})
+	r.land("m1")
+	r.untilWave(1)
+	r.land("m2", "m3", "m4", "m5", "m6", "m7", "m8", "m9")
+	r.runUntil("the rollout after the pause", func() bool { return len(r.Svc().Rollouts) == 4 })
+	r.land("fix")
+	if r.runFor(10 * time.Minute); r.stageOf("fix") != "live" {
+		t.Errorf("the fix is waiting for %s", r.waitingFor())
+	}
+}
+
+func TestAFixIsNotBarredForWhatTheBuildBeforeItDidOnItsHosts(t *testing.T) {
+	spec := ratioOf(1.1)
+	spec.Query = `sum(rate(errors{host=~"$hosts"}[5m]))`
+	r := newGaugeRig(t, spec, 5*time.Minute, func(_ *rig, h *host) bool { return h.serving.GetCommit() == "bad" })
+	r.land("bad")
+	r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
+	r.land("fix")
+	if r.runFor(7 * time.Minute); r.stageOf("fix") != "live" {
+		t.Errorf("the fix's last rollout ended with %v", r.Svc().Latest().Ending)
 	}
 }

@@ -32,6 +32,10 @@ func chooseCommit(svc *state.Service, waiting []*api.Commit) *api.Pick {
 		return nil
 	}
 	gaps, beyond := splitAtFailures(svc, waiting)
+	// If older commits had every fresh baseline, a fix would always be judged by figures that they have just spoilt.
+	if c := newestReady(gaps, beyond); c != nil && svc.Shippable(c) && lackedBaseline(svc, 0) != nil {
+		return &api.Pick{Seq: c.Seq, Because: "the newest ready commit, which goes first after the stable build has run alone"}
+	}
 	older := cmp.Or(bisect(gaps, waiting[len(waiting)-1].Seq), retryTimedOut(svc, gaps))
 	if len(beyond) == 0 {
 		return older
@@ -49,6 +53,16 @@ func chooseCommit(svc *state.Service, waiting []*api.Commit) *api.Pick {
 	}
 	newest.Because += ", which may fix " + fleet.Short(lastFailed.Id)
 	return newest
+}
+
+func newestReady(gaps []gap, beyond []*api.Commit) *api.Commit {
+	switch {
+	case len(beyond) > 0:
+		return beyond[len(beyond)-1]
+	case len(gaps) > 0:
+		return gaps[len(gaps)-1].failed
+	}
+	return nil
 }
 
 // splitAtFailures splits the waiting commits at those that have failed on hosts, whose build is barred or has run out of
