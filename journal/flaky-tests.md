@@ -43,3 +43,7 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 - **The lab's tests by themselves in CI (8c89c7cd): as strict.** The two lists of packages together are `./...`, and a skipped test still fails either part.
 - **The guide's wait for its hosts (ee072f9e): as strict.** No document promises three seconds, the last `doctor` must still succeed, and the loop also looks for all three hosts.
 - **The failing start in `hoarding_test.go` (bd47b970): as strict.** Only the start that must fail gets the new health check, and no assertion has changed.
+- **gunicorn's `--graceful-timeout 3` (7432d730): as strict.** No assertion or limit has changed. A stop signal that never came would still leave the old program running for all of the test's 30 s, and a request
+  that the front had not let finish now has less time, not more. The fault is gunicorn's, but Fleetwave sets it off. With gunicorn alone, a signal to all of its processes got a worker killed by a signal in 465 of 520 stops,
+  and a signal to the master alone in none of 520. The master logs that inside its handler of SIGCHLD, before it forgets the worker, which fits the account above. But the long wait itself came in none of those stops.
+  To signal every process is [documented](../docs/SERVICE-FILE.md#how-a-program-is-contained), and is systemd's default too, and `drain` bounds the wait. So no promise is broken. There is no setting to signal only the first process.

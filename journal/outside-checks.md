@@ -327,6 +327,13 @@ A record is judged in parts only after a `restore` or an `overrule`, which none 
 
 With both mends, `data`, `new-keys` and `self-test` passed with the seed 12105.
 
+Somebody who wrote neither then read both (004d85b3).
+
+- **The wait in `data` is as strict.** It judges nothing, and the drain must still succeed.
+- **The judge of a wave's size was not quite as strict, and has been tightened.** It never counted a host that started after its own exclusion. So it passed a sixth doctored copy, which the old judge catches:
+  the wave is full, a host outside it is excluded, and that host starts the build. Such a host now counts as having had its place at the time of the order. The judge catches that copy, and four of the first five, made anew.
+  The fifth was not tried again. It passes the staged record, a copy in which a member of the wave starts only after its exclusion, and four other records that have an exclusion.
+
 **Three changes that only their author had read.**
 
 | Change | Finding |
