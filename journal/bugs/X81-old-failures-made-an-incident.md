@@ -13,6 +13,7 @@ later uses the first that it has. This one was elected while the hosts' agents w
 ## Fix
 
 A leader that took over after the first wave opened compares each host with the first report in which it is healthy, or has failed on the new build. Old entries replay as before.
+The rule of [X115](X115-old-failures-of-silent-hosts.md) has since replaced this one.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -31,11 +32,12 @@ type evidence struct {
 	// flaky are the hosts on which the stable release has kept failing lately.
 	flaky *roaring.Bitmap
 
-	// These say how the hosts stood before the release started anywhere. Those that have not been assigned the release are its control.
-	healthyBefore, keptFailingBefore *roaring.Bitmap
-	failuresBefore                   failureCounts
-	// heardFrom are the hosts that had surely reported when their standing was noted.
-	heardFrom *roaring.Bitmap
+	// healthyBefore were healthy before the release started anywhere. Those that have not been assigned the release are its control.
+	healthyBefore *roaring.Bitmap
+	// These say how the stable release had fared on each host in heardFrom: by its last report before the release started anywhere,
+	// or else by its first report since. Only the failures that follow are news.
+	heardFrom, keptFailingBefore *roaring.Bitmap
+	failuresBefore               failureCounts
 	// controlFailed means that most of the control has failed at the same time as the release.
 	controlFailed bool
 }
@@ -43,7 +45,7 @@ type evidence struct {
 func newEvidence() evidence {
 	return evidence{
 		gaveUp: roaring.New(), cannotTell: roaring.New(), recovered: roaring.New(), fallbackFails: roaring.New(), flaky: roaring.New(),
-		keptFailingBefore: roaring.New(), wellWithoutTraffic: roaring.New(), wentDown: roaring.New(),
+		heardFrom: roaring.New(), keptFailingBefore: roaring.New(), wellWithoutTraffic: roaring.New(), wentDown: roaring.New(),
 	}
 }
 
@@ -74,11 +76,10 @@ func (p *progress) gatherEvidence() {
 	// verdict could come without it.
 	flaky := roaring.And(p.counted, p.reported(api.Fact_KIND_KEEPS_FAILING, p.Previous.Rollout))
 	if e.healthyBefore == nil || len(p.Waves) > 0 && p.started.IsEmpty() {
-		e.healthyBefore, e.keptFailingBefore = p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY), flaky.Clone()
-		e.failuresBefore, e.heardFrom = p.reports.failures(p.Service, p.Previous.Rollout), e.healthyBefore
-	}
-	if len(p.Waves) > 0 && fleet.Millis(p.Waves[0].Opened.GetFleetMs()) < p.began {
-		p.noteLateReporters(flaky)
+		e.healthyBefore = p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY)
+		p.noteStanding(p.reports.Present(), flaky)
+	} else if late := roaring.AndNot(p.present, e.heardFrom); !late.IsEmpty() {
+		p.noteStanding(late, flaky)
 	}
 	if 2*count(flaky) > count(p.counted) || count(p.counted) == 2 {
 		flaky.AndNot(roaring.Or(p.assigned, p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY)))
@@ -95,18 +96,16 @@ func (p *progress) gatherEvidence() {
 	e.controlFailed = e.controlFailed || p.controlIsFailing(stableFailed)
 }
 
-// noteLateReporters adds how each host stands when a leader that took over in mid-rollout first hears from it. Its old failures of the
-// stable release are not news, but those that follow are.
-func (p *progress) noteLateReporters(keepFailing *roaring.Bitmap) {
+// noteStanding notes how the stable release has fared so far on those of the hosts that report on the service.
+func (p *progress) noteStanding(hosts, keepFailing *roaring.Bitmap) {
 	e := &p.evidence
-	late := roaring.Or(p.reports.hostsWithAny(p.Service, api.Fact_KIND_HEALTHY), p.reported(api.Fact_KIND_FAILED, p.Release.Rollout))
-	if late.AndNot(e.heardFrom); late.IsEmpty() {
-		return
+	hosts = roaring.And(hosts, p.reports.reportingOn(p.Service))
+	update := func(noted, now *roaring.Bitmap) *roaring.Bitmap {
+		return roaring.Or(roaring.AndNot(cmp.Or(noted, roaring.New()), hosts), roaring.And(now, hosts))
 	}
-	e.heardFrom = roaring.Or(e.heardFrom, late)
-	e.keptFailingBefore = roaring.Or(e.keptFailingBefore, roaring.And(late, keepFailing))
-	for i, hosts := range p.reports.failures(p.Service, p.Previous.Rollout) {
-		e.failuresBefore[i] = roaring.Or(e.failuresBefore[i], roaring.And(late, hosts))
+	e.heardFrom, e.keptFailingBefore = roaring.Or(e.heardFrom, hosts), update(e.keptFailingBefore, keepFailing)
+	for i, now := range p.reports.failures(p.Service, p.Previous.Rollout) {
+		e.failuresBefore[i] = update(e.failuresBefore[i], now)
 	}
 }
 

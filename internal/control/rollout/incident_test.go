@@ -333,18 +333,7 @@ func TestANewLeaderMakesNoIncidentOfOldFailuresThatItHearsOfLate(t *testing.T) {
 	for _, failsAgain := range []bool{false, true} {
 		r, v2 := secondRollout(t, 4, 5*time.Second)
 		failures := uint32(2)
-		r.lie = func(aggregate *api.Aggregate) {
-			up := roaring.New()
-			for _, h := range r.hosts {
-				if !h.dead {
-					up.Add(h.Number)
-				}
-			}
-			for _, fact := range []*api.Fact{{Kind: api.Fact_KIND_KEEPS_FAILING}, {Kind: api.Fact_KIND_FAILURES, Count: failures}} {
-				fact.Subject = v2.Previous.Rollout
-				aggregate.Facts = append(aggregate.Facts, &api.FactSet{Fact: fact, Hosts: fleet.EncodeHosts(up)})
-			}
-		}
+		r.lie = func(aggregate *api.Aggregate) { r.keepsFailingEverywhere(aggregate, v2.Previous.Rollout, failures) }
 		r.crashes = is("v2")
 		r.runUntil("a start", func() bool { return len(r.exposed(v2)) > 0 })
 		r.elect()
@@ -375,18 +364,75 @@ func TestANewLeaderMakesAnIncidentOfFailuresThatBeginBeforeItsVerdict(t *testing
 	}
 	// The counts can rise no further, so nothing that happens after the verdict shows the outage.
 	r.lie = func(aggregate *api.Aggregate) {
-		all := roaring.New()
-		for _, h := range r.hosts {
-			all.Add(h.Number)
-		}
-		for _, fact := range []*api.Fact{{Kind: api.Fact_KIND_KEEPS_FAILING}, {Kind: api.Fact_KIND_FAILURES, Count: fleet.MaxFailuresReported}} {
-			fact.Subject = v2.Previous.Rollout
-			aggregate.Facts = append(aggregate.Facts, &api.FactSet{Fact: fact, Hosts: fleet.EncodeHosts(all)})
-		}
+		r.keepsFailingEverywhere(aggregate, v2.Previous.Rollout, fleet.MaxFailuresReported)
 	}
 	r.wantEnd(v2, api.Cause_CAUSE_VERDICT, time.Minute)
 	if r.runFor(5 * time.Second); !r.inIncident() {
 		t.Error("there is no incident")
+	}
+}
+
+// Three hosts of four are silent, or run nothing, while the first starts a build. All four then fail on it.
+func TestOnlyNewFailuresOfHostsThatWereAwayMakeAnIncidentOfAVerdict(t *testing.T) {
+	for name, c := range map[string]struct {
+		silentAtFirst, silentAtStart bool
+		// How often the stable build has failed on each host by the first start, a second later, and after the verdict.
+		failures [3]uint32
+		incident bool
+	}{
+		"silent, with old failures":        {true, true, [3]uint32{2, 2, 2}, false},
+		"silent, and fails again":          {true, true, [3]uint32{2, 2, 3}, true},
+		"falls silent, with old failures":  {false, true, [3]uint32{2, 2, 2}, false},
+		"falls silent, and begins to fail": {false, true, [3]uint32{0, 2, 2}, true},
+		"down, and begins to fail":         {false, false, [3]uint32{0, 2, 2}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 4, &api.Policy{WavesPercent: []float64{100}, BakeMs: 5000})
+			v1 := r.ship("v1")
+			wantSuccess(t, r.ending(v1))
+			failures := c.failures[0]
+			r.lie = func(aggregate *api.Aggregate) { r.keepsFailingEverywhere(aggregate, v1.Id, failures) }
+			r.crashes = is("v2")
+			first, others := r.hosts[0], r.hosts[1:]
+			first.slow = true
+			for _, h := range others {
+				if h.dead, h.slow = c.silentAtFirst, true; !c.silentAtStart {
+					h.serving = nil
+				}
+			}
+			v2 := r.ship("v2")
+			r.runFor(time.Second)
+			first.slow = false
+			for _, h := range others {
+				h.dead = c.silentAtStart
+			}
+			r.runUntil("a start", func() bool { return len(r.exposed(v2)) > 0 })
+			r.runFor(time.Second)
+			failures = c.failures[1]
+			r.runFor(time.Second)
+			for _, h := range others {
+				h.dead, h.slow, h.serving = false, false, v1.Release
+			}
+			r.wantEnd(v2, api.Cause_CAUSE_VERDICT, time.Minute)
+			failures = c.failures[2]
+			if r.runFor(5 * time.Second); r.inIncident() != c.incident {
+				t.Errorf("the incidents are %v", r.Svc().Incidents)
+			}
+		})
+	}
+}
+
+// keepsFailingEverywhere has every host that is not silent report so many failures of a rollout's release, if there are any.
+func (r *rig) keepsFailingEverywhere(aggregate *api.Aggregate, rollout string, failures uint32) {
+	up := roaring.New()
+	for _, h := range r.hosts {
+		if !h.dead && failures > 0 {
+			up.Add(h.Number)
+		}
+	}
+	for _, fact := range []*api.Fact{{Kind: api.Fact_KIND_KEEPS_FAILING}, {Kind: api.Fact_KIND_FAILURES, Count: failures}} {
+		fact.Subject = rollout
+		aggregate.Facts = append(aggregate.Facts, &api.FactSet{Fact: fact, Hosts: fleet.EncodeHosts(up)})
 	}
 }
 

@@ -234,6 +234,17 @@ func (r *reports) hostsWithAny(service string, kind api.Fact_Kind) *roaring.Bitm
 	return hosts
 }
 
+// reportingOn returns the present hosts that say anything about a service. A host can be present before it does.
+func (r *reports) reportingOn(service string) *roaring.Bitmap {
+	hosts := roaring.New()
+	for _, report := range r.relays {
+		for f := range cmp.Or(report.aggregates[service], &aggregate{}).facts {
+			hosts.Or(report.hostsWith(service, f))
+		}
+	}
+	return hosts
+}
+
 // subjectsAmong returns the subjects of the facts of some kind that are true of any of the hosts that are heard on each.
 func (r *reports) subjectsAmong(heardOn func(subject string) *roaring.Bitmap, service string, kind api.Fact_Kind) map[string]bool {
 	subjects := map[string]bool{}
