@@ -163,6 +163,9 @@ func (m *Machine) noteFailure(r *api.Release, p *api.Program, why string, excusa
 		m.noteHostError(r, name(r)+" "+why)
 	case record.Excuses < maxExcuses:
 		record.Excuses++
+		if p.ReadyNs != 0 { // Whoever is to blame, it may have had the traffic.
+			record.LongestRunMs = max(record.LongestRunMs, 1)
+		}
 		m.noteHostError(r, name(r)+" "+why)
 	default:
 		m.hostError = hostError{}
