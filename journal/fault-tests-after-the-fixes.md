@@ -219,4 +219,34 @@ These are first runs at fcd27638, at the lowest priority on a busy machine. The 
 | `explore`, 4,000 seeds from 115000000 | No violation, with the narrower excuses. |
 | `make planted` | 31 of 32 were caught. **`skip-the-permit` was missed:** since the mend of H16 its edit kept every host from starting anything. With a second edit, which removes that wait too, it is caught. |
 
-`chaos` was not run after the fixes that its own runs led to. `incidents --count 1000`, at a12d05ce, had not finished after 15 core-hours.
+`chaos` was run again only later: see below. `incidents --count 1000`, at a12d05ce, had not finished after 15 core-hours.
+
+## After X80 and X81
+
+These are first runs of `chaos --mixed --minutes 3 --hosts-per-region 2`, with `--chores all` for the seeds that 3 divides. Up to seed 12209 they ran at 7432d730, and from 12210 at 4b8e31cd.
+Three or four labs shared eight cores. From seed 12202 on the machine's load was mostly over 200, and from 12204 on a whole CI ran beside them. The 19 runs had 1,290 faults, and three failed.
+
+| Seed | Result |
+|---|---|
+| 11204, 11207, 11226, which first showed X80 and X81 | Passed. A seed's faults vary with timing, so that alone does not prove those fixes. |
+| 12200 to 12203, 12205 to 12209, 12211, 12212, 12214, 12215 | Passed. |
+| 12204 | **Failed**, P3: a request timed out. The known issue H14: a canary's program was unhealthy in one outage, and a start beside it failed in another. The host stopped it, and served nothing for 14 s. |
+| 12210 | **Failed**, P10: a sound build was barred. The known issue X5: health checks failed twice in a flapping outage, with a good start in between. The leader was then lost just before the deadline, so the ending was shown as out of time, as in F4. The checker excuses X5 only by an ending that shows the verdict, and has not been changed. |
+| 12213 | **Failed**, P4: clients went back to a candidate that had lost them. A bug, [X124](bugs/X124-traffic-returned-after-an-excused-failure.md), which is fixed. |
+
+Seeds 12210 to 12213 were first begun with a binary that was not static, so their fleets did not start, and no fault was played.
+
+Of the 56 files of `scenarios/faults`, 54 were played once, with 703 faults, and all passed. Seven of them had the fix of X123, and the others ran at 7432d730.
+`half-a-percent` and `damage-after-an-early-reading` were left out, for want of threads and memory.
+`explore` had no violation in the 300 seeds from 122000000, with the fix of X123, nor in the 200 from 124000000, with that of X124 too.
+
+### The failures that had no known issue
+
+No checker's limit has been changed, so `chaos` can still fail in each of these ways.
+
+| Case | Is a promise broken? |
+|---|---|
+| Late verdicts (11204, 11205) | No. No statement of [the promises](../check/PROMISED.md) sets a time for a verdict. D51 asks for the rollback, D1 for an ending by the deadline, and P5's ten minutes begin at the rollback. The 15 s are the lab's own limit, and the changelog records the delay as a cost. The ending of 11204 is F4. |
+| Commits behind a build that never gets ready (9302, 10605, 11219) | Not with the default `start_timeout`, but with a long one: [X122](bugs/X122-a-commit-waits-behind-a-build-that-never-gets-ready.md), which is open. Measuring it showed that with the default such a build had no verdict at all: [X123](bugs/X123-no-verdict-on-a-build-that-never-gets-ready.md), which is fixed. |
+| The late ending of 11217 | Yes, D1: [X121](bugs/X121-slow-commits-miss-a-short-deadline.md), which is open. |
+| No leader on starved cores | Yes, B9: [X120](bugs/X120-no-leader-when-controllers-answer-late.md), which is open. |

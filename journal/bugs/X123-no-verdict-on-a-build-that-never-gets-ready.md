@@ -34,4 +34,4 @@ If the starts do not fit in `deadline`, the rollout runs out of time, and nothin
 
 ## Tests
 
-`sim.TestABuildThatNeverGetsReadyHasAVerdictWithTheDefaultTimeout`. All three of its cases fail without the fix. Nobody else has attacked the fix.
+`sim.TestABuildThatNeverGetsReadyHasAVerdictWithTheDefaultTimeout`. All three of its cases fail without the fix. On real processes, with a first wave of two hosts, the rollout stalled after 125 s without it, and had its verdict after 128 s with it. Nobody else has attacked the fix.
