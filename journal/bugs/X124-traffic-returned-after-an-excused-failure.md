@@ -20,4 +20,4 @@ By reasoning: a sound build that loses its supervisor, and then meets an outage,
 
 ## Tests
 
-`reconcile.TestTrafficDoesNotReturnToACandidateWhoseFailureUnderItWasExcused` fails without the fix. No transcript has changed. Nobody else has attacked the fix, and seed 12213 has not been run with it.
+`reconcile.TestTrafficDoesNotReturnToACandidateWhoseFailureUnderItWasExcused` fails without the fix. No transcript has changed. Seed 12213 passed with it, though its faults vary with timing. Nobody else has attacked the fix.
