@@ -64,6 +64,25 @@ def comparisons(f):
     assert not blip, "no comparison was made"
 
 
+@scenario(110, hosts=4)
+def limits(f):
+    """An outage that breaks a limit on the old hosts too bars nothing, even if their query hangs. A build that breaks it alone is barred."""
+    values = {"old": lambda: 1}
+    old = lambda build: "stable" not in values or build == values["stable"]
+    address = prometheus(f, lambda build: values["old" if old(build) else "new"]())
+    f.apply(waves=(50, 100), bake=4, comparisons=[{"name": "errors", "prometheus": address, "query": "$build", "max": 1.5, "intervalMs": 1000}])
+    values["stable"] = f.settle("first")["release"]["build"]
+    f.note("unsound", v="worse")
+    for version, of_old, cause in [("in-an-outage", lambda: 9, "CAUSE_STALLED"), ("in-a-hang", lambda: time.sleep(35), "CAUSE_STALLED"),
+                                   ("worse", lambda: 1, "CAUSE_VERDICT")]:
+        values.update(new=lambda: 9, old=of_old)
+        began = now()
+        ending = f.ending(f.ship(version))
+        f.need("D51", ending.get("cause") == cause, f"the build {version} ended with {told(ending)}")
+        f.saw(f"the build {version} was rolled back after {now() - began:.0f} s")
+        f.due("P5", "first", promised(10), f"the rollback of {version}")
+
+
 @scenario(130, hosts=3)
 def no_flipping(f):
     """On one host the stable build dies some seconds after each start, while the one before it lives. The host must go back, say so, and stay."""

@@ -21,3 +21,7 @@ With such a query, the fix can wait five minutes, and so can each bad build that
 ## Test
 
 `rollout.TestAFixIsNotBarredForWhatTheBuildBeforeItDidOnItsHosts` fails without the fix.
+
+## Attacked
+
+Somebody who had not written the fix read it, and saw the test fail on the code before it. Nothing was found in this part; [X74](X74-compared-with-a-barred-builds-time.md#attacked) has what was found in the pause. It has not been tried on real processes.

@@ -44,6 +44,11 @@ So does `TestABusyBranchGoesOnShippingInALastingOutage`, the case that undid the
 In ten runs it had not shipped after an hour. Now the newest commit goes first after a pause, and `rollout.TestAFixDoesNotAlwaysFollowTheBadCommitsBeforeIt` fails without that.
 Then 240 new runs passed, with every fix live within eight minutes. In one of the first runs nothing was barred in 20 minutes, because the leader changed in each of three rollouts after a pause. Looking at the marks in an early wave led to [X100](X100-a-fix-inherits-its-hosts-figures.md).
 
+**A second attack,** by somebody who had not written the fix, found two more bugs. A last wave that ended without a judgement left its mark unnoticed ([X145](X145-an-unjudged-last-wave-was-the-baseline.md)),
+and retries of settings could prolong the pause for ever ([X146](X146-settings-prolonged-the-pause.md)). Each of the tests above fails on the code before its fix.
+On real processes the pause lasted through a failover and a restart of every controller, `status` and the commit's own status gave its reason, and the newest commit was live 322 s after it began.
+The pause follows from the rollouts' records alone, and the replicated state's code has not changed. A restore from a backup was not tried.
+
 ## What is left
 
 A command or a recording rule does not say how far it looks back, and a pause for a range of over 15 minutes would break P9. If such a comparison looks back further than the pause,

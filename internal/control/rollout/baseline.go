@@ -28,7 +28,7 @@ func baseline(svc *state.Service, of *api.Rollout) *api.Stamp {
 		case r.StageIndex != of.StageIndex:
 		case e.Outcome == api.Outcome_OUTCOME_SUCCEEDED || fleet.Millis(began.FleetMs-e.Ended.FleetMs) >= marksLast:
 			return began
-		case wentBadly(r):
+		case mayHaveLeftMark(r):
 			began = r.Accepted
 		}
 	}
@@ -39,10 +39,11 @@ func hasFreshBaseline(svc *state.Service, r *api.Rollout) bool {
 	return baseline(svc, r).FleetMs == r.Accepted.FleetMs
 }
 
-// wentBadly reports whether a rollout was ended because its build did badly on hosts, or an operator may have thought so.
-func wentBadly(r *api.Rollout) bool {
+// mayHaveLeftMark reports whether a rollout that has not succeeded may show in its hosts' figures. Its build did badly, or an operator
+// may have thought so, or it was on every host without having passed there.
+func mayHaveLeftMark(r *api.Rollout) bool {
 	byJudgement := []api.Cause{api.Cause_CAUSE_VERDICT, api.Cause_CAUSE_OPERATOR, api.Cause_CAUSE_ABORTED}
-	return len(r.Waves) > 0 && (r.Ending.WorseWithoutControl || slices.Contains(byJudgement, r.Ending.Cause))
+	return len(r.Waves) > 0 && (state.InLastWave(r) || r.Ending.WorseWithoutControl || slices.Contains(byJudgement, r.Ending.Cause))
 }
 
 // maxLookBack bounds the pause that a query can cause. A longer one would make commits miss their 30 minutes.
@@ -75,13 +76,13 @@ func seesEarlierBuilds(c *api.Comparison) bool {
 	return fixedRange(c) > 0 && !strings.Contains(c.Query, "$build")
 }
 
-// lackedBaseline returns a stage's last rollout if that has stalled without a control or a fresh baseline, or else nil.
+// lackedBaseline returns a stage's last rollout if its baseline may be why that has neither succeeded nor had a verdict, or else nil.
 func lackedBaseline(svc *state.Service, stage int) *api.Rollout {
 	for _, r := range slices.Backward(svc.Rollouts) {
 		if int(r.StageIndex) != stage {
 			continue
 		}
-		if len(svc.Spec.Policy.Comparisons) > 0 && r.Ending.GetWorseWithoutControl() && !hasFreshBaseline(svc, r) {
+		if len(svc.Spec.Policy.Comparisons) > 0 && (timedOutInLastBake(r) || r.Ending.GetWorseWithoutControl() && !hasFreshBaseline(svc, r)) {
 			return r
 		}
 		break
@@ -89,8 +90,14 @@ func lackedBaseline(svc *state.Service, stage int) *api.Rollout {
 	return nil
 }
 
-// pauseForBaseline holds every commit back after such a rollout. On a busy branch there would otherwise never be a fresh baseline:
-// no bad build would be barred, and no sound one would pass in a lasting outage.
+// timedOutInLastBake is how a rollout ends whose baseline has no data. The next must not have the same one.
+func timedOutInLastBake(r *api.Rollout) bool {
+	_, baking := state.BakedAt(r)
+	return r.Ending.GetCause() == api.Cause_CAUSE_DEADLINE && state.InLastWave(r) && baking
+}
+
+// pauseForBaseline holds every commit and every retry back after such a rollout. On a busy branch there would otherwise never be
+// a fresh baseline: no bad build would be barred, and no sound one would pass in a lasting outage.
 func (t *term) pauseForBaseline(svc *state.Service, stage int) wait {
 	if r := lackedBaseline(svc, stage); r != nil {
 		if ends := fleet.Millis(r.Ending.Ended.FleetMs) + lookBack(svc.Spec.Policy); t.now() < ends {
@@ -104,7 +111,7 @@ func (t *term) pauseForBaseline(svc *state.Service, stage int) wait {
 func (p *progress) outageMayExplainComparison() bool {
 	// An early wave tends to take the same hosts as the one before it, and so inherits its marks.
 	marked := !hasFreshBaseline(p.svc, p.Rollout) && slices.ContainsFunc(p.Policy.Comparisons, seesEarlierBuilds)
-	hasControl := !state.InLastWave(p.Rollout) && !p.limits.brokenBeside() && !marked
+	hasControl := !state.InLastWave(p.Rollout) && !p.limits.mayBeBrokenBeside() && !marked
 	return !hasControl && !(p.followsPause() && p.limits.keptAlone())
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func TestComparisonsTellBadDataFromMissingData(t *testing.T) {
@@ -373,5 +374,124 @@ func TestAFixIsNotBarredForWhatTheBuildBeforeItDidOnItsHosts(t *testing.T) {
 	r.land("fix")
 	if r.runFor(7 * time.Minute); r.stageOf("fix") != "live" {
 		t.Errorf("the fix's last rollout ended with %v", r.Svc().Latest().Ending)
+	}
+}
+
+func (r *rig) allHave(is func(*api.Release) bool) bool {
+	return !slices.ContainsFunc(r.hosts, func(h *host) bool { return !h.dead && (h.serving == nil || !is(h.serving)) })
+}
+
+// The fault shows only when every host has the build. Its first rollout ends for another reason, before any comparison has failed.
+func TestABuildIsNotComparedWithItsOwnUnjudgedLastWave(t *testing.T) {
+	for name, spoil := range map[string]func(*rig) (mend func()){
+		"a silent host": func(r *rig) func() {
+			r.hosts[7].dead = true
+			return func() { r.hosts[7].dead = false }
+		},
+		"no data": func(r *rig) func() {
+			compare := r.compare
+			r.compare = func(*rollout.Analysis) rollout.Finding { return rollout.Finding{} }
+			return func() { r.compare = compare }
+		},
+	} {
+		r := newGaugeRig(t, byRatio, 20*time.Second, func(r *rig, _ *host) bool {
+			return r.allHave(func(release *api.Release) bool { return release.Commit == "bad" })
+		})
+		r.Svc().Spec.Policy.DeadlineMs = 120_000
+		r.land("bad")
+		r.untilWave(2)
+		mend := spoil(r)
+		wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_DEADLINE)
+		mend()
+		if r.runFor(13 * time.Minute); r.Svc().Barred(statetest.BuildID("bad")) == nil {
+			t.Errorf("after %s, the last rollout ended with %v", name, r.Svc().Latest().Ending)
+		}
+	}
+}
+
+func TestAGapInTheDataDoesNotStayTheBaseline(t *testing.T) {
+	r := newGaugeRig(t, byRatio, 20*time.Second, func(*rig, *host) bool { return false })
+	r.Svc().Spec.Policy.DeadlineMs = 120_000
+	gapEnds := r.Stamp().WallUnixMs + time.Minute.Milliseconds()
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		if q.Old.AsOfUnixMs != 0 && q.Old.AsOfUnixMs < gapEnds {
+			return rollout.Finding{}
+		}
+		return rollout.Finding{Result: rollout.Good}
+	}
+	r.land("sound")
+	if r.untilShipped("sound"); len(r.Svc().Rollouts) != 3 {
+		t.Errorf("the commit took %d rollouts", len(r.Svc().Rollouts)-1)
+	}
+}
+
+// The new settings do harm only when every host has them.
+func TestRetriesOfSettingsDoNotProlongThePauseForEver(t *testing.T) {
+	spec := ratioOf(1.1)
+	spec.Query = `sum(rate(errors{host=~"$hosts"}[10m]))`
+	r := newGaugeRig(t, spec, 20*time.Second, func(r *rig, _ *host) bool {
+		return r.allHave(func(release *api.Release) bool { return release.Run.Env["MODE"] == "bad" })
+	})
+	r.applyMode("bad")
+	r.runFor(3 * time.Minute)
+	r.land("sound")
+	if r.runFor(15 * time.Minute); r.stageOf("sound") != "live" || len(r.Svc().DueChanges()) > 0 {
+		t.Errorf("after %d rollouts the commit is %s, and the service is waiting for %s", len(r.Svc().Rollouts), r.stageOf("sound"), r.waitingFor())
+	}
+}
+
+func TestACommitGoesAheadOfSettingsThatKeepLackingData(t *testing.T) {
+	r := newGaugeRig(t, byRatio, 20*time.Second, func(*rig, *host) bool { return false })
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		if q.Wave == 2 && q.New.Build == q.Old.Build {
+			return rollout.Finding{}
+		}
+		return rollout.Finding{Result: rollout.Good}
+	}
+	r.Svc().Spec.Policy.DeadlineMs = 120_000
+	r.applyMode("new")
+	r.untilWave(2)
+	r.land("next")
+	r.untilShipped("next")
+}
+
+// One outage lasts. Some of the questions about the stable build time out in it.
+func TestNoAnswerAboutTheStableBuildDoesNotShowThatItKeptALimit(t *testing.T) {
+	for name, timesOut := range map[string]func(waves int) bool{
+		"beside the new one": func(waves int) bool { return waves > 0 },
+		"alone":              func(waves int) bool { return waves == 0 },
+	} {
+		outage := false
+		r := newGaugeRig(t, byLimit, 20*time.Second, func(*rig, *host) bool { return outage })
+		compare := r.compare
+		r.compare = func(q *rollout.Analysis) rollout.Finding {
+			if q.New.Build == q.Old.Build && timesOut(len(r.Svc().Running().Waves)) {
+				return rollout.Finding{}
+			}
+			return compare(q)
+		}
+		outage = true
+		r.land("sound")
+		if r.runFor(15 * time.Minute); len(r.Svc().Bars) > 0 {
+			t.Errorf("without an answer %s, the outage has brought %v", name, r.Svc().Bars)
+		}
+	}
+}
+
+func TestABadBuildIsBarredByALimitThatNeverHasDataOfTheStableOne(t *testing.T) {
+	mayLackData := fleet.ShallowCopy(byLimit)
+	mayLackData.PassIfMissing = true
+	for spec, rollouts := range map[*api.Comparison]int{mayLackData: 1, byLimit: 3} {
+		r := newGaugeRig(t, spec, 20*time.Second, func(*rig, *host) bool { return false })
+		r.compare = func(q *rollout.Analysis) rollout.Finding {
+			if q.New.Build == q.Old.Build {
+				return rollout.Finding{}
+			}
+			return rollout.Finding{Result: rollout.Bad}
+		}
+		r.land("bad")
+		if r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 }); len(r.Svc().Rollouts)-1 != rollouts {
+			t.Errorf("the bar took %d rollouts, and not %d", len(r.Svc().Rollouts)-1, rollouts)
+		}
 	}
 }

@@ -15,6 +15,8 @@ import (
 type limitCheck struct {
 	index int // in the policy
 	limit *api.Comparison
+	// hadData means that the stable release has passed it on data. A lack of data may then be an outage, and otherwise is to be expected.
+	hadData bool
 	// beside is asked of the old hosts after each bad finding in an early wave. But a build can harm those too. So after a pause,
 	// alone is asked before the first wave.
 	beside, alone comparisonState
@@ -32,20 +34,28 @@ func newLimitChecks(policy *api.Policy, stable *api.Rollout) (checks limitChecks
 		if spec.Max != nil || len(spec.Command) > 0 && slices.ContainsFunc(stable.Policy.Comparisons, sameCommand) {
 			limit := fleet.ShallowCopy(spec)
 			limit.MaxRatio = nil
-			checks = append(checks, &limitCheck{index: i, limit: limit})
+			hadData := slices.ContainsFunc(stable.Policy.Comparisons, func(passed *api.Comparison) bool {
+				return sameCommand(passed) && passed.Query == spec.Query && !passed.PassIfMissing
+			})
+			checks = append(checks, &limitCheck{index: i, limit: limit, hadData: hadData})
 		}
 	}
 	return checks
 }
 
-// brokenBeside reports whether the old hosts have broken a limit during the rollout.
-func (checks limitChecks) brokenBeside() bool {
-	return slices.ContainsFunc(checks, func(c *limitCheck) bool { return c.beside.wasBad })
+// mayBeBrokenBeside reports whether the old hosts have broken a limit during the rollout, or have failed to show that they keep it.
+func (checks limitChecks) mayBeBrokenBeside() bool {
+	return slices.ContainsFunc(checks, func(c *limitCheck) bool {
+		return c.beside.wasBad || c.hadData && c.beside.answered != nil && c.beside.finding.Result == Missing
+	})
 }
 
 // keptAlone reports whether the stable release broke no limit just before the first wave. A leader that came later does not know.
+// Missing data will do, or a stable release that never has any would keep every build from a bar. But not if it has broken the limit since.
 func (checks limitChecks) keptAlone() bool {
-	return !slices.ContainsFunc(checks, func(c *limitCheck) bool { return c.alone.answered == nil || c.alone.wasBad })
+	return !slices.ContainsFunc(checks, func(c *limitCheck) bool {
+		return c.alone.answered == nil || c.alone.wasBad || c.alone.finding.Result == Missing && c.beside.wasBad
+	})
 }
 
 func (p *progress) awaitsCheckAlone(c *limitCheck) bool {

@@ -49,7 +49,11 @@ func (t *train) depart(svc *state.Service) decision {
 		return t.departFromQueue(svc)
 	}
 	gathering := waitf("further changes, before the new settings roll out").until(fleet.Millis(due[len(due)-1].Made.FleetMs) + settingsPause)
-	switch held, retry := t.cannotStart(svc, 0), pauseBeforeSettingsRetry(svc, due[len(due)-1]); {
+	retry := pauseBeforeSettingsRetry(svc, due[len(due)-1])
+	if due[len(due)-1].Rollout != "" { // Its tries would otherwise begin the pause again each time.
+		retry = cmp.Or(t.pauseForBaseline(svc, 0), retry)
+	}
+	switch held := t.cannotStart(svc, 0); {
 	case held.what != "":
 		return decision{wait: held}
 	case t.now() < gathering.ends:
@@ -172,6 +176,9 @@ func pauseBeforeSettingsRetry(svc *state.Service, change *api.SettingsChange) wa
 	case cause == api.Cause_CAUSE_STALLED:
 		return waitf("a new commit, or a second try of the new settings (%s)", last.Ending.Reason).until(ended + pauseAfterStall(svc, last))
 	case cause == api.Cause_CAUSE_DEADLINE:
+		if last == lackedBaseline(svc, 0) { // Commits must have their chance after the pause.
+			ended += lookBack(svc.Spec.Policy)
+		}
 		return waitf("a short pause before the new settings are tried again (%s)", last.Ending.Reason).until(ended + retryPause)
 	}
 	return wait{}

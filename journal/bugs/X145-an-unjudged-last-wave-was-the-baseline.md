@@ -1,0 +1,25 @@
+# X145. A bad build passed a comparison with its own unjudged last wave
+
+Fixed.
+
+## How it showed
+
+In the leader's test rig, during the attack on [X74](X74-compared-with-a-barred-builds-time.md). A build was bad only when every host had it. Its last wave ran out of time, because one host was silent, or because the comparison had no data.
+It was tried again at once, and succeeded.
+
+## Cause
+
+The baseline skipped only rollouts that had been judged to go badly. But this build had been on the hosts until a moment ago, and so was compared with itself.
+
+## Fix
+
+The baseline also skips every rollout that was rolled back from its last wave. A baseline that has no data would then be kept for ever. So the stage pauses after a rollout has run out of time in its last bake,
+and the next has a fresh one. Commits then go ahead of a retry of settings, as they do after any deadline.
+
+## Cost
+
+A service with comparisons pauses for five minutes or more after such a deadline. A `ship` within that pause has the same baseline, with or without data. A bad build that closely follows any rollback of a last wave takes one more rollout, and the pause, to be barred there.
+
+## Tests
+
+`rollout.TestABuildIsNotComparedWithItsOwnUnjudgedLastWave` fails without the fix. `TestAGapInTheDataDoesNotStayTheBaseline` and `TestACommitGoesAheadOfSettingsThatKeepLackingData` guard against what it could have broken.
