@@ -53,10 +53,17 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 	var uploading []*state.Entry
 	first := svc.Floor()
 	searching := slices.ContainsFunc(svc.Line(), func(e *state.Entry) bool { return (e.Suspect || svc.RevertPending(e.Commit)) && !e.Fixed })
-	for _, e := range svc.PassedChances() {
-		// The agenda does not know of regions, so it takes a commit that has passed outside those of a fault for done.
-		if !k.cleared(e) && e.Canaries.Running == nil && ready(svc, e) && !offLimits(svc, e, first) {
+	triesStable := slices.ContainsFunc(svc.CurrentCanaryRuns(), func(run *api.CanaryRun) bool { return run.Commit == "" })
+	for _, e := range svc.OpenChances() { // The agenda takes these for done.
+		switch {
+		case k.cleared(e) || e.Canaries.Running != nil || !ready(svc, e) || offLimits(svc, e, first):
+		case e.Status == state.Passed:
 			place(e, k.trustedIn(k.regionsFor(e)...))
+		case svc.DidWellSince(e.Canaries, k.now().Milliseconds()):
+			place(e, k.trustedIn(e.Canaries.Failures[0].Regions...))
+		case !triesStable:
+			place(nil, k.trustedIn(e.Canaries.Failures[0].Regions...))
+			triesStable = true
 		}
 	}
 	for _, e := range svc.Agenda() {

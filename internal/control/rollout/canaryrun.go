@@ -330,7 +330,7 @@ func (c *canaryRound) whyCancel(svc *state.Service) string {
 	limit := canaryPatience + fleet.Millis(first.policy.BakeMs) + first.stragglerPatience(true)
 	isTried := func(e *state.Entry) bool { return e.Build == run.Build }
 	switch {
-	case run.Commit != "" && (svc.Line().Entry(commit) == nil || cmp.Or(commit.Build, commit.Storing) != run.Build && !slices.ContainsFunc(svc.PassedChances(), isTried)):
+	case run.Commit != "" && (svc.Line().Entry(commit) == nil || cmp.Or(commit.Build, commit.Storing) != run.Build && !slices.ContainsFunc(svc.OpenChances(), isTried)):
 		return "its commit has left the branch, or is being built again"
 	case run.Commit != "" && run.Opened == nil && fleet.Millis(run.Started.FleetMs) > c.began && !c.builds.BuiltOrUploading(c.now(), svc, commit):
 		return "its builder has stopped uploading it"

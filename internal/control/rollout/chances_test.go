@@ -170,7 +170,7 @@ func TestARevertGoesAheadOnceAFixWithoutASecondCulpritHasFailedWhereTheFirstDid(
 	r := newRegionalRig(t)
 	r.passElsewhereWithoutTheSecond("fix-bad2")
 	r.runUntil("the revert", func() bool { return r.mayRevert("bad") })
-	if runs := r.runsOf("fix-bad2"); len(runs) != 2 || runs[1].Result != api.CanaryRun_RESULT_FAILED || r.Time > fleet.Millis(runs[1].Ended.FleetMs)+canaryBake {
+	if runs := r.runsOf("fix-bad2"); len(runs) != 3 || runs[2].Result != api.CanaryRun_RESULT_FAILED || r.Time > fleet.Millis(runs[2].Ended.FleetMs)+canaryBake {
 		t.Errorf("the revert is due at %v, and the runs are %v", r.Time, runs)
 	}
 }
@@ -251,5 +251,42 @@ func TestAFailureOnTopOfCommitsThatDoNotBuildIsPutDownToTheWholeRange(t *testing
 		if !strings.Contains(said, "any of the 3 commits from breaks to it") {
 			t.Errorf("it says only: %s", said)
 		}
+	}
+}
+
+// Nothing can start for a while from the moment at which the fix is merged.
+func TestAnOutageThatFailsAFixDoesNotHaveItsCulpritReverted(t *testing.T) {
+	for merged := time.Duration(0); merged <= 10*time.Second; merged += 2 * time.Second {
+		for _, lasts := range []time.Duration{time.Second, 10 * time.Second, time.Minute} {
+			t.Run(fmt.Sprintf("after %v for %v", merged, lasts), func(t *testing.T) {
+				r := newRevertingRig(t)
+				r.crashes = is("bad")
+				r.land("bad")
+				r.runFor(merged)
+				ends := r.Time + lasts
+				r.crashes = func(h *host, build string) bool { return is("bad")(h, build) || r.Time < ends }
+				r.land("fix")
+				r.runUntil("the fix shipping", func() bool {
+					if r.mayRevert("bad") {
+						t.Fatalf("the culprit may be reverted, although its fix is on the branch: %v", r.runsOf("fix"))
+					}
+					return r.Svc().CommitByID("fix").Shipped != nil
+				})
+			})
+		}
+	}
+}
+
+func TestARevertGoesAheadOnceAPossibleFixHasFailedAgainAfterASoundRun(t *testing.T) {
+	r := newRevertingRig(t)
+	r.crashes = is("bad", "other")
+	r.land("bad")
+	r.runUntil("a second round", func() bool { return len(r.runsOf("bad")) == 2 })
+	r.land("other")
+	r.runUntil("a conviction", func() bool { return r.Culprits() != nil })
+	convicted := r.Time
+	r.runUntil("the revert", func() bool { return r.mayRevert("bad") })
+	if runs := r.runsOf("other"); len(runs) != 2 || r.Time > convicted+3*canaryBake {
+		t.Errorf("the revert is due %v after the conviction, and the runs are %v", r.Time-convicted, runs)
 	}
 }

@@ -69,7 +69,10 @@ func (svc *Service) possibleFixesOf(culprit *Entry) (seqs []uint64) {
 // the two, it returns the same commit without those, until that has failed too. Otherwise it returns nil.
 func (w *walk) withoutLaterCulprits(e *Entry) *Entry {
 	for _, f := range w.faults {
-		if !slices.Contains(f.possibleFixes, e.Seq) || !w.likelyToBeReverted(f) {
+		if !slices.Contains(f.possibleFixes, e.Seq) {
+			continue
+		}
+		if w.svc.noteIfInconclusive(e, f); !w.likelyToBeReverted(f) {
 			continue
 		}
 		for _, between := range w.whatMayHideAFix(f) {
@@ -78,7 +81,7 @@ func (w *walk) withoutLaterCulprits(e *Entry) *Entry {
 			case probe.fixes(f) && w.earlier == nil:
 				f.Fixed, f.fixHiddenBy = true, between
 			case !probe.awaitsResult():
-				w.svc.noteIfPassedElsewhere(probe, f)
+				w.svc.noteIfInconclusive(probe, f)
 				continue
 			}
 			probe.Ahead, probe.Fault, probe.mayBeTheFix, probe.probe = true, e.Fault, true, true
@@ -88,24 +91,38 @@ func (w *walk) withoutLaterCulprits(e *Entry) *Entry {
 	return nil
 }
 
-// noteIfPassedElsewhere has a fault's revert wait for a probe that has yet to be tried where the fault has shown. The commit goes on to
-// its next build meanwhile, so the probe gets a copy of the commit that names its own.
-func (svc *Service) noteIfPassedElsewhere(probe, fault *Entry) {
-	build := probe.attempts.settled.GetBuild()
-	if probe.Status == Passed && !probe.fixes(fault) && probe.Canaries.Cancelled < MaxCancelledRuns && svc.Build(build) != nil {
-		probe.Commit, probe.Fault = &api.Commit{Id: probe.Id, Seq: probe.Seq, Build: build}, fault
-		fault.passedElsewhere = append(fault.passedElsewhere, probe)
+// noteIfInconclusive has a fault's revert wait for a build of a possible fix that needs another run: it has passed only outside the fault's
+// regions, or one outage may explain its failures. The commit goes on to its next build meanwhile, so the fault gets a copy that names this one.
+func (svc *Service) noteIfInconclusive(e, fault *Entry) {
+	build := e.attempts.settled.GetBuild()
+	open := e.Status == Passed && !e.fixes(fault) ||
+		e.Status == Failed && !svc.DidWellSince(e.Canaries, e.Canaries.Failures[len(e.Canaries.Failures)-1].Started.FleetMs)
+	if open && e.Canaries.Cancelled < MaxCancelledRuns && svc.Build(build) != nil {
+		again := *e
+		again.Commit, again.Fault = &api.Commit{Id: e.Id, Seq: e.Seq, Build: build}, fault
+		fault.inconclusive = append(fault.inconclusive, &again)
 	}
 }
 
-// PassedChances returns the builds that have passed and that a revert still waits for, newest first. Each must be tried in its fault's regions.
-func (svc *Service) PassedChances() (entries []*Entry) {
+// DidWellSince reports whether some program was started and stayed healthy where a build has failed, between its first failure and a fleet time.
+func (svc *Service) DidWellSince(failed Standing, until int64) bool {
+	first := failed.Failures[0]
+	there := func(region string) bool { return slices.Contains(first.Regions, region) }
+	return slices.ContainsFunc(svc.CanaryRuns, func(run *api.CanaryRun) bool {
+		return run.Started.FleetMs >= first.Ended.FleetMs && run.Ended.FleetMs <= until &&
+			(run.Result == api.CanaryRun_RESULT_PASSED || run.Outlasted) && slices.ContainsFunc(run.Regions, there)
+	})
+}
+
+// OpenChances returns the builds that have a result and that a revert still waits for, newest first. One that has passed must be tried in its
+// fault's regions. One that has failed must do so again, after another program has done well there.
+func (svc *Service) OpenChances() (entries []*Entry) {
 	for _, e := range slices.Backward(svc.line) {
 		if e.Status == Passed && svc.HoldsUpARevert(e) {
 			entries = append(entries, e)
 		}
-		if len(e.passedElsewhere) > 0 && svc.RevertPending(e.Commit) {
-			entries = append(entries, e.passedElsewhere...)
+		if len(e.inconclusive) > 0 && svc.RevertPending(e.Commit) {
+			entries = append(entries, e.inconclusive...)
 		}
 	}
 	return entries
@@ -194,11 +211,11 @@ const (
 )
 
 func (svc *Service) searchForHiddenFix(culprit *Entry) fixSearch {
+	if slices.ContainsFunc(culprit.inconclusive, func(e *Entry) bool { return e.Seq >= svc.Floor() }) {
+		return stillSearching
+	}
 	if len(culprit.possibleFixes) == 0 || svc.BuildsElsewhere() {
 		return searchIsOver
-	}
-	if len(culprit.passedElsewhere) > 0 {
-		return stillSearching
 	}
 	newest, convicted := slices.Max(culprit.possibleFixes), 0
 	var searching, found, unsearched bool

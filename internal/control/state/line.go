@@ -85,8 +85,8 @@ type Entry struct {
 	// without some later culprits, those are in fixHiddenBy. See fixes.go.
 	possibleFixes []uint64
 	fixHiddenBy   []*api.Commit
-	// passedElsewhere has, for a culprit, the builds of those without later culprits that have passed only outside its regions. They are not on the line.
-	passedElsewhere []*Entry
+	// inconclusive has, for a culprit, the builds of those that need another run. They are copies, and not on the line.
+	inconclusive []*Entry
 	// mayBeTheFix means that it is one of a culprit's chances or possible fixes, or is older than those and conflicts with its revert.
 	mayBeTheFix bool
 	// probe means that it is a possible fix which is built with the culprit, and without later ones. It counts as Ahead.
