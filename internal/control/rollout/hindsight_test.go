@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 // afterLastCrash is a time in a round at which raceParent's suspect has given up.
@@ -81,5 +83,40 @@ func TestALateProofDoesNotMakeAParentSeemReadySooner(t *testing.T) {
 				t.Error("the round has counted")
 			}
 		})
+	}
+}
+
+// The parent is ready between the first crashes of the suspect's two hosts. The leader changes once both have given up.
+func TestHindsightNeedsAProofFromEveryHostOnWhichTheSuspectHasFailed(t *testing.T) {
+	r := newCanaryRig(t, 4, 4)
+	r.raceParent(func(h *host, run *api.CanaryRun) time.Duration {
+		if run.Round > 0 && !run.Control && h.Name == run.Hosts[0] {
+			return 0
+		}
+		return 2 * time.Second
+	})
+	if r.electInEachRound(6 * time.Second); r.firstRoundCounts() {
+		t.Error("the round has counted")
+	}
+}
+
+// Both crash when they are 4 s old, and cannot start again. The parent is ready just before the suspect's crash, and the leader changes just after it.
+func TestHindsightHasTheParentRunForAsLongAsTheSuspectCanHave(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.failOnce("suspect")
+	r.afterStep = func() {
+		run, open := r.inTrialFor()
+		for _, h := range r.hosts {
+			switch {
+			case run == nil || h.serving.GetRollout() == r.Svc().Stable().Rollout || h.serving == nil:
+			case h.serving.Commit == "base" && open < 3500*time.Millisecond:
+				h.serving = nil
+			case r.Time-h.since > 4*time.Second || h.failed == h.serving.Rollout:
+				h.fail(h.serving)
+			}
+		}
+	}
+	if r.electInEachRound(5 * time.Second); r.firstRoundCounts() {
+		t.Error("the round has counted")
 	}
 }
