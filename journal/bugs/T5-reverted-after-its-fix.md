@@ -155,11 +155,15 @@ In the one of those that was played without the mends, the first was. With a new
 On `bad, bad2, fix`, the fix was built without `bad2` while only that was suspected, and passed in one region. Then `bad` failed in another. The pass did not show the fix, but it was a result, so the search took
 the build for done and `bad` was to be reverted. There was a second way to the same end: if `bad2` did not build, the build without it had no region to keep to.
 
-The culprit's entry now lists such builds (`PassedChances`). Its revert waits for them, and the leader tries each where the culprit failed, as it does a fix that has passed elsewhere as it is.
+The culprit's entry now lists such builds (`OpenChances`). Its revert waits for them, and the leader tries each where the culprit failed, as it does a fix that has passed elsewhere as it is.
 To keep the commit on that build would have been simpler, but would have changed how old entries replay. So the commit shows its next build while this run goes on, and only the leader's decisions have changed.
 
 It costs such a revert one run, or `source.timeout` and four bakes if that region's canaries have died. The tests are `TestAFixThatHasPassedElsewhereWithoutASecondCulpritIsTriedWhereTheFirstFailed`,
 `TestASecondCulpritThatDoesNotBuildDoesNotHideAFixThatPassesElsewhere` and `TestARevertGoesAheadOnceAFixWithoutASecondCulpritHasFailedWhereTheFirstDid`. All three fail without the fix.
+
+Somebody else attacked this. The three tests fail without each of its parts: the list, the wait, and the run's exemption from being cancelled. In the rig, at three moments of that run, the leader changed once or every 7 s,
+commits were merged, the builder stopped, or the region's canaries died for 20 s or gave no proof for 30 s. The first culprit was never to be reverted. It was if they stayed dead, if they came and went
+until four runs had been cancelled, or if an outage failed the run. The last needs no second culprit, and is older than this fix: see [X135](X135-an-outage-hid-a-fix.md).
 
 ## What is left
 

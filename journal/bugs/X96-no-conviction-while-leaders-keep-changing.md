@@ -45,6 +45,18 @@ In `rollout/hindsight_test.go`, the first two fail without the fix, and the othe
 A sound commit met [outages that end only new programs](X39-a-culprit-fails-before-its-parent-is-ready.md#attacked) in 117 runs of three minutes, with a parent that took 1 to 5 s and a new leader at 0.3 to 11 s into every round. It was never convicted.
 In 264 runs with a parent that took 1.2 s or more, the first round counted in just the same ones as before.
 
+## Attacked
+
+Somebody else attacked the proof, and it held. In the rig, 600 runs had a new leader every 2 to 36 s, one or two hosts a side, start times that varied, clocks 1% off, hosts of version 0.1.0, agents that forgot
+the first failure, and questions and proofs that took up to 1.5 s each. In a quarter the relay changed questions and replayed old proofs. The proof made 68 rounds count, and in each the parent had been ready before every first crash.
+Of 300 culprits, 215 were convicted within three minutes, against 176 without the fix. None of 300 sound commits was, under outages of up to 2.7 s that came and went. But none of their rounds counted by the proof, so that says little about it.
+Reboots, and what a real agent remembers, were only read.
+
+Each test fails without the part that it is for. Two guards had none, and now do: that every failed host must give the proof, and that the parent must run for as long as the suspect can have.
+Three still have none: the 2% for clocks, that the host which was asked must be among those that outlast the suspect, and that the parent is asked again when that time grows.
+
+Without the proof, a new leader still counts a round if it sees the parent healthy and then *any* crash, which need not be the first. That is [X95](X95-a-new-leader-counted-a-parent-that-was-ready-too-late.md)'s rule, and a leader that lasts is stricter.
+
 ## What is left
 
 - A culprit that crashes before its parent is ready needs a head start, which only a leader that lasts for some rounds can measure and judge. The log would have to keep the measurements,
