@@ -21,7 +21,7 @@ Such builds are on the list that T5 has for those which have passed elsewhere (`
 
 ## Cost
 
-A revert with a possible fix that is none comes later by one failed run, and often by a bake too. In the rig, with a bake of 5 s, it was 10.2 s after the conviction instead of 2.4 s. On a quiet branch any later commit is a possible fix.
+A revert with a possible fix that is none comes later by one failed run, and often by a bake too. In the rig, with a bake of 5 s, it was 10.2 s after the conviction instead of 2.4 s. On a quiet branch the newest commit is always a possible fix.
 If that region's canaries have died, the revert waits for `source.timeout` and four bakes. A fault that shows only now and then has one more run in which to get past the canaries.
 
 ## Tests
@@ -29,9 +29,13 @@ If that region's canaries have died, the revert waits for `source.timeout` and f
 `TestAnOutageThatFailsAFixDoesNotHaveItsCulpritReverted` and `TestARevertGoesAheadOnceAPossibleFixHasFailedAgainAfterASoundRun` fail without the fix.
 `TestARevertGoesAheadOnceAFixWithoutASecondCulpritHasFailedWhereTheFirstDid` now expects two failures instead of one, and the revert as soon after the last as before. Nobody else has checked that change, or attacked the fix.
 
+`explore` found no violation in 400 new seeds with canaries, reverts and outages, before the fix and again after it. Seeds 125000000 to 125000011 of `incidents` print the same as at 82284fac, so they do not reach this code.
+21 scenarios of `check/trains` passed. All of that was before the second run was limited as below.
+
 ## What is left
 
 - An outage that comes back can fail both runs. `knownbugs/run X135` shows that. No number of runs rules it out.
 - The wait ends without a result after `source.timeout` and four bakes, or after four cancelled runs, since otherwise dead canaries would hold up the revert for ever.
-- On a busy branch the other commits that a revert waits for still have one run each. More would make more reverts late ([N5](N5-a-round-that-was-not-side-by-side.md)).
+- A fix that neither touches nor names the culprit has its second run only while it is the newest commit. More would make more reverts late ([N5](N5-a-round-that-was-not-side-by-side.md)).
+  We tried it for every last chance of a quiet branch. In `scenarios/faults/incidents.yaml` the revert then came 8 and 11 s after the conviction, and only 9 and 6 s before the author's fix.
 - A failed build is kept only while it is the head's or among the ten newest. To keep it longer would change how old entries replay.

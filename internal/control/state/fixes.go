@@ -72,7 +72,7 @@ func (w *walk) withoutLaterCulprits(e *Entry) *Entry {
 		if !slices.Contains(f.possibleFixes, e.Seq) {
 			continue
 		}
-		if w.svc.noteIfInconclusive(e, f); !w.likelyToBeReverted(f) {
+		if w.noteIfInconclusive(e, f); !w.likelyToBeReverted(f) {
 			continue
 		}
 		for _, between := range w.whatMayHideAFix(f) {
@@ -81,7 +81,7 @@ func (w *walk) withoutLaterCulprits(e *Entry) *Entry {
 			case probe.fixes(f) && w.earlier == nil:
 				f.Fixed, f.fixHiddenBy = true, between
 			case !probe.awaitsResult():
-				w.svc.noteIfInconclusive(probe, f)
+				w.noteIfInconclusive(probe, f)
 				continue
 			}
 			probe.Ahead, probe.Fault, probe.mayBeTheFix, probe.probe = true, e.Fault, true, true
@@ -93,10 +93,12 @@ func (w *walk) withoutLaterCulprits(e *Entry) *Entry {
 
 // noteIfInconclusive has a fault's revert wait for a build of a possible fix that needs another run: it has passed only outside the fault's
 // regions, or one outage may explain its failures. The commit goes on to its next build meanwhile, so the fault gets a copy that names this one.
-func (svc *Service) noteIfInconclusive(e, fault *Entry) {
-	build := e.attempts.settled.GetBuild()
+func (w *walk) noteIfInconclusive(e, fault *Entry) {
+	svc, build := w.svc, e.attempts.settled.GetBuild()
+	// A last chance that git does not link to the fault is seldom its fix, so one failure will do once later commits are waiting.
+	unlikely := e.Seq == fault.lastChance && e.Seq != w.head && !slices.Contains(fault.PossibleFixes, e.Id)
 	open := e.Status == Passed && !e.fixes(fault) ||
-		e.Status == Failed && !svc.DidWellSince(e.Canaries, e.Canaries.Failures[len(e.Canaries.Failures)-1].Started.FleetMs)
+		e.Status == Failed && !unlikely && !svc.DidWellSince(e.Canaries, e.Canaries.Failures[len(e.Canaries.Failures)-1].Started.FleetMs)
 	if open && e.Canaries.Cancelled < MaxCancelledRuns && svc.Build(build) != nil {
 		again := *e
 		again.Commit, again.Fault = &api.Commit{Id: e.Id, Seq: e.Seq, Build: build}, fault
