@@ -37,5 +37,5 @@ If that region's canaries have died, the revert waits for `source.timeout` and f
 - An outage that comes back can fail both runs. `knownbugs/run X135` shows that. No number of runs rules it out.
 - The wait ends without a result after `source.timeout` and four bakes, or after four cancelled runs, since otherwise dead canaries would hold up the revert for ever.
 - A fix that neither touches nor names the culprit has its second run only while it is the newest commit. More would make more reverts late ([N5](N5-a-round-that-was-not-side-by-side.md)).
-  We tried it for every last chance of a quiet branch. In `scenarios/faults/incidents.yaml` the revert then came 8 and 11 s after the conviction, and only 9 and 6 s before the author's fix.
+  We tried it for every last chance of a quiet branch. In `scenarios/faults/incidents.yaml` the revert then came 8 and 11 s after the conviction, and only 9 and 6 s before the author's fix. Now it came after 3 s, and 12 s before.
 - A failed build is kept only while it is the head's or among the ten newest. To keep it longer would change how old entries replay.
