@@ -20,4 +20,15 @@ By reasoning: a sound build that loses its supervisor, and then meets an outage,
 
 ## Tests
 
-`reconcile.TestTrafficDoesNotReturnToACandidateWhoseFailureUnderItWasExcused` fails without the fix. No transcript has changed. Seed 12213 passed with it, though its faults vary with timing. Nobody else has attacked the fix.
+`reconcile.TestTrafficDoesNotReturnToACandidateWhoseFailureUnderItWasExcused` fails without the fix. No transcript has changed. Seed 12213 passed with it, though its faults vary with timing.
+
+## Attacked
+
+A reader who had not written the fix broke it, and mended it.
+
+- It caused [X155](X155-a-second-look-became-a-watch.md): a lost supervisor during a second look made a host stop and start its fallback without end.
+- It missed two other losses that are put down to the host: [X156](X156-traffic-returned-after-a-reboot.md).
+- Its cost was understated. Such a stall counts as any other does, so the same accidents in the next rollout can bar a sound build (T3, "What is left"). That is by reasoning.
+
+The test fails without the fix. The trace outlasts a restart of the agent. A supervisor that is replaced leaves it too, and under `stop-first` the host stays on its fallback and says that it cannot tell.
+These attacks were made on the state machine, not on real processes.

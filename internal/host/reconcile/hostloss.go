@@ -51,6 +51,7 @@ func (m *Machine) reviewRunning() {
 func (m *Machine) noteHostLoss(r *api.Release) {
 	record := m.edit(r)
 	record.Failures++
+	noteExcusedRun(record)
 	if record.HostLosses++; record.HostLosses == 1 || record.GaveUp {
 		return
 	}

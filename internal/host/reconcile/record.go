@@ -156,6 +156,9 @@ func (m *Machine) noteFailure(r *api.Release, p *api.Program, why string, excusa
 	}
 	record := m.edit(r)
 	record.Failures++
+	if excusable && p.ReadyNs != 0 {
+		noteExcusedRun(record)
+	}
 	switch {
 	case !excusable:
 		m.strike(r, p, why)
@@ -163,9 +166,6 @@ func (m *Machine) noteFailure(r *api.Release, p *api.Program, why string, excusa
 		m.noteHostError(r, name(r)+" "+why)
 	case record.Excuses < maxExcuses:
 		record.Excuses++
-		if p.ReadyNs != 0 { // Whoever is to blame, it may have had the traffic.
-			record.LongestRunMs = max(record.LongestRunMs, 1)
-		}
 		m.noteHostError(r, name(r)+" "+why)
 	default:
 		m.hostError = hostError{}

@@ -44,6 +44,14 @@ func (m *Machine) hasLostTraffic(record *api.Record) bool {
 	return record.GetLongestRunMs() > 0 && m.assigned.Fallback != nil
 }
 
+// noteExcusedRun is for a program that may have had the traffic, and whose end is put down to the host. A second look that is still to come
+// then only watches. One that has begun goes on as it is, since it may be of a candidate that cannot be watched.
+func noteExcusedRun(record *api.Record) {
+	if !record.GaveUp && !record.SecondLook {
+		record.LongestRunMs = max(record.LongestRunMs, 1)
+	}
+}
+
 // canWatch reports whether the candidate can run beside the fallback, and get none of its clients.
 func (m *Machine) canWatch() bool {
 	candidate := m.assigned.Release
