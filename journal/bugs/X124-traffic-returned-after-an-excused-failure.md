@@ -32,3 +32,4 @@ A reader who had not written the fix broke it, and mended it.
 
 The test fails without the fix. The trace outlasts a restart of the agent. A supervisor that is replaced leaves it too, and under `stop-first` the host stays on its fallback and says that it cannot tell.
 These attacks were made on the state machine, not on real processes.
+In 300 seeds of `explore` from 129000000 there was no violation before or after the mends, and the numbers of successes, rollbacks and wrong bars were the same. So those seeds say little about these cases.
