@@ -23,3 +23,7 @@ From its second move on, a host that has no leader waits 3 s for each relay that
 ## Test
 
 The two cases with a slow relay in `failover.TestAHostFindsTheOnlyLeaderInTimeForARollback`.
+
+## Attacked
+
+Somebody else saw both cases fail without the fix, and found no fault in it. [X90](X90-a-long-search-for-a-leader.md#attacked) has the runs.

@@ -49,4 +49,4 @@ These are the times until a host found a leader, for 400 hosts on a fake clock, 
 Now only the second move is spread (`TestAHostOfALargeFleetFindsTheOneRegionThatHasALeader`). The first minute is as it was with the fix. In the next two, at most 39% of the hosts move in any ten seconds, where 25% did at first,
 and up to 63% before the fix. `swell` was not run again.
 
-With 1,000 hosts on a relay or fewer, a return can come first too, as it could before the fix. If only one region of ten has a leader, two or three hosts of the 400 then took up to 11 minutes. That is [X90](X90-a-long-search-for-a-leader.md), whose fix makes hosts move more often if there are over nine regions.
+With 1,000 hosts on a relay or fewer, a return can come first too, as it could before the fix. If only one region of ten has a leader, two or three hosts of the 400 then took up to 11 minutes. That is [X90](X90-a-long-search-for-a-leader.md), whose fix makes hosts move more often in a large fleet, as does that of [X143](X143-one-relay-of-a-region-has-a-leader.md).

@@ -72,3 +72,11 @@ The first move, which has not changed, brings 1,000 in ten seconds.
 ## Tests
 
 `failover.TestAReturnDoesNotRestartTheSearchOfManyRegions` and `TestAHostFindsTheOnlyLeaderInTimeForARollback`. `TestManyRegionsDoNotMakeALargeFleetMoveSooner` guards the first minute.
+
+## Attacked
+
+Somebody else saw the test of the second fix fail without it. In 600 random fleets on a fake clock, the fix took those in which a host needed over ten minutes from 80 to 34. Hosts made 11% fewer connections in all.
+In all 34, only one relay of its region had the leader. That is [X143](X143-one-relay-of-a-region-has-a-leader.md), whose fix counts relays where this one counted regions, and has the present figures.
+
+A host that has found the leader still goes back to its preferred relay now and then, and must search again if that has none. It did so before.
+On real processes, `check/fleet` passed `far-host`, `partitions`, `stranded-leader`, `split-brain`, `long-outage`, `slow-link`, `withdrawn-cut-off` and `permits` at 089565c2. Those fleets have too few relays for shorter stays.

@@ -38,3 +38,10 @@ A client that is connected to the old address is served for up to one more `drai
 
 `supervisor.TestTheClientsOfAFormerAddressGetOneMoreAnswer` and `TestTheClientOfANamedPortsFormerAddressReachesThatPort`. In `proxy`, `TestADrainedFrontServesTheClientsInItsBacklog`,
 `TestADrainedFrontHangsUpOnAnIdleClientAtTheLimit` and `TestARequestWaitsWhileConnectionsToItsProgramAreDiverted`.
+
+## Attacked
+
+Somebody else saw the tests fail without the fix, but for that of the limit, which guards the other side. With a real supervisor these held: a move and a move back within one drain, from `http` to each kind of front, at another address, another spelling and a wider one;
+another service taking the former address while a client stayed; a drain of the host; and twenty moves with each kind of front, which left no socket behind. Goroutines were not counted.
+
+The attack found [X140](X140-fronts-outlive-their-programs.md), [X141](X141-a-former-address-does-not-wait.md), [X142](X142-a-former-client-holds-up-new-ones.md) and [X144](X144-a-narrower-candidate-holds-clients.md).

@@ -41,10 +41,12 @@ const (
 	// If the first move finds no leader, there may be none, and the whole fleet may be moving too. So the second is spread over this many
 	// jitters. The hosts then stay apart, and later moves need no more. If they waited as long as for a return, that would start the search again.
 	jittersOfSecondMove = 6
-	// A return starts the search for a leader again. With more regions than this, that would lose too much of a rollback's ten minutes.
-	fewRegions = 5
-	// A search of more regions than this stays in each for less time, so that a round of them takes no longer: about seven minutes.
-	regionsAtFullPatience = 9
+	// A return starts the search for a leader again. With more relays than this, that would lose too much of a rollback's ten minutes.
+	fewRelays = 5
+	// This many moves go from region to region. After them each relay gets a turn, since it may be the only one that hears a leader.
+	movesByRegion = 4
+	// A search of more relays than this then stays with each for less time, so that a round of them takes no longer: about six minutes.
+	relaysAtFullPatience = 8
 )
 
 // Config is what a Link needs to know.
@@ -202,7 +204,7 @@ func (l *Link) moveOn(now time.Duration) {
 	c := l.current
 	// Whatever cuts one relay off from the leader probably cuts off its whole region. A slow relay says nothing of the others.
 	for _, relay := range l.Preferred() {
-		if c.leaveAt != 0 && relay.Region == c.relay.Region {
+		if c.leaveAt != 0 && l.moves < movesByRegion && relay.Region == c.relay.Region {
 			l.avoid(relay.Name)
 		}
 	}
@@ -214,7 +216,7 @@ func (l *Link) moveOn(now time.Duration) {
 
 func (l *Link) tryToReturn(now time.Duration) {
 	l.current.returnAt = now + l.backoff()
-	if l.current.leaveAt != 0 && l.moves > 0 && l.regions() > fewRegions {
+	if l.current.leaveAt != 0 && l.moves > 0 && len(l.Relays()) > fewRelays {
 		return // The search comes round to the preferred relay too.
 	}
 	l.avoided = nil
@@ -315,15 +317,6 @@ func (l *Link) betterRelays() []*api.Node {
 	return relays
 }
 
-// regions counts the regions that have a relay.
-func (l *Link) regions() int {
-	seen := map[string]bool{}
-	for _, relay := range l.Relays() {
-		seen[relay.Region] = true
-	}
-	return len(seen)
-}
-
 func (l *Link) avoid(relay string) {
 	l.avoided = append(slices.DeleteFunc(l.avoided, func(name string) bool { return name == relay }), relay)
 }
@@ -349,13 +342,13 @@ func (l *Link) jitter(share float64) time.Duration {
 func (l *Link) patience() time.Duration {
 	jitter := l.jitter(l.jitterShare)
 	stay := l.doubled(firstPatience, l.moves, maxPatience)
-	switch l.moves {
-	case 0:
-		return stay + jitter
-	case 1:
+	switch {
+	case l.moves == 1:
 		return stay + jittersOfSecondMove*jitter
+	case l.moves < movesByRegion:
+		return stay + jitter
 	}
-	return (stay + jitter) * regionsAtFullPatience / time.Duration(max(l.regions(), regionsAtFullPatience))
+	return (stay + jitter) * relaysAtFullPatience / time.Duration(max(len(l.Relays()), relaysAtFullPatience))
 }
 
 // backoff is how long the host stays with a relay before it looks for a better one.

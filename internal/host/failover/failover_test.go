@@ -185,9 +185,9 @@ func TestAReturnDoesNotRestartTheSearchOfManyRegions(t *testing.T) {
 	}
 }
 
-// searchTime returns how long a host of region 0 takes to find the only relay that has a leader, which is in region 1. Relays
-// for which roundTrip returns zero cannot be reached. The search is given up after an hour.
-func searchTime(seed uint64, regions, perRegion int, fanIn uint32, roundTrip func(region int) time.Duration) (now time.Duration) {
+// searchTime returns how long a host of region 0 takes to find a relay that has a leader. Only those of region 1 do, or just one of
+// them if lone is set. Relays for which roundTrip returns zero cannot be reached. The search is given up after an hour.
+func searchTime(seed uint64, regions, perRegion int, fanIn uint32, lone bool, roundTrip func(region int) time.Duration) (now time.Duration) {
 	var all []*api.Node
 	for i := range regions * perRegion {
 		all = append(all, &api.Node{Name: fmt.Sprint("relay-", i), Region: fmt.Sprint(i % regions), Number: uint32(i % regions)})
@@ -198,7 +198,7 @@ func searchTime(seed uint64, regions, perRegion int, fanIn uint32, roundTrip fun
 	const tick = 100 * time.Millisecond
 	dials := map[time.Duration][]func(){}
 	after := func(wait time.Duration, event func()) { dials[now+wait] = append(dials[now+wait], event) }
-	for now = time.Second; now < time.Hour && (l.current == nil || l.current.relay.Region != "1"); now += tick {
+	for now = time.Second; now < time.Hour && (l.current == nil || l.current.relay.Region != "1" || lone && l.current.relay != all[1]); now += tick {
 		if l.current != nil {
 			l.Received(now, &api.RelayToHost{Leaderless: true, FanIn: fanIn})
 		}
@@ -247,9 +247,20 @@ func TestAHostFindsTheOnlyLeaderInTimeForARollback(t *testing.T) {
 			return 0
 		}
 		for seed := range uint64(100) {
-			if took := searchTime(seed, c.regions, c.perRegion, c.fanIn, roundTrip); took > 8*time.Minute {
+			if took := searchTime(seed, c.regions, c.perRegion, c.fanIn, false, roundTrip); took > 8*time.Minute {
 				t.Errorf("%s: host %d took %v", name, seed, took)
 				break
+			}
+		}
+	}
+}
+
+func TestAHostFindsTheOneRelayOfARegionThatHasALeader(t *testing.T) {
+	near := func(int) time.Duration { return 100 * time.Millisecond }
+	for _, c := range []struct{ regions, perRegion int }{{3, 10}, {12, 3}} {
+		for seed := range uint64(100) {
+			if took := searchTime(seed, c.regions, c.perRegion, 4000, true, near); took > 10*time.Minute {
+				t.Fatalf("%+v: host %d took %v", c, seed, took)
 			}
 		}
 	}

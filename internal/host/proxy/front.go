@@ -266,7 +266,6 @@ func (f *Front) Close() { f.Drain(0) }
 // have until the limit to send one more request.
 func (f *Front) Drain(limit time.Duration) {
 	f.AdmitNobody()
-	f.EndKeepAlive()
 	f.router.closed.Store(true)
 	f.mu.Lock()
 	defer f.mu.Unlock()

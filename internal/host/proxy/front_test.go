@@ -75,6 +75,28 @@ func TestADrainedFrontHangsUpOnAnIdleClientAtTheLimit(t *testing.T) {
 	}
 }
 
+// An attempt to hand over resumes the fronts that it began with, though one may have been drained since.
+func TestADrainedFrontKeepsNoClientAliveEvenIfItIsResumed(t *testing.T) {
+	front, _ := frontOfAProgram(t, api.Run_FRONT_HTTP)
+	conn := connectTo(t, front)
+	mustPost(t, conn)
+	front.Drain(time.Hour)
+	front.Resume()
+	mustPost(t, conn)
+	if _, err := conn.Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("got %v, want io.EOF", err)
+	}
+}
+
+func TestAFormerAddressBelongsToThePortThatItServedLast(t *testing.T) {
+	program, front := NewBackend("", nil), &Front{router: NewRouter().For("former", true)}
+	front.SetPortName("admin")
+	front.SetPortName("")
+	if front.router.portOf(program) != program {
+		t.Error("its clients do not reach the main port")
+	}
+}
+
 // Between a switch and the closing of an overlapping front, that front takes the connections that are meant for the new program.
 func TestARequestWaitsWhileConnectionsToItsProgramAreDiverted(t *testing.T) {
 	front, backend := frontOfAProgram(t, api.Run_FRONT_HTTP)

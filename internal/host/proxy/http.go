@@ -106,7 +106,7 @@ func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 	} else {
 		r = r.WithContext(hungUp)
 	}
-	if router.parting.Load() && r.ProtoMajor == 1 && r.Header.Get("Upgrade") == "" {
+	if (router.parting.Load() || router.closed.Load()) && r.ProtoMajor == 1 && r.Header.Get("Upgrade") == "" {
 		w.Header().Set("Connection", "close")
 	}
 	body := &requestBody{source: r.Body}

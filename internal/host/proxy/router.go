@@ -26,9 +26,9 @@ type Router struct {
 	// address is that of the front which uses this router, and named says that it was opened for a named port.
 	address string
 	named   bool
-	// portName is that of the port which the front has last served. It is nil or empty for the main port.
+	// portName is that of the port which the front has last served. It is empty for the main port, and nil until there has been one.
 	portName atomic.Pointer[string]
-	// closed is set when that front has closed. Its last clients do not wait for a backend.
+	// closed is set when that front has closed. Its last clients wait only for a backend that is expected.
 	closed atomic.Bool
 	// parting is set while that front keeps no connection alive.
 	parting atomic.Bool
@@ -41,6 +41,8 @@ type routes struct {
 	mu       sync.Mutex
 	backend  *Backend      // nil while nothing serves
 	switched chan struct{} // closed and replaced at each switch
+	// expected is set from the removal of a backend until the next switch.
+	expected bool
 	// holdUntil is the boot time until which waiting does not count towards a client's limit. A switch clears it.
 	holdUntil time.Duration
 }
@@ -65,12 +67,15 @@ func (r *Router) offerTo(program *Backend, offer func(*Backend) bool) bool {
 func (r *Router) portOf(program *Backend) *Backend {
 	if port := program.byAddress[r.address]; port != nil {
 		return port
-	} else if name := r.portName.Load(); name != nil && *name != "" {
-		return program.byName[*name]
-	} else if r.named {
-		return nil
 	}
-	return program
+	switch name := r.portName.Load(); {
+	case name == nil && r.named:
+		return nil
+	case name == nil || *name == "":
+		return program
+	default:
+		return program.byName[*name]
+	}
 }
 
 // Switch sends new clients to the backend, and reports whether it did. The process may be frozen at any point, so
@@ -84,7 +89,7 @@ func (r *Router) Switch(next *Backend, permitted func() bool) bool {
 		r.backend = previous
 		return false
 	}
-	r.holdUntil = 0
+	r.holdUntil, r.expected = 0, false
 	close(r.switched)
 	r.switched = make(chan struct{})
 	return true
@@ -94,8 +99,11 @@ func (r *Router) Switch(next *Backend, permitted func() bool) bool {
 func (r *Router) Clear() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.backend = nil
+	r.backend, r.expected = nil, true
 }
+
+// End removes the backend for good. The last clients of closed fronts are turned away.
+func (r *Router) End() { r.Switch(nil, func() bool { return true }) }
 
 // HoldUntil lets clients wait until the given boot time, and then for fleet.HoldClients as usual.
 func (r *Router) HoldUntil(until time.Duration) {
@@ -109,7 +117,7 @@ func (r *Router) HoldUntil(until time.Duration) {
 func (r *Router) route(ctx context.Context, offer func(*Backend) (taken bool)) bool {
 	for left := fleet.HoldClients; left > 0; {
 		r.mu.Lock()
-		backend, switched := r.backend, r.switched
+		backend, expected, switched := r.backend, r.expected, r.switched
 		if backend != nil {
 			backend.clients.Add(1) // under the lock, so that a drain which follows a switch counts this client
 		}
@@ -120,7 +128,7 @@ func (r *Router) route(ctx context.Context, offer func(*Backend) (taken bool)) b
 
 		if backend != nil && r.offerTo(backend, offer) {
 			return true
-		} else if r.closed.Load() && (backend == nil || r.portOf(backend) == nil) {
+		} else if r.closed.Load() && !expected && (backend == nil || r.portOf(backend) == nil) {
 			return false
 		}
 		select {

@@ -114,7 +114,12 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDir string, err error) {
 	s.favour(p)
 	s.programs, s.serving = append(s.programs, p), p
 	s.router.Switch(p.backend, func() bool { return true })
+	// The fronts of the programs that have died with the predecessor go too. Clients of this one may be waiting in them.
+	for _, front := range s.fronts {
+		s.serveOverlap(front)
+	}
 	p.setFrontKinds()
+	s.closeUnusedFronts()
 	s.save()
 	go func() {
 		defer s.end(p)

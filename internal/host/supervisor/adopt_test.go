@@ -91,6 +91,39 @@ func TestOnlyTheProgramThatHasTheTrafficIsAdopted(t *testing.T) {
 	r.expect("/", "serving")
 }
 
+func TestAFormerAddressIsClosedIfItsProgramDiesWithTheSupervisor(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.DrainMs = time.Hour.Milliseconds()
+	r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
+	former := r.address
+	r.address = supervisortest.Address()
+	p := r.serve(supervisortest.Command("v2"))
+	r.killSupervisor()
+	r.awaitAdoption(p)
+	r.awaitFree(former)
+}
+
+func TestTheNarrowerAddressOfACandidateThatDiesWithTheSupervisorKeepsNoClient(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		port := supervisortest.Port(r)
+		r.address = ":" + port
+		p := r.serve(supervisortest.Command("v1"))
+		r.address = "127.0.0.1:" + port
+		r.startUnswitched(supervisortest.Command("v2"))
+		pid := r.supervisorPID()
+		_ = syscall.Kill(pid, syscall.SIGSTOP)
+		supervisortest.Eventually(r, "the supervisor is frozen", func() bool { return !running(pid) })
+		waiting := mustDial(r)
+		defer waiting.Close()
+		r.seen.Signal(pid, syscall.SIGKILL)
+		r.awaitAdoption(p)
+		r.expect("/", "v1")
+		if r.run.Front != api.Run_FRONT_INHERIT {
+			r.ask(waiting, "/")
+		}
+	})
+}
+
 func TestDrainingAHostSignalsAProgramThatHasLostItsSupervisor(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_NONE)
 	r.run.Health.Command = []string{"test", "-e", "../trapped"}

@@ -61,8 +61,13 @@ func TestAnAddressIsClosedOnceTheServiceHasMovedAway(t *testing.T) {
 	r.serve(supervisortest.Command("v2"))
 	r.expect("/", "v2")
 	r.await(first.Id, forgotten)
-	supervisortest.Eventually(t, "the old address is free", func() bool {
-		listener, err := net.Listen("tcp", old)
+	r.awaitFree(old)
+}
+
+func (r *rig) awaitFree(address string) {
+	r.Helper()
+	supervisortest.Eventually(r, "the address is free", func() bool {
+		listener, err := net.Listen("tcp", address)
 		return err == nil && listener.Close() == nil
 	})
 }
@@ -92,6 +97,48 @@ func TestTheClientsOfAFormerAddressGetOneMoreAnswer(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// moveAwayFromAClient returns the program that serves at the new address, and a client that is still connected to the former one.
+func (r *rig) moveAwayFromAClient(habits ...string) (*api.Program, net.Conn) {
+	r.run.DrainMs = time.Hour.Milliseconds()
+	old, conn := r.serve(supervisortest.Command("v1")), mustDial(r)
+	r.Cleanup(func() { conn.Close() })
+	r.ask(conn, "/")
+	r.address = supervisortest.Address()
+	p := r.serve(supervisortest.Command("v2", habits...))
+	r.await(old.Id, forgotten)
+	return p, conn
+}
+
+func TestTheClientOfAFormerAddressWaitsForAStopFirstRollback(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	first := r.address
+	p, conn := r.moveAwayFromAClient()
+	r.makeWayBy(longPermit(), p.Id)
+	r.await(p.Id, forgotten)
+	fmt.Fprint(conn, "POST / HTTP/1.1\r\nHost: service\r\nContent-Length: 1\r\n\r\n!")
+	r.address = first
+	r.serve(supervisortest.Command("v1"))
+	_ = conn.SetDeadline(time.Now().Add(supervisortest.Patience))
+	if response, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || response.StatusCode != http.StatusOK {
+		t.Errorf("the client got %v, %v", response, err)
+	}
+}
+
+func TestTheClientOfAFormerAddressDoesNotWaitOnAHostThatIsBeingDrained(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	p, conn := r.moveAwayFromAClient(supervisortest.IgnoresSIGTERM)
+	r.order(&api.SupervisorOrder{
+		Order:   &api.SupervisorOrder_Stop{Stop: p.Id},
+		MakeWay: &api.MakeWay{ByNs: int64(longPermit()), HoldClientsMs: time.Hour.Milliseconds()},
+	})
+	r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Exit{}})
+	_ = conn.SetDeadline(time.Now().Add(supervisortest.Patience))
+	fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: service\r\n\r\n")
+	if _, err := conn.Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("the client got %v, want io.EOF", err)
 	}
 }
 

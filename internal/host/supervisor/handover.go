@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -47,17 +46,18 @@ func (s *supervisor) handOver(agent *session, origin string) {
 	}
 	defer binary.Close()
 	s.mu.Lock()
-	p, fronts, settled := s.serving, maps.Clone(s.fronts), s.isSettled()
+	p, fronts, ports, settled := s.serving, maps.Clone(s.fronts), maps.Clone(s.formerPorts), s.isSettled()
 	s.mu.Unlock()
 	if !settled || !s.leavesAllToASuccessor() || !p.canBeAdopted() {
 		return
 	}
 
 	for _, front := range fronts {
+		ports[front.Addr.Port] = true
 		front.EndKeepAlive()
 		defer front.Resume()
 	}
-	if !p.awaitPresentClients(fronts) {
+	if !p.awaitPresentClients(ports) {
 		return // Nobody has had to wait for this.
 	}
 	for _, front := range fronts {
@@ -100,12 +100,8 @@ func (p *program) canBeAdopted() bool {
 	return err == nil && (p.member == nil || p.withOwnSocket(func(int) error { return nil }) == nil)
 }
 
-// awaitPresentClients reports whether the fronts' clients of this moment left within maxQuietWait. Others come meanwhile.
-func (p *program) awaitPresentClients(fronts map[string]*proxy.Front) bool {
-	ports := map[int]bool{}
-	for _, front := range fronts {
-		ports[front.Addr.Port] = true
-	}
+// awaitPresentClients reports whether the ports' clients of this moment left within maxQuietWait. Others come meanwhile.
+func (p *program) awaitPresentClients(ports map[int]bool) bool {
 	present, _ := connections()
 	return p.awaitBriefly(func() bool {
 		now, err := connections()

@@ -135,6 +135,23 @@ func TestNewClientsDoNotWaitForAClientThatStays(t *testing.T) {
 	}
 }
 
+func TestNewClientsDoNotWaitForAClientThatStaysAtAFormerAddress(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.moveAwayFromAClient()
+	isServedDuringAnAttempt := func() bool {
+		conn := mustDial(r)
+		defer conn.Close()
+		fmt.Fprint(conn, "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
+		return err == nil && response.Close
+	}
+	supervisortest.Eventually(t, "a new client is served well into an attempt", func() bool {
+		r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_HandOver{}})
+		time.Sleep(maxQuietWait / 10) // An attempt that overlooked the client would have paused the front by then.
+		return isServedDuringAnAttempt()
+	})
+}
+
 // withHiddenProgram runs a test with a program whose open files its supervisor cannot see. Root sees them, so it runs the test in
 // a process that may not trace others.
 func withHiddenProgram(t *testing.T, test func(*rig, *api.Program)) {

@@ -73,10 +73,14 @@ type supervisor struct {
 	leaving bool
 	// filtersPorts says that the host keeps programs from each other's ports. It is guarded by mu.
 	filtersPorts bool
+	// formerPorts are those of the fronts that have been closed, whose clients may still be here. It is guarded by mu.
+	formerPorts map[int]bool
 }
 
 func newSupervisor(dir string) *supervisor {
-	s := &supervisor{dir: dir, log: openLog(dir), now: clock.Boot, router: proxy.NewRouter(), fronts: map[string]*proxy.Front{}}
+	s := &supervisor{
+		dir: dir, log: openLog(dir), now: clock.Boot, router: proxy.NewRouter(), fronts: map[string]*proxy.Front{}, formerPorts: map[int]bool{},
+	}
 	s.finished, s.finish = context.WithCancel(context.Background())
 	return s
 }
@@ -210,12 +214,25 @@ func (s *supervisor) openFront(address string, resolved map[string]string, named
 	if err != nil {
 		return nil, err
 	}
-	if old := s.serving; old != nil && old.front != nil && old.front.Overlaps(front) && old.frontKind() != api.Run_FRONT_INHERIT {
-		front.SetKind(old.frontKind()) // Some of the serving program's clients come this way from now on.
-	}
+	s.serveOverlap(front)
 	s.fronts[address] = front
 	s.favourServingMember()
 	return front, nil
+}
+
+// serveOverlap has a front pass clients to the serving program, if some of that program's come this way.
+func (s *supervisor) serveOverlap(front *proxy.Front) {
+	if p := s.serving; p != nil && p.front != nil && p.front.Overlaps(front) && p.frontKind() != api.Run_FRONT_INHERIT {
+		front.SetKind(p.frontKind())
+	}
+}
+
+// closeFront gives up an address. Its clients have the time of the drain to send one more request.
+func (s *supervisor) closeFront(address string, drain time.Duration) {
+	front := s.fronts[address]
+	front.Drain(drain)
+	s.formerPorts[front.Addr.Port] = true
+	delete(s.fronts, address)
 }
 
 // frontsToOverlap returns the fronts on an address's port, unless somebody else listens on that too. What lets a new socket overlap
@@ -244,22 +261,21 @@ func (s *supervisor) closeOverlappingFronts(p *program) {
 	for address, front := range s.fronts {
 		for _, own := range s.fronts {
 			if p.uses(own) && !p.uses(front) && own.Overlaps(front) {
-				s.withdraw(front, p.drainLimit())
-				delete(s.fronts, address)
+				s.closeMembers(front)
+				s.closeFront(address, p.drainLimit())
 				break
 			}
 		}
 	}
 }
 
-// withdraw closes a front, and the sockets that programs have inherited on its address.
-func (s *supervisor) withdraw(front *proxy.Front, drain time.Duration) {
+// closeMembers closes the sockets that programs have inherited on a front's address.
+func (s *supervisor) closeMembers(front *proxy.Front) {
 	for _, p := range s.programs {
 		if p.front == front && p.status.Pid != 0 && p.member != nil {
 			_ = p.withOwnSocket(func(socket int) error { return unix.Shutdown(socket, unix.SHUT_RD) })
 		}
 	}
-	front.Drain(drain)
 }
 
 // plainAddress gives the ways of writing "every address of this host" one spelling.
@@ -274,8 +290,7 @@ func plainAddress(address string) string {
 func (s *supervisor) closeFrontsOnFixedPorts(p *program) {
 	for address, front := range s.fronts {
 		if p.hasFixedPort(front.Addr.Port) && !s.inUse(front) {
-			front.Close()
-			delete(s.fronts, address)
+			s.closeFront(address, 0)
 		}
 	}
 }
@@ -289,8 +304,7 @@ func (s *supervisor) closeUnusedFronts() {
 	s.favour(s.serving)
 	for address, front := range s.fronts {
 		if s.serving != nil && !s.inUse(front) {
-			front.Drain(s.serving.drainLimit())
-			delete(s.fronts, address)
+			s.closeFront(address, s.serving.drainLimit())
 			s.save()
 		}
 	}
@@ -384,6 +398,7 @@ func (s *supervisor) shutDown() {
 	for _, p := range slices.Clone(s.programs) {
 		s.stop(p)
 	}
+	s.router.End()
 	s.save()
 	if len(s.programs) == 0 {
 		s.finish()

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -12,8 +13,13 @@ import (
 
 // TCP_DEFER_ACCEPT stands for a slow network: the socket sees the end of the handshake only with the request.
 func TestBugX111AWiderAddressResetsAClientThatIsConnecting(t *testing.T) {
-	old, _ := frontOfAProgram(t, api.Run_FRONT_HTTP)
-	wider, err := Listen(fmt.Sprint(":", old.Addr.Port), old.router.For("wider", false), old)
+	var old, wider *Front
+	// Somebody else may have the port on another address.
+	err := error(unix.EADDRINUSE)
+	for errors.Is(err, unix.EADDRINUSE) {
+		old, _ = frontOfAProgram(t, api.Run_FRONT_HTTP)
+		wider, err = Listen(fmt.Sprint(":", old.Addr.Port), old.router.For("wider", false), old)
+	}
 	if err != nil {
 		t.Skip(err)
 	}
