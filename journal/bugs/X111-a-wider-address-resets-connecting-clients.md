@@ -1,6 +1,6 @@
 # X111. A switch to a wider address resets the clients that are just connecting
 
-Open. It is what the fix of [X99](X99-a-change-of-address-drops-waiting-clients.md) has left.
+Narrowed. It is what the fix of [X99](X99-a-change-of-address-drops-waiting-clients.md) has left.
 
 ## How it showed
 
@@ -15,8 +15,18 @@ The kernel prefers the narrower socket, so the old one gets new clients until it
 
 The proxy now accepts the backlog just before it closes the socket, which took the `http` front from 34 switches of 80 to the figure above. That cannot help a handshake, nor a socket that a program has inherited.
 
+## Fix
+
+At the switch the old sockets are bound to an interface that does not exist (`proxy.StepAside`). The kernel then gives new clients to the wider address, and those that are connecting or waiting can still be accepted.
+The sockets are closed after a `drain`, or as soon as a program is started or the supervisor shuts down, so a rollback finds the address free (`supervisor.linger`).
+
+Under the same load, 16 of 50 switches from `inherit` to `inherit` lost a request before, and none of 50 now. The other three fronts lost none in 50 each, before or after. A kill of the supervisor, a hand-over and a drain of the host
+within that time were tried with each front, and left no socket behind. The fix was run on one kernel only, and only its author has tried to break it.
+
+`supervisor.TestAClientThatIsConnectingIsServedThroughAMoveToAWiderAddress` shows it.
+
 ## What is left
 
-The old socket would have to get no new client, and stay open for a round trip. Binding it to an interface that does not exist might do that. It was not tried: a start, a rollback and an adoption all take a closed front's address to be free at once.
-
-`knownbugs/run X111` shows it.
+- With `inherit`, the clients that wait at the old address while no program serves it, as with `stop-first`. No program has their socket, and the proxy would hide their addresses. `knownbugs/run X111` shows it.
+- Without root, the binding takes Linux 5.7. Before that, the socket is closed at the switch as it was.
+- A client that is still connecting when the next program is started, or when an old program that inherits closes its socket, a second or more after the switch.

@@ -259,6 +259,24 @@ func (f *Front) Resume() {
 	f.updateListener()
 }
 
+// StepAside leaves new clients to a socket with a wider address, by binding a listening socket to an interface that does not exist.
+// Clients that are connecting already can still be accepted. It cannot be undone without root, and takes root before Linux 5.7.
+func StepAside(socket int) error {
+	return unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, math.MaxInt32)
+}
+
+// StepAside does that to the front's own socket, and keeps no client alive. Clients whom nobody would accept are not left to wait.
+func (f *Front) StepAside() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.EndKeepAlive()
+	err := StepAside(f.socket)
+	if err == nil && !f.isProxied() {
+		_ = unix.Shutdown(f.socket, unix.SHUT_RD)
+	}
+	return err
+}
+
 // Close gives up the address. Requests that are under way are finished. Its members get no further client.
 func (f *Front) Close() { f.Drain(0) }
 

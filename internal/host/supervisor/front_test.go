@@ -100,6 +100,40 @@ func TestTheClientsOfAFormerAddressGetOneMoreAnswer(t *testing.T) {
 	}
 }
 
+// delayHandshakes stands for a slow network: the port's sockets see the end of a handshake only with the client's request.
+func (r *rig) delayHandshakes(p *api.Program, port string) {
+	sockets, _ := socketsOn(number(r, port), listening)
+	held, _ := findHeld([]int{r.supervisorPID(), int(p.Pid)}, sockets)
+	for _, found := range held {
+		socket, err := found.duplicate()
+		if err != nil {
+			r.Skip(err)
+		}
+		_ = syscall.SetsockoptInt(socket, syscall.IPPROTO_TCP, syscall.TCP_DEFER_ACCEPT, 600)
+		syscall.Close(socket)
+	}
+}
+
+func TestAClientThatIsConnectingIsServedThroughAMoveToAWiderAddress(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		port := supervisortest.Port(r)
+		narrow, wide := "127.0.0.1:"+port, ":"+port
+		r.run.DrainMs, r.address = time.Hour.Milliseconds(), narrow
+		r.delayHandshakes(r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM)), port)
+		connecting := mustDial(r)
+		defer connecting.Close()
+		r.address = wide
+		r.serve(supervisortest.Command("v2"))
+		r.address = narrow
+		r.expect("/", "v2")
+		if status, _ := r.ask(connecting, "/"); status != http.StatusOK {
+			r.Errorf("the client got %d", status)
+		}
+		r.serve(supervisortest.Command("v3")) // A rollback finds the address free.
+		r.expect("/", "v3")
+	})
+}
+
 // moveAwayFromAClient returns the program that serves at the new address, and a client that is still connected to the former one.
 func (r *rig) moveAwayFromAClient(habits ...string) (*api.Program, net.Conn) {
 	r.run.DrainMs = time.Hour.Milliseconds()

@@ -75,6 +75,8 @@ type supervisor struct {
 	filtersPorts bool
 	// formerPorts are those of the fronts that have been closed, whose clients may still be here. It is guarded by mu.
 	formerPorts map[int]bool
+	// lingering closes the fronts that have stepped aside. It is guarded by mu.
+	lingering []func()
 }
 
 func newSupervisor(dir string) *supervisor {
@@ -177,6 +179,7 @@ func (p *program) lookUp(addresses []string) error {
 
 // openFronts makes sure that the program's public addresses are open.
 func (s *supervisor) openFronts(p *program) (err error) {
+	s.closeLingering() // The program may want one of their addresses.
 	s.filtersPorts = p.order.GetPortsDir() != ""
 	if p.run.GetFront() == api.Run_FRONT_NONE {
 		s.closeFrontsOnFixedPorts(p)
@@ -260,20 +263,53 @@ func (s *supervisor) frontsToOverlap(address string) (fronts []*proxy.Front) {
 func (s *supervisor) closeOverlappingFronts(p *program) {
 	for address, front := range s.fronts {
 		for _, own := range s.fronts {
-			if p.uses(own) && !p.uses(front) && own.Overlaps(front) {
-				s.closeMembers(front)
-				s.closeFront(address, p.drainLimit())
-				break
+			if !p.uses(own) || p.uses(front) || !own.Overlaps(front) {
+				continue
 			}
+			if own.Addr.IP.IsUnspecified() && !front.Addr.IP.IsUnspecified() && front.StepAside() == nil {
+				s.linger(address, p.drainLimit())
+			} else {
+				s.withMembers(front, stopListening)
+				s.closeFront(address, p.drainLimit())
+			}
+			break
 		}
 	}
 }
 
-// closeMembers closes the sockets that programs have inherited on a front's address.
-func (s *supervisor) closeMembers(front *proxy.Front) {
+// linger is closeFront for a front that has stepped aside for a wider one. Its sockets stay open for the clients that were just
+// connecting, until the drain is over or closeLingering is called.
+func (s *supervisor) linger(address string, drain time.Duration) {
+	front, ends := s.fronts[address], time.Now().Add(drain)
+	delete(s.fronts, address)
+	s.withMembers(front, func(socket int) error {
+		if proxy.StepAside(socket) != nil {
+			return stopListening(socket)
+		}
+		return nil
+	})
+	finish := sync.OnceFunc(func() {
+		s.withMembers(front, stopListening)
+		front.Drain(time.Until(ends))
+	})
+	s.lingering = append(s.lingering, finish)
+	time.AfterFunc(drain, func() { s.update(finish) })
+}
+
+func (s *supervisor) closeLingering() {
+	for _, finish := range s.lingering {
+		finish()
+	}
+	s.lingering = nil
+}
+
+func stopListening(socket int) error { return unix.Shutdown(socket, unix.SHUT_RD) }
+
+// withMembers calls use with each socket that a program has inherited on a front's address.
+func (s *supervisor) withMembers(front *proxy.Front, use func(socket int) error) {
 	for _, p := range s.programs {
 		if p.front == front && p.status.Pid != 0 && p.member != nil {
-			_ = p.withOwnSocket(func(socket int) error { return unix.Shutdown(socket, unix.SHUT_RD) })
+			_ = p.withOwnSocket(use)
 		}
 	}
 }
@@ -391,6 +427,7 @@ func (s *supervisor) recordFault(p *program, fault api.Program_Fault, why string
 // shutDown drains every program, and then the supervisor exits. New clients are refused at once, so that they try another host.
 func (s *supervisor) shutDown() {
 	s.exiting = true
+	s.closeLingering()
 	for address, front := range s.fronts {
 		front.Close()
 		delete(s.fronts, address)
