@@ -333,6 +333,8 @@ Somebody who wrote neither then read both (004d85b3).
 - **The judge of a wave's size was not quite as strict, and has been tightened.** It never counted a host that started after its own exclusion. So it passed a sixth doctored copy, which the old judge catches:
   the wave is full, a host outside it is excluded, and that host starts the build. Such a host now counts as having had its place at the time of the order. The judge catches that copy, and four of the first five, made anew.
   The fifth was not tried again. It passes the staged record, a copy in which a member of the wave starts only after its exclusion, and four other records that have an exclusion.
+- **That tightening is as strict as what it replaced,** by a third reading. On 200,000 random lists of starts and exclusions its count was never lower, and without an exclusion it was the first judge's. It faulted none of 200,000 honest lists.
+  The record does not name a wave's hosts, so a stranger that is excluded while the wave has a free place still looks like a member that was replaced.
 
 **Three changes that only their author had read.**
 

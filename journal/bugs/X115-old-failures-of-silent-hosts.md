@@ -23,7 +23,7 @@ or briefly silent, when the outage began, and a sound commit kept the blame.
 ## Cost
 
 The leader cannot date the failures in a host's first report, and takes them for old. If a host was silent from before the rollout, an outage during its silence no longer begins an incident after the verdict.
-Its next failure does, unless it has already counted 20. The same has always held for failures from before the first start on a host that was not silent.
+Its next failure does (for a count of 20, see X150). The same has always held for failures from before the first start on a host that was not silent.
 
 Doubt goes the other way for a host that falls silent during the rollout: all that it has counted since its last report is news.
 
@@ -33,4 +33,9 @@ Doubt goes the other way for a host that falls silent during the rollout: all th
 The test that first showed the bug passes, and so do X81's.
 
 `explore --with outages` gave the same figures before and after, on 150 seeds from 124000000: 143 incidents, 301 culprits, 63 reverts, 16 excused bars and no violation.
-So those seeds show no harm, but probably never meet the case. Nobody else has attacked this fix.
+So those seeds show no harm, but probably never meet the case.
+
+## Attacked
+
+Somebody else confirmed that two cases fail without the fix, and by reading that no verdict or bar depends on it. An outage can explain an accuser's failures only if it goes on after that host's first report, and then the count rises.
+The exception is a count of 20, and there the fix hid a true outage that used to show. That is [X150](X150-an-outage-that-no-count-shows.md), which is fixed.

@@ -34,4 +34,12 @@ If the starts do not fit in `deadline`, the rollout runs out of time, and nothin
 
 ## Tests
 
-`sim.TestABuildThatNeverGetsReadyHasAVerdictWithTheDefaultTimeout`. All three of its cases fail without the fix. On real processes, with a first wave of two hosts, the rollout stalled after 125 s without it, and had its verdict after 128 s with it. Nobody else has attacked the fix.
+`sim.TestABuildThatNeverGetsReadyHasAVerdictWithTheDefaultTimeout`. All three of its cases fail without the fix. On real processes, with a first wave of two hosts, the rollout stalled after 125 s without it, and had its verdict after 128 s with it.
+
+## Attacked
+
+Somebody else confirmed that, and tried other shapes in the simulator: 2 to 30 hosts, one to four waves, a stable build that needs 0 to 240 s, and a fault in one region or on half of the hosts. Of 108 runs, the 63 that there was
+time for all ended in a verdict. But in the rig the rollout still stalled if other hosts had given up early. That is [X151](X151-a-stall-during-second-looks.md), which is fixed.
+
+The same commit changed no existing test or checker. The tests of X120, X121 and X122 that it added each failed in three runs of three, for the reasons that their files give: no leader in 45 minutes, an ending after 33 s,
+and a commit that took 2,166 s.

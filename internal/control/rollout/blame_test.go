@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
@@ -195,6 +196,46 @@ func TestHostsThatCanRunNothingAreNoAccusers(t *testing.T) {
 	}
 	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 3*time.Minute)
 	r.wantExposed(v2, 2)
+}
+
+// The build never gets ready, so each try takes the whole timeout. The first hosts cannot run it for a reason of their own, and say so at once.
+func TestHostsThatGaveUpEarlyDoNotCutShortTheSecondLooksOfOthers(t *testing.T) {
+	const never = time.Hour
+	for name, c := range map[string]struct {
+		broken               uint32
+		timeout, stableStart time.Duration
+		cause                api.Cause
+		within               time.Duration
+	}{
+		"two broken hosts":             {2, time.Minute, time.Second, api.Cause_CAUSE_VERDICT, 3 * time.Minute},
+		"one, and a slow stable build": {1, 3 * time.Minute, 2 * time.Minute, api.Cause_CAUSE_VERDICT, 11 * time.Minute},
+		"the looks never end":          {2, time.Minute, never, api.Cause_CAUSE_STALLED, 6 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 6, &api.Policy{WavesPercent: []float64{100}, BakeMs: 5000})
+			spec := proto.CloneOf(r.Svc().Spec)
+			spec.Run.Health = &api.Health{StartTimeoutMs: c.timeout.Milliseconds()}
+			r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+			wantSuccess(t, r.ending(r.ship("v1")))
+			r.crashes = is("v2")
+			v2, began := r.ship("v2"), r.Time
+			due := map[api.Fact_Kind]time.Duration{
+				api.Fact_KIND_FAILED: c.timeout, api.Fact_KIND_GAVE_UP: 2*c.timeout + c.stableStart, api.Fact_KIND_FALLBACK_STARTS: 2 * (c.timeout + c.stableStart),
+			}
+			r.lie = func(aggregate *api.Aggregate) {
+				broken := roaring.New()
+				broken.AddRange(1, uint64(c.broken)+1)
+				for _, set := range aggregate.Facts {
+					if set.Fact.Subject == v2.Id && r.Time < began+due[set.Fact.Kind] {
+						set.Hosts = fleet.EncodeHosts(roaring.And(state.Hosts(set.Hosts), broken))
+					}
+				}
+				cannotTell := &api.Fact{Kind: api.Fact_KIND_CANNOT_TELL, Subject: v2.Id}
+				aggregate.Facts = append(aggregate.Facts, &api.FactSet{Fact: cannotTell, Hosts: fleet.EncodeHosts(broken)})
+			}
+			r.wantEnd(v2, c.cause, c.within)
+		})
+	}
 }
 
 func TestARolloutThatMakesNoProgressEndsInMinutes(t *testing.T) {

@@ -422,6 +422,46 @@ func TestOnlyNewFailuresOfHostsThatWereAwayMakeAnIncidentOfAVerdict(t *testing.T
 	}
 }
 
+// A long outage has left the hosts with as many failures of the stable build as they can report. A verdict follows soon after.
+func TestAnOutageAfterAVerdictShowsOnHostsThatCanCountNoFurther(t *testing.T) {
+	for name, c := range map[string]struct{ silentAtFirst, goDown, forNextBuild bool }{
+		"they stay healthy":            {},
+		"they go down":                 {goDown: true},
+		"were silent, and go down":     {silentAtFirst: true, goDown: true},
+		"they stop for the next build": {goDown: true, forNextBuild: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 4, &api.Policy{WavesPercent: []float64{100}, BakeMs: 5000})
+			v1 := r.ship("v1")
+			wantSuccess(t, r.ending(v1))
+			r.lie = func(aggregate *api.Aggregate) { r.keepsFailingEverywhere(aggregate, v1.Id, fleet.MaxFailuresReported) }
+			r.crashes = is("v2")
+			for _, h := range r.hosts[1:] {
+				h.dead = c.silentAtFirst
+			}
+			v2 := r.ship("v2")
+			r.runUntil("a start", func() bool { return len(r.exposed(v2)) > 0 })
+			r.runFor(time.Second)
+			for _, h := range r.hosts {
+				h.dead = false
+			}
+			r.wantEnd(v2, api.Cause_CAUSE_VERDICT, time.Minute)
+			if c.forNextBuild {
+				v3 := r.ship("v3")
+				r.runUntil("the next wave", func() bool { return len(v3.Waves) > 0 })
+			}
+			for _, h := range r.hosts {
+				if c.goDown {
+					h.slow, h.serving = true, nil
+				}
+			}
+			if r.runFor(5 * time.Second); r.inIncident() != (c.goDown && !c.forNextBuild) {
+				t.Errorf("the incidents are %v", r.Svc().Incidents)
+			}
+		})
+	}
+}
+
 // keepsFailingEverywhere has every host that is not silent report so many failures of a rollout's release, if there are any.
 func (r *rig) keepsFailingEverywhere(aggregate *api.Aggregate, rollout string, failures uint32) {
 	up := roaring.New()

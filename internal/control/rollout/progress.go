@@ -41,6 +41,8 @@ type progress struct {
 	availableAt time.Duration
 	// mostlySilentSince is when most of the hosts that started the release fell silent, or zero if they have not.
 	mostlySilentSince time.Duration
+	// lookingAt is when hosts were last seen to take second looks that could bring a verdict.
+	lookingAt time.Duration
 
 	openWave    waveProgress
 	best        bestProgress

@@ -241,7 +241,7 @@ func (s *service) decide(svc *state.Service) (d decision) {
 		s.observeRollout(svc)
 		d = s.progress.decide(s.waiting.what)
 		if d.command.GetFail().GetCause() == api.Cause_CAUSE_VERDICT {
-			s.verdict = recentVerdict{s.progress.accusers(), s.progress.Previous, s.progress.evidence, s.now() + secondThoughtsFor}
+			s.verdict = s.progress.recentVerdict()
 		} else if d.command == nil {
 			d.command = s.train.prefetchNext(s.progress)
 		}

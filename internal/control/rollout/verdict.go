@@ -116,11 +116,15 @@ func (p *progress) noteBestProgress() {
 		best.improvedAt = p.now()
 	}
 	p.best = best
+	if !p.failed.IsEmpty() && !p.awaitsSecondLooks().IsEmpty() {
+		p.lookingAt = p.now()
+	}
 }
 
 // noProgressTooLong reports whether some hosts cannot run the build, and the rollout has stopped making progress. Silent
 // hosts alone never make it true, since they may be back at any moment.
 func (p *progress) noProgressTooLong() bool {
-	patience := stallPatience + p.startTimeout()
-	return p.now() > p.best.improvedAt+patience && !p.cannotRun().IsEmpty()
+	// A host's second look ends after three starts: of the build, of the stable one, and of the build again.
+	since := max(p.best.improvedAt, min(p.lookingAt, p.best.improvedAt+3*p.startTimeout()))
+	return p.now() > since+stallPatience+p.startTimeout() && !p.cannotRun().IsEmpty()
 }
