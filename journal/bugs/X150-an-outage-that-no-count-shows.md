@@ -19,7 +19,7 @@ programs itself, and watches the stable build for itself. Only the leader's choi
 ## Cost
 
 If most accusers are at that limit, and lose their health for another reason in the minute after a verdict, there is a false incident. The build stays barred.
-A host at that limit on which the stable build has not worked since it left the barred one still shows nothing, since it may only be starting.
+A host at that limit on which the stable build has not worked since it left the barred one still shows nothing, since it may only be starting. That is [X180](X180-an-outage-before-the-stable-build-is-back.md), which is open.
 
 ## Tests
 
