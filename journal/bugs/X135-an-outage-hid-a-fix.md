@@ -27,10 +27,35 @@ If that region's canaries have died, the revert waits for `source.timeout` and f
 ## Tests
 
 `TestAnOutageThatFailsAFixDoesNotHaveItsCulpritReverted` and `TestARevertGoesAheadOnceAPossibleFixHasFailedAgainAfterASoundRun` fail without the fix.
-`TestARevertGoesAheadOnceAFixWithoutASecondCulpritHasFailedWhereTheFirstDid` now expects two failures instead of one, and the revert as soon after the last as before. Nobody else has checked that change, or attacked the fix.
+`TestARevertGoesAheadOnceAFixWithoutASecondCulpritHasFailedWhereTheFirstDid` now expects two failures instead of one, and the revert as soon after the last as before. A second reader found that it no longer bounded the time between the two failures, so it now demands the revert within two bakes of the first.
 
 `explore` found no violation in 400 new seeds with canaries, reverts and outages, before the fix and again after it. Seeds 125000000 to 125000011 of `incidents` print the same as at 82284fac, so they do not reach this code.
 21 scenarios of `check/trains` passed. All of that was before the second run was limited as below.
+
+## The attack on the fix
+
+Somebody who had not written it found no new bug. The tests of `internal/control/...` passed on its last commit, and `explore` found no violation in seeds 130000000 to 130000399.
+By reading, no applied entry depends on `inconclusive`, so old logs replay as before.
+
+In the rig, with a bake of 5 s, three shapes of groups and three timings, the revert always came. These are its times after the conviction:
+
+| | At 82284fac | Now |
+|---|---|---|
+| A quiet branch | 0 to 2.4 s | 2.4 to 10.2 s |
+| A new leader every 3 or 8 s | 0 to 5.3 s | 4.4 to 14.3 s |
+| A host on which the possible fix has failed dies | 0 to 2.4 s | 2.4 to 10.2 s |
+| All the canaries of its region die | 0 to 2.4 s | up to `source.timeout` and four bakes |
+| A commit every 2, 6 or 9 s | 0 to 13 s | 6 to 26 s |
+| The same, and the first eight are late possible fixes, which is the most there can be | 0 to 28 s | 27 to 90 s |
+
+The wait for a dead region stays: its death is a reason to doubt the failure, and a pass elsewhere could ship a fault that shows only there.
+
+Two tests of the lab race the revert against the author's fix ([flaky tests](../flaky-tests.md)). Times are from the culprit's merge.
+
+- `ci-out-of-order`, whose fix comes after 42 s: in eight seeds of the simulator the revert is 2 to 4 s later than at 82284fac, and comes after 17 to 21 s. One real run took 16.9 s.
+- `incidents`, whose fix comes after 27.5 s: with eight seeds, and with eight other build times, 14 of the 16 reverts come at the same time as at 82284fac. The others are 0.7 and 1.5 s later.
+  Two real runs took 17.2 and 20.4 s. One at 82284fac took 30.1 s, and so reverted the culprit after a fix that had come since the conviction ([T5](T5-reverted-after-its-fix.md)).
+  The simulator does that too, then as now, if a build takes 2.5 s or more. So the race is still close on a slow machine.
 
 ## What is left
 

@@ -170,7 +170,11 @@ func TestARevertGoesAheadOnceAFixWithoutASecondCulpritHasFailedWhereTheFirstDid(
 	r := newRegionalRig(t)
 	r.passElsewhereWithoutTheSecond("fix-bad2")
 	r.runUntil("the revert", func() bool { return r.mayRevert("bad") })
-	if runs := r.runsOf("fix-bad2"); len(runs) != 3 || runs[2].Result != api.CanaryRun_RESULT_FAILED || r.Time > fleet.Millis(runs[2].Ended.FleetMs)+canaryBake {
+	runs := r.runsOf("fix-bad2")
+	failedWithin := func(run *api.CanaryRun, d time.Duration) bool {
+		return run.Result == api.CanaryRun_RESULT_FAILED && r.Time <= fleet.Millis(run.Ended.FleetMs)+d
+	}
+	if len(runs) != 3 || !failedWithin(runs[1], 2*canaryBake) || !failedWithin(runs[2], canaryBake) { // A sound run comes between the two.
 		t.Errorf("the revert is due at %v, and the runs are %v", r.Time, runs)
 	}
 }
