@@ -23,3 +23,12 @@ A service with comparisons pauses for five minutes or more after such a deadline
 ## Tests
 
 `rollout.TestABuildIsNotComparedWithItsOwnUnjudgedLastWave` fails without the fix. `TestAGapInTheDataDoesNotStayTheBaseline` and `TestACommitGoesAheadOfSettingsThatKeepLackingData` guard against what it could have broken.
+
+## Attacked
+
+By somebody who had not written the fix, in the leader's test rig. With the fix taken out, the first test fails and the two guards pass.
+The fix missed a deadline under a bare majority ([X165](X165-a-bare-majoritys-deadline-left-no-mark.md)). And a commit that always ran out of time in its last bake
+held back older commits ([X166](X166-a-commit-without-data-held-back-older-ones.md)) and settings ([X167](X167-a-commit-without-data-held-back-settings.md)) for ever. All three are mended.
+
+After those mends, 60 random runs each had one outage or a bad build, with gaps in the data, a silent host, a bare majority, commits, new settings and changes of leader.
+No sound build was barred and no bad one succeeded. Once the faults had ended, the bad build was barred, a fix shipped, and no settings were left waiting. Nothing was tried on real processes.

@@ -21,3 +21,8 @@ A retry of settings can come after the whole pause, and not after five minutes.
 ## Test
 
 `rollout.TestRetriesOfSettingsDoNotProlongThePauseForEver` fails without the fix.
+
+## Attacked
+
+Together with [X145](X145-an-unjudged-last-wave-was-the-baseline.md#attacked). The test fails with the fix taken out, and no retry of settings held a commit back for good.
+The reverse could happen: [X167](X167-a-commit-without-data-held-back-settings.md).

@@ -23,3 +23,8 @@ A bad build beside old hosts without data is barred in its third rollout, over f
 ## Tests
 
 `rollout.TestNoAnswerAboutTheStableBuildDoesNotShowThatItKeptALimit` and `limits` in `check/fleet` fail without the fix. `TestABadBuildIsBarredByALimitThatNeverHasDataOfTheStableOne` shows the cost.
+
+## Attacked
+
+Together with [X145](X145-an-unjudged-last-wave-was-the-baseline.md#attacked). Both tests in the rig fail with the fix taken out; `limits` was not run again.
+Under a limit that may lack data, a build that harms the old hosts was never barred ([X168](X168-a-limit-that-may-lack-data-never-barred.md)). So the rule for the time after the pause now also holds only if the stable build has passed on data.

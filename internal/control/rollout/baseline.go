@@ -26,6 +26,8 @@ func baseline(svc *state.Service, of *api.Rollout) *api.Stamp {
 	for _, r := range slices.Backward(svc.Rollouts[:slices.Index(svc.Rollouts, of)]) {
 		switch e := r.Ending; {
 		case r.StageIndex != of.StageIndex:
+		case e.Cause == api.Cause_CAUSE_DEADLINE && e.Ended.FleetMs == r.Accepted.FleetMs:
+			began = r.Accepted // A bare majority's ending says neither how far the build came, nor when it left the hosts.
 		case e.Outcome == api.Outcome_OUTCOME_SUCCEEDED || fleet.Millis(began.FleetMs-e.Ended.FleetMs) >= marksLast:
 			return began
 		case mayHaveLeftMark(r):

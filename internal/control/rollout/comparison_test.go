@@ -495,3 +495,69 @@ func TestABadBuildIsBarredByALimitThatNeverHasDataOfTheStableOne(t *testing.T) {
 		}
 	}
 }
+
+func TestABuildIsNotComparedWithALastWaveThatABareMajorityEnded(t *testing.T) {
+	r := newGaugeRig(t, byRatio, 20*time.Second, func(r *rig, _ *host) bool {
+		return r.allHave(func(release *api.Release) bool { return release.Commit == "bad" })
+	})
+	r.Svc().Spec.Policy.DeadlineMs = 400_000 // longer than the pause
+	r.land("bad")
+	r.untilWave(2)
+	r.hosts[7].dead, r.cannotMakeDurable = true, true
+	wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_DEADLINE)
+	r.hosts[7].dead, r.cannotMakeDurable = false, false
+	r.elect()
+	if r.runFor(7 * time.Minute); r.Svc().Barred(statetest.BuildID("bad")) == nil {
+		t.Errorf("the last rollout ended with %v", r.Svc().Latest().Ending)
+	}
+}
+
+// newRigThatLacksData returns a fleet with a single wave. Its comparison passes, but has no data of a release of which lacks says so.
+func newRigThatLacksData(t *testing.T, lacks func(*api.Release) bool) *rig {
+	r := newComparisonRig(t, []float64{100}, func(*rollout.Analysis) bool { return false })
+	r.Svc().Spec.Policy.DeadlineMs = 120_000
+	r.compare = func(*rollout.Analysis) rollout.Finding {
+		if lacks(r.Svc().Latest().Release) {
+			return rollout.Finding{}
+		}
+		return rollout.Finding{Result: rollout.Good}
+	}
+	return r
+}
+
+func TestACommitThatKeepsLackingDataDoesNotHoldBackAnOlderOne(t *testing.T) {
+	r := newRigThatLacksData(t, func(release *api.Release) bool { return release.Commit == "mute" })
+	r.land("sound", "mute")
+	r.untilShipped("sound")
+}
+
+func TestACommitThatKeepsLackingDataDoesNotHoldBackSettings(t *testing.T) {
+	gap := true
+	r := newRigThatLacksData(t, func(release *api.Release) bool { return gap || release.Commit == "mute" })
+	r.applyMode("new")
+	r.untilWave(1)
+	r.land("mute")
+	wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_DEADLINE)
+	gap = false
+	r.runUntil("the new settings", func() bool { return r.Svc().Stable().Run.Env["MODE"] == "new" })
+}
+
+// The query has data only while there are errors, and the build causes them on every host.
+func TestABuildThatHarmsTheOldHostsIsBarredByALimitThatMayLackData(t *testing.T) {
+	mayLackData := fleet.ShallowCopy(byLimit)
+	mayLackData.PassIfMissing = true
+	r := newGaugeRig(t, mayLackData, 20*time.Second, func(r *rig, _ *host) bool {
+		return slices.ContainsFunc(r.hosts, func(h *host) bool { return h.serving.GetCommit() == "bad" })
+	})
+	compare := r.compare
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		if found := compare(q); found.Result == rollout.Bad {
+			return found
+		}
+		return rollout.Finding{}
+	}
+	r.land("bad")
+	if r.runFor(7 * time.Minute); r.Svc().Barred(statetest.BuildID("bad")) == nil {
+		t.Errorf("the last rollout ended with %v", r.Svc().Latest().Ending)
+	}
+}

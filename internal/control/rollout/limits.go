@@ -51,10 +51,11 @@ func (checks limitChecks) mayBeBrokenBeside() bool {
 }
 
 // keptAlone reports whether the stable release broke no limit just before the first wave. A leader that came later does not know.
-// Missing data will do, or a stable release that never has any would keep every build from a bar. But not if it has broken the limit since.
+// Missing data will do, or a stable release that never has any would keep every build from a bar. But not if it used to have data,
+// and has broken the limit since.
 func (checks limitChecks) keptAlone() bool {
 	return !slices.ContainsFunc(checks, func(c *limitCheck) bool {
-		return c.alone.answered == nil || c.alone.wasBad || c.alone.finding.Result == Missing && c.beside.wasBad
+		return c.alone.answered == nil || c.alone.wasBad || c.hadData && c.alone.finding.Result == Missing && c.beside.wasBad
 	})
 }
 

@@ -33,7 +33,8 @@ func chooseCommit(svc *state.Service, waiting []*api.Commit) *api.Pick {
 	}
 	gaps, beyond := splitAtFailures(svc, waiting)
 	// If older commits had every fresh baseline, a fix would always be judged by figures that they have just spoilt.
-	if c := newestReady(gaps, beyond); c != nil && svc.Shippable(c) && lackedBaseline(svc, 0) != nil {
+	stalled := lackedBaseline(svc, 0).GetEnding().GetWorseWithoutControl()
+	if c := newestReady(gaps, beyond); c != nil && svc.Shippable(c) && stalled {
 		return &api.Pick{Seq: c.Seq, Because: "the newest ready commit, which goes first after the stable build has run alone"}
 	}
 	older := cmp.Or(bisect(gaps, waiting[len(waiting)-1].Seq), retryTimedOut(svc, gaps))

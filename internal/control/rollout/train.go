@@ -176,7 +176,7 @@ func pauseBeforeSettingsRetry(svc *state.Service, change *api.SettingsChange) wa
 	case cause == api.Cause_CAUSE_STALLED:
 		return waitf("a new commit, or a second try of the new settings (%s)", last.Ending.Reason).until(ended + pauseAfterStall(svc, last))
 	case cause == api.Cause_CAUSE_DEADLINE:
-		if last == lackedBaseline(svc, 0) { // Commits must have their chance after the pause.
+		if last.SettingsOnly && last == lackedBaseline(svc, 0) { // After the pause it is the commits' turn.
 			ended += lookBack(svc.Spec.Policy)
 		}
 		return waitf("a short pause before the new settings are tried again (%s)", last.Ending.Reason).until(ended + retryPause)
