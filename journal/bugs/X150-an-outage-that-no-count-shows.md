@@ -23,6 +23,11 @@ A host at that limit on which the stable build has not worked since it left the 
 
 ## Tests
 
-`rollout.TestAnOutageAfterAVerdictShowsOnHostsThatCanCountNoFurther`. Two of its four cases fail without the fix, and one of those passed before the fix of X115. Nobody else has attacked this fix.
+`rollout.TestAnOutageAfterAVerdictShowsOnHostsThatCanCountNoFurther`. Two of its four cases fail without the fix, and one of those passed before the fix of X115.
 
 With this fix and that of [X151](X151-a-stall-during-second-looks.md), `explore` found no violation on 150 seeds from 128000000 with outages, or on 150 from 128001000. They may never meet either case.
+
+## Attacked
+
+Somebody else confirmed that the two cases fail without the fix, and by reading that it can only begin an incident, and neither end a rollout nor bar a build. In the rig, an operator's rollback of the stable build
+was enough for the false incident. That is [X181](X181-a-rollback-taken-for-an-outage.md), which is fixed. The case that the fix leaves does break a promise, and is X180.

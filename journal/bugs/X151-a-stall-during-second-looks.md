@@ -22,4 +22,10 @@ If those looks never end, the rollout stalls three `start_timeout`s later than i
 
 ## Tests
 
-`rollout.TestHostsThatGaveUpEarlyDoNotCutShortTheSecondLooksOfOthers`. Two cases fail without the fix, and the third shows the limit. Their hosts' reports are scripted. Nobody else has attacked this fix.
+`rollout.TestHostsThatGaveUpEarlyDoNotCutShortTheSecondLooksOfOthers`. Two cases fail without the fix, and the third shows the limit. Their hosts' reports are scripted.
+
+## Attacked
+
+Somebody else confirmed that the two cases fail without the fix, and tried 72 shapes with the same scripted reports: 4, 6 or 40 hosts, one or two of them broken, a `start_timeout` of 10 s, one minute or three, and a stable build
+that needs 1 s, half of that timeout, all of it, or never starts. The 54 in which it starts had their verdict as soon as the looks ended. The other 18 stalled, a minute and four `start_timeout`s after the last progress: at worst after 16 minutes.
+By reading, the fix only puts an ending off, by a time that no report can lengthen, and adds no accuser. Hosts that take turns, and a change of leader, were not tried.

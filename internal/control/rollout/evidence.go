@@ -217,6 +217,7 @@ const secondThoughtsFor = time.Minute
 // the stable release can fail there too late to prevent the bar. It is then still an incident, and no commit is to blame.
 type recentVerdict struct {
 	rollout  string
+	stage    int
 	accusers *roaring.Bitmap
 	// backOnStable are the hosts on which the stable release has worked since they left the build.
 	backOnStable *roaring.Bitmap
@@ -228,18 +229,18 @@ type recentVerdict struct {
 func (p *progress) recentVerdict() recentVerdict {
 	return recentVerdict{
 		rollout: p.Id, accusers: p.accusers(), backOnStable: p.reported(api.Fact_KIND_FALLBACK_STARTS, p.Release.Rollout),
-		stable: p.Previous, evidence: p.evidence, until: p.now() + secondThoughtsFor,
+		stage: int(p.StageIndex), stable: p.Previous, evidence: p.evidence, until: p.now() + secondThoughtsFor,
 	}
 }
 
 // failedAfresh returns the hosts on which the stable release has failed since their standing was noted. A count that is at its limit
-// cannot show that, so there it is the loss of health that does, unless the next rollout could be the reason.
+// cannot show that, so there it is the loss of health that does, unless the next rollout or a withdrawal could be the reason.
 func (v *recentVerdict) failedAfresh(t *term, svc *state.Service) *roaring.Bitmap {
 	failures := t.reports.failures(svc.Name(), v.stable.GetRollout())
 	afresh := failures.since(v.evidence.failuresBefore)
 	switch running := svc.Running(); {
 	case running.GetId() == v.rollout:
-	case len(running.GetWaves()) > 0:
+	case len(running.GetWaves()) > 0, v.stage >= len(svc.Stages), svc.StableIn(v.stage).GetId() != v.stable.GetId():
 		v.backOnStable = roaring.New()
 	default:
 		v.backOnStable = roaring.Or(v.backOnStable, t.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, v.stable.GetId()))

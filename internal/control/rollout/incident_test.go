@@ -462,6 +462,24 @@ func TestAnOutageAfterAVerdictShowsOnHostsThatCanCountNoFurther(t *testing.T) {
 	}
 }
 
+// The hosts can count no further, and have nothing healthy for a moment, because an operator sends them to the build before.
+func TestLeavingTheStableBuildAfterAVerdictIsNoIncident(t *testing.T) {
+	r := newRig(t, 4, &api.Policy{WavesPercent: []float64{100}, BakeMs: 5000})
+	wantSuccess(t, r.ending(r.ship("v0")))
+	v1 := r.ship("v1")
+	wantSuccess(t, r.ending(v1))
+	r.lie = func(aggregate *api.Aggregate) { r.keepsFailingEverywhere(aggregate, v1.Id, fleet.MaxFailuresReported) }
+	r.crashes = is("v2")
+	r.wantEnd(r.ship("v2"), api.Cause_CAUSE_VERDICT, time.Minute)
+	r.runFor(time.Second)
+	r.switchTakes = 2 * time.Second
+	r.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: v1.Id}}})
+	r.runUntil("a switch", func() bool { return r.hosts[0].serving == nil })
+	if r.runFor(5 * time.Second); r.Svc().Incidents != nil {
+		t.Errorf("the incidents are %v", r.Svc().Incidents)
+	}
+}
+
 // keepsFailingEverywhere has every host that is not silent report so many failures of a rollout's release, if there are any.
 func (r *rig) keepsFailingEverywhere(aggregate *api.Aggregate, rollout string, failures uint32) {
 	up := roaring.New()

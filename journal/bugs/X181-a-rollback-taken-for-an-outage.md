@@ -1,0 +1,24 @@
+# X181. An operator's rollback just after a verdict was taken for an outage
+
+Fixed. The fix of [X150](X150-an-outage-that-no-count-shows.md) had caused it.
+
+## How it showed
+
+In the rig, every host had lately counted 20 failures of the stable build. A bad build got a verdict, and an operator then rolled the stable build back too. The hosts needed 2 s to switch, as under `stop-first`.
+An incident began, although nothing had failed. With a count of 5 there was none.
+
+## Cause
+
+At that limit the leader takes a loss of health for a failure of the stable build. It allowed for the next rollout, but not for a withdrawal, which stops programs too.
+
+## Fix
+
+A loss of health counts only while that release is still its stage's stable one. Only the leader's choice has changed, so old entries replay as before.
+
+## Cost
+
+After such a rollback, a true outage shows on those hosts no more than it did before the fix of X150.
+
+## Tests
+
+`rollout.TestLeavingTheStableBuildAfterAVerdictIsNoIncident` fails without the fix. `explore` found no violation on 200 seeds from 131800000 with outages, which may never meet the case. Nobody else has attacked this fix.
