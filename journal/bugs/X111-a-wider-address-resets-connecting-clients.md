@@ -21,7 +21,7 @@ At the switch the old sockets are bound to an interface that does not exist (`pr
 The sockets are closed after a `drain`, or as soon as a program is started or the supervisor shuts down, so a rollback finds the address free (`supervisor.linger`).
 
 Under the same load, 16 of 50 switches from `inherit` to `inherit` lost a request before, and none of 50 now. The other three fronts lost none in 50 each, before or after. A kill of the supervisor, a hand-over and a drain of the host
-within that time were tried with each front, and left no socket behind. The fix was run on one kernel only, and only its author has tried to break it.
+within that time were tried with each front, and left no socket behind. The fix was run on one kernel only. Somebody else broke it with a kill in the middle of the switch, which is [X175](X175-a-kill-during-a-widening-leaves-a-dead-address.md).
 
 `supervisor.TestAClientThatIsConnectingIsServedThroughAMoveToAWiderAddress` shows it.
 

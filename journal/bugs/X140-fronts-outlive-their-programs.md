@@ -18,3 +18,7 @@ An adoption ends as a switch does: the fronts that no program uses are closed. O
 ## Tests
 
 `supervisor.TestTheNarrowerAddressOfACandidateThatDiesWithTheSupervisorKeepsNoClient` and `TestAFormerAddressIsClosedIfItsProgramDiesWithTheSupervisor`.
+
+## Attacked
+
+Somebody else read the fix for an address of the adopted program that it might close. That could happen only together with the fix of X111: see [X175](X175-a-kill-during-a-widening-leaves-a-dead-address.md).

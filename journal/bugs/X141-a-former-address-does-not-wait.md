@@ -21,3 +21,7 @@ Two smaller faults were found by reading, and mended with it. A failed attempt t
 
 `supervisor.TestTheClientOfAFormerAddressWaitsForAStopFirstRollback`, and `TestTheClientOfAFormerAddressDoesNotWaitOnAHostThatIsBeingDrained`, which fails without `Router.End`.
 In `proxy`, `TestADrainedFrontKeepsNoClientAliveEvenIfItIsResumed` and `TestAFormerAddressBelongsToThePortThatItServedLast`.
+
+## Attacked
+
+Somebody else read the fix for lost requests and leaks, and found none. No new case was run.

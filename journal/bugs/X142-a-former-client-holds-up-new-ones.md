@@ -17,3 +17,7 @@ It looks on the ports of closed fronts too (`supervisor.formerPorts`).
 ## Test
 
 `supervisor.TestNewClientsDoNotWaitForAClientThatStaysAtAFormerAddress`.
+
+## Attacked
+
+Somebody else read the fix for lost requests and leaks, and found none. No new case was run.

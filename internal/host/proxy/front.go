@@ -265,7 +265,13 @@ func StepAside(socket int) error {
 	return unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, math.MaxInt32)
 }
 
-// StepAside does that to the front's own socket, and keeps no client alive. Clients whom nobody would accept are not left to wait.
+// HasSteppedAside reports whether that has been done to a socket.
+func HasSteppedAside(socket int) bool {
+	index, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX)
+	return index == math.MaxInt32
+}
+
+// StepAside has the front's own socket step aside, and keeps no client alive. Clients whom nobody would accept are not left to wait.
 func (f *Front) StepAside() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()

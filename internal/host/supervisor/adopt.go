@@ -26,7 +26,10 @@ import (
 // program dies with the supervisor. The agent keeps copies of the fronts' sockets meanwhile, so new clients wait in the backlog.
 
 // save brings the record up to date. The caller holds mu.
-func (s *supervisor) save() {
+func (s *supervisor) save() { s.saveWith(s.serving) }
+
+// saveWith is save with the program that has the traffic, which may be nil.
+func (s *supervisor) saveWith(serving *program) {
 	if s.runDir == "" {
 		return
 	}
@@ -34,9 +37,9 @@ func (s *supervisor) save() {
 	for address, front := range s.fronts {
 		r.Fronts = append(r.Fronts, frontRecord{Address: address, Resolved: front.Addr.String(), Named: front.Named(), Socket: front.SocketName()})
 	}
-	if s.serving != nil {
-		r.Serving = s.serving.record()
-		s.serving.process.tether.hold(false) // This comes first, so that the record never names a program that would die.
+	if serving != nil {
+		r.Serving = serving.record()
+		serving.process.tether.hold(false) // This comes first, so that the record never names a program that would die.
 	}
 	err := r.write(s.runDir)
 	if err != nil {
@@ -44,7 +47,7 @@ func (s *supervisor) save() {
 	}
 	for _, p := range s.programs {
 		if p.status.Pid != 0 {
-			p.process.tether.hold(p != s.serving || err != nil)
+			p.process.tether.hold(p != serving || err != nil)
 		}
 	}
 }
@@ -134,7 +137,11 @@ func (s *supervisor) adoptFront(r frontRecord, besideProgram bool) {
 	router := s.router.For(r.Address, r.Named)
 	held, _ := findHeld([]int{os.Getpid()}, map[string]bool{r.Socket: true})
 	if socket, found := held[r.Socket]; found {
-		if fd, err := socket.duplicate(); err == nil {
+		if fd, err := socket.duplicate(); err == nil && proxy.HasSteppedAside(fd) {
+			_ = stopListening(fd) // No client would ever reach it.
+			unix.Close(fd)
+			return
+		} else if err == nil {
 			s.fronts[r.Address] = proxy.InheritBeside(fd, router)
 			if !besideProgram {
 				s.fronts[r.Address].Regroup()

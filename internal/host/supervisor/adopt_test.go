@@ -124,6 +124,47 @@ func TestTheNarrowerAddressOfACandidateThatDiesWithTheSupervisorKeepsNoClient(t 
 	})
 }
 
+// holdWhileWidening holds the supervisor in the middle of a switch to a wider address, and leaves the rig with the narrower one.
+func (r *rig) holdWhileWidening() *api.Program {
+	port, step := supervisortest.Port(r), filepath.Join(r.dir, "stepped-aside")
+	r.address = "127.0.0.1:" + port
+	r.serve(supervisortest.Command("v1"))
+	r.address = ":" + port
+	p := r.startUnswitched(supervisortest.Command("v2"))
+	if err := errors.Join(os.Mkdir(step, 0o700), os.WriteFile(filepath.Join(step, "hold"), nil, 0o600)); err != nil {
+		r.Fatal(err)
+	}
+	r.orders++
+	r.client.Send(&api.SupervisorOrder{
+		Number: r.orders, Order: &api.SupervisorOrder_Switch{Switch: &api.SwitchProgram{Program: p.Id, ByNs: int64(longPermit())}},
+	})
+	supervisortest.Eventually(r, "the front has stepped aside", func() bool { return isFile(filepath.Join(step, "held")) })
+	r.address = "127.0.0.1:" + port
+	return p
+}
+
+func TestAnAddressIsServedIfTheSupervisorDiesAsItWidensIt(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		p := r.holdWhileWidening()
+		r.killSupervisor()
+		r.awaitAdoption(p)
+		r.expect("/", "v2")
+	})
+}
+
+func TestAnAddressCanBeUsedAgainIfTheProgramTooDiesAsItIsWidened(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		p := r.holdWhileWidening()
+		if err := os.WriteFile(filepath.Join(r.dir, "lose-survivor"), nil, 0o600); err != nil {
+			r.Fatal(err)
+		}
+		r.killSupervisor()
+		r.await(p.Id, forgotten)
+		r.serve(supervisortest.Command("v3"))
+		r.expect("/", "v3")
+	})
+}
+
 func TestDrainingAHostSignalsAProgramThatHasLostItsSupervisor(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_NONE)
 	r.run.Health.Command = []string{"test", "-e", "../trapped"}

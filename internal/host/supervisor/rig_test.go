@@ -56,6 +56,10 @@ func TestMain(m *testing.M) {
 			defer holdIfAsked(filepath.Join(os.Args[3], "after-member"))
 			return front.AdoptMember(socket)
 		}
+		stepAside = func(front *proxy.Front) error {
+			defer holdIfAsked(filepath.Join(os.Args[3], "stepped-aside"))
+			return front.StepAside()
+		}
 		// A test chooses the runtime by exiting its name in the supervisor's folder.
 		openRuntime = func(dir string) contain.Runtime {
 			if os.Remove(filepath.Join(dir, "lose-survivor")) == nil {

@@ -259,6 +259,9 @@ func (s *supervisor) frontsToOverlap(address string) (fronts []*proxy.Front) {
 	return fronts
 }
 
+// stepAside is replaced by tests.
+var stepAside = (*proxy.Front).StepAside
+
 // closeOverlappingFronts closes the addresses of earlier settings that would get some of the program's clients.
 func (s *supervisor) closeOverlappingFronts(p *program) {
 	for address, front := range s.fronts {
@@ -266,7 +269,11 @@ func (s *supervisor) closeOverlappingFronts(p *program) {
 			if !p.uses(own) || p.uses(front) || !own.Overlaps(front) {
 				continue
 			}
-			if own.Addr.IP.IsUnspecified() && !front.Addr.IP.IsUnspecified() && front.StepAside() == nil {
+			widens := own.Addr.IP.IsUnspecified() && !front.Addr.IP.IsUnspecified()
+			if widens {
+				s.saveWith(p) // A successor could not give the previous program its address back.
+			}
+			if widens && stepAside(front) == nil {
 				s.linger(address, p.drainLimit())
 			} else {
 				s.withMembers(front, stopListening)

@@ -1,0 +1,21 @@
+# X175. A supervisor that was killed as it widened an address left that address dead
+
+Fixed. The fix of [X111](X111-a-wider-address-resets-connecting-clients.md) caused it, and the attack on that found it by reading.
+
+## How it showed
+
+A release moved `listen` from `127.0.0.1:PORT` to `:PORT`. The supervisor was held just after the old socket had stepped aside, and killed. Its successor adopted the old program, which passed its checks,
+but clients of `tcp`, `http` and `kernel` were refused. Eight kills that were aimed at that moment without a hold did not show it.
+
+## Cause
+
+Stepping aside cannot be undone, and the record still named the old program when it was done. The successor took the socket for a sound one, and closed the wider front, which no program used ([X140](X140-fronts-outlive-their-programs.md)).
+
+## Fix
+
+The record names the new program before a socket steps aside (`supervisor.saveWith`). That costs such a switch one more write of the record. And a successor does not take over a socket that has stepped aside (`proxy.HasSteppedAside`),
+which a rollback would otherwise use if the new program had died too. Only its author has tried to break this fix.
+
+## Tests
+
+`supervisor.TestAnAddressIsServedIfTheSupervisorDiesAsItWidensIt` and `TestAnAddressCanBeUsedAgainIfTheProgramTooDiesAsItIsWidened`.
