@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`reconcile.TestAFailureOfTheHostDoesNotTurnASecondLookWithTrafficIntoAWatch` fails without the fix. Nobody else has attacked the fix.
+`reconcile.TestAFailureOfTheHostDoesNotTurnASecondLookWithTrafficIntoAWatch` fails without the fix. It was attacked together with [X156](X156-traffic-returned-after-a-reboot.md#attacked), and held.

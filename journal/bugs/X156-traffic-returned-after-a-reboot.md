@@ -23,4 +23,17 @@ The rollout may then end as stalled, where it used to go on. That stall counts a
 ## Tests
 
 The cases `reboot` and `starve B` of `reconcile.TestTrafficDoesNotReturnToACandidateWhoseFailureUnderItWasExcused` fail without the fix.
-`reconcile.TestARebootOnTheFallbackDoesNotKeepTheTrafficFromASecondLook` holds its limit. No transcript has changed. Nobody else has attacked the fix.
+`reconcile.TestARebootOnTheFallbackDoesNotKeepTheTrafficFromASecondLook` holds its limit. No transcript has changed.
+
+## Attacked
+
+A reader who had written neither this fix nor that of X155 played 11,064 histories on one host's state machine, with and without `stop-first`. They mixed reboots, lost supervisors, restarts of the agent,
+crashes, outages and absent controllers. Every host ended up serving, and none went on starting programs. Without the two fixes, the same run ended in X155's loop.
+In the 816 histories with one reboot and no other failure of a program after it, the host kept the candidate. Both fixes were kept.
+
+The cost above is real, and the README and the changelog now say more of it:
+
+- The host stays on the stable build even if the candidate had never been ready before the reboot. So a power cut in each of two rollouts, with failed restarts after each, is a case of T3.
+- A bad `stop-first` build that first fails after a reboot used to be accused at its second look. Now the host cannot tell, so the bar comes in the next rollout.
+
+The runs on real processes are in [the fault tests](../fault-tests-after-the-fixes.md#after-x155-and-x156).

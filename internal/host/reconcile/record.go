@@ -273,7 +273,12 @@ func (m *Machine) retryAt(r *api.Release) (at time.Duration) {
 	case record.GetGaveUp() && m.serving() != nil && !includes(m.good(), m.serving().Release):
 		return max(at, failed+doubled(firstBackOff, int(record.Strikes)-MaxTries, maxRollbackBackOff))
 	case record.GetGaveUp():
-		return max(at, failed+doubled(firstBackOff, int(record.Strikes)-MaxTries, maxBackOff))
+		pause := doubled(firstBackOff, int(record.Strikes)-MaxTries, maxBackOff)
+		// The time for which the last program ran counts as part of the pause, unless the host needs that to fetch its fallback.
+		if fallback := m.assigned.Fallback; fallback == nil || !m.lacks(fallback) {
+			pause = max(firstBackOff, pause-fleet.Millis(record.RanMs))
+		}
+		return max(at, failed+pause)
 	case record.GetStrikes() > 1:
 		return max(at, failed+quickRetry)
 	}
