@@ -250,3 +250,17 @@ No checker's limit has been changed, so `chaos` can still fail in each of these 
 | Commits behind a build that never gets ready (9302, 10605, 11219) | Not with the default `start_timeout`, but with a long one: [X122](bugs/X122-a-commit-waits-behind-a-build-that-never-gets-ready.md), which is open. Measuring it showed that with the default such a build had no verdict at all: [X123](bugs/X123-no-verdict-on-a-build-that-never-gets-ready.md), which is fixed. |
 | The late ending of 11217 | Yes, D1: [X121](bugs/X121-slow-commits-miss-a-short-deadline.md), which is open. |
 | No leader on starved cores | Yes, B9: [X120](bugs/X120-no-leader-when-controllers-answer-late.md), which is open. |
+
+## After X155 and X156
+
+Seed 12213 of `chaos`, with the flags above, was played at ac88a133, and again with the fix of X170. **Both runs failed**, on four cores that were 80 to 91% busy. In neither did traffic return to a candidate. No checker has been changed.
+
+| Run | Violation | Cause |
+|---|---|---|
+| Both | P4: a start after the second look | **Not mended.** A build that hangs its supervisor did so while it was watched. The host put that down to itself, and started the build once more before it gave up. The fallback kept the traffic. The checker allows that only after a fault that the lab has played, and a host cannot tell the two apart. By reading, this is older than X155 and X156. |
+| Both | P3: one request timed out in the first run, and eight in the second | The known issue H14: in an outage of starts, hosts stopped a program because a start beside it had failed. The logs of five of the eight were read. |
+| First | P3: another request timed out | A bug, [X170](bugs/X170-a-long-pause-after-an-outage.md), which is fixed. |
+| Second | P4: a canary run was given one host that is no canary | **Not mended.** The leader had begun an incident for that service 2 s before, as its log shows. Why the checker did not count it was not looked into. |
+
+`kills-supervisor`, `reboot-cut-off` and `frozen-supervisor` passed at ac88a133. With the fix of X170, so did `writes-to-build`, `forks-away`, `answers-without-permits`, `flaky-canary`, `no-majority` and `slow-rollback`,
+and `explore` had no violation in the 200 seeds from 132000000. These are first runs.
