@@ -28,6 +28,7 @@ If that region's canaries have died, the revert waits for `source.timeout` and f
 
 `TestAnOutageThatFailsAFixDoesNotHaveItsCulpritReverted` and `TestARevertGoesAheadOnceAPossibleFixHasFailedAgainAfterASoundRun` fail without the fix.
 `TestARevertGoesAheadOnceAFixWithoutASecondCulpritHasFailedWhereTheFirstDid` now expects two failures instead of one, and the revert as soon after the last as before. A second reader found that it no longer bounded the time between the two failures, so it now demands the revert within two bakes of the first.
+A third compared that with the test as it came in 5feb1c05. It checks all that it did, of both failures. Only the bound from the first failure is wider, by the one bake that this fix costs.
 
 `explore` found no violation in 400 new seeds with canaries, reverts and outages, before the fix and again after it. Seeds 125000000 to 125000011 of `incidents` print the same as at 82284fac, so they do not reach this code.
 21 scenarios of `check/trains` passed. All of that was before the second run was limited as below.

@@ -22,3 +22,8 @@ By reasoning: no pause need follow such an ending, so a baseline without data ca
 ## Test
 
 `rollout.TestABuildIsNotComparedWithALastWaveThatABareMajorityEnded` fails without the fix.
+
+## Attacked
+
+By somebody who had not written the fix. The old baseline can lie in an outage, and a bad build then succeeds: [X185](X185-compared-with-an-outage-long-past.md), which is open.
+`comparisons` and `limits` of `check/fleet` passed on real processes at their first run, with the fixes of X165 to X168. Neither has a bare majority.

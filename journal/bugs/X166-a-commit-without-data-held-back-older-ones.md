@@ -21,3 +21,7 @@ By reasoning: after such a deadline, a fix can wait for one rollout of an older 
 ## Test
 
 `rollout.TestACommitThatKeepsLackingDataDoesNotHoldBackAnOlderOne` fails without the fix.
+
+## Attacked
+
+Only by reading, by somebody who had not written the fix, in search of a commit or settings that never get a turn. Nothing was found.

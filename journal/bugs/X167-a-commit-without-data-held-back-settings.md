@@ -22,3 +22,7 @@ By reasoning: a commit can wait for one more try of the settings, and for the pa
 ## Test
 
 `rollout.TestACommitThatKeepsLackingDataDoesNotHoldBackSettings` fails without the fix.
+
+## Attacked
+
+Only by reading, by somebody who had not written the fix, in search of a commit or settings that never get a turn. Nothing was found.

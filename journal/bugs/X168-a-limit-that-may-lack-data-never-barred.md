@@ -17,8 +17,8 @@ It counts only if the stable build has had to pass the comparison on data. That 
 
 ## Cost
 
-Under such a limit a lasting outage can bar a sound build again, if the one query about the stable build alone times out. That is part of [X71](X71-an-outage-fails-a-comparison.md#what-is-left), and `knownbugs/run X71` shows it.
-To tell an empty answer from none would mend it for Prometheus, though not for a command. That has not been tried.
+Under such a limit a lasting outage could bar a sound build again, if the one query about the stable build alone timed out.
+The attack on this fix mended that, by telling an empty answer from none ([X186](X186-a-timeout-passed-for-an-empty-answer.md)).
 
 ## Test
 

@@ -65,4 +65,4 @@ Each of the tests above fails on the code before the fix. The changed test is as
 - A stage's first rollout has no stable build to hold to a limit. An early wave bars at once there, as `rollout.TestComparisonsTellBadDataFromMissingData` demands.
 - A second outage that begins in the rollout after the pause still bars. Nothing tells it from a fault that shows only on every host, or that harms the old ones.
 - So can a single one that lasts, if the comparison looks back further than the pause, as in X74.
-- So can one in which the stable build has no data, if that lasts through the pause, or if it has never had to pass that query on data ([X147](X147-no-answer-passed-for-a-kept-limit.md)).
+- So can one in which the stable build has no data, if that lasts through the pause, or if the answer is empty and it has never had to pass that query on data ([X147](X147-no-answer-passed-for-a-kept-limit.md), [X186](X186-a-timeout-passed-for-an-empty-answer.md)).

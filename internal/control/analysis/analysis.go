@@ -31,3 +31,9 @@ func Run(ctx context.Context, q *rollout.Analysis, secrets ...string) rollout.Fi
 func found(result rollout.Result, format string, args ...any) rollout.Finding {
 	return rollout.Finding{Result: result, Saw: fleet.Clip(fmt.Sprintf(format, args...), maxSawBytes)}
 }
+
+func missing(unanswered bool, format string, args ...any) rollout.Finding {
+	f := found(rollout.Missing, format, args...)
+	f.Unanswered = unanswered
+	return f
+}

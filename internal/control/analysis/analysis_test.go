@@ -1,8 +1,11 @@
 package analysis_test
 
 import (
+	"context"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,6 +35,33 @@ func TestACommandAnswersByItsExitStatus(t *testing.T) {
 		}
 		if got := analysis.Run(t.Context(), q); got != want {
 			t.Errorf("%s: got %+v, want %+v", script, got, want)
+		}
+	}
+}
+
+func TestAnEmptyAnswerIsToldFromNone(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("query") == "overloaded" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprint(w, `{"status": "success", "data": {"resultType": "vector", "result": []}}`)
+	}))
+	defer server.Close()
+	expired, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	for _, c := range []struct {
+		ctx        context.Context
+		spec       *api.Comparison
+		unanswered bool
+	}{
+		{t.Context(), &api.Comparison{Prometheus: server.URL, Query: "empty"}, false},
+		{t.Context(), &api.Comparison{Prometheus: server.URL, Query: "overloaded"}, true},
+		{expired, &api.Comparison{Prometheus: server.URL, Query: "empty"}, true},
+		{expired, &api.Comparison{Command: []string{"sleep", "600"}}, true},
+	} {
+		if got := analysis.Run(c.ctx, &rollout.Analysis{Comparison: c.spec}); got.Result != rollout.Missing || got.Unanswered != c.unanswered {
+			t.Errorf("%v: got %+v", c.spec, got)
 		}
 	}
 }

@@ -47,7 +47,7 @@ func runCommand(ctx context.Context, q *rollout.Analysis, secrets []string) roll
 	case exit != nil && exit.ExitStatus() == 1:
 		return found(rollout.Bad, "%s", said)
 	default:
-		return found(rollout.Missing, "no answer from the command (%v): %s", cmp.Or(ctx.Err(), err), said)
+		return missing(ctx.Err() != nil, "no answer from the command (%v): %s", cmp.Or(ctx.Err(), err), said)
 	}
 }
 

@@ -17,11 +17,14 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
+// errAsking marks a query that failed, as opposed to one whose answer holds no number.
+var errAsking = errors.New("asking Prometheus")
+
 func askPrometheus(ctx context.Context, q *rollout.Analysis) rollout.Finding {
 	value, err := query(ctx, q, q.New)
 	switch {
 	case err != nil:
-		return found(rollout.Missing, "no data for the new hosts: %v", err)
+		return missing(errors.Is(err, errAsking), "no data for the new hosts: %v", err)
 	case q.Max != nil && value > *q.Max:
 		return found(rollout.Bad, "%.4g on the new hosts, which is above the limit of %.4g", value, *q.Max)
 	case q.MaxRatio == nil:
@@ -32,7 +35,7 @@ func askPrometheus(ctx context.Context, q *rollout.Analysis) rollout.Finding {
 
 	old, err := query(ctx, q, q.Old)
 	if err != nil {
-		return found(rollout.Missing, "%.4g on the new hosts, but no data for the old: %v", value, err)
+		return missing(errors.Is(err, errAsking), "%.4g on the new hosts, but no data for the old: %v", value, err)
 	}
 	if limit := old**q.MaxRatio + q.Tolerance; value > limit {
 		return found(rollout.Bad, "%.4g on the new hosts against %.4g on the old, which allows %.4g", value, old, limit)
@@ -52,7 +55,7 @@ func query(ctx context.Context, q *rollout.Analysis, of rollout.Cohort) (float64
 	}
 	answer, _, _, err := v1.NewAPI(client).Query(ctx, fillIn(q, of), asOf)
 	if err != nil {
-		return 0, fmt.Errorf("asking Prometheus: %w", fleet.WithoutURL(err))
+		return 0, fmt.Errorf("%w: %w", errAsking, fleet.WithoutURL(err))
 	}
 
 	var value model.SampleValue

@@ -56,6 +56,8 @@ type Finding struct {
 	Result Result
 	// Saw is the value or the output behind the result, for people to read.
 	Saw string
+	// Unanswered means that the data is missing because the question failed or timed out, and not because there is none.
+	Unanswered bool
 }
 
 // A comparisonState tracks the analyses of one comparison during a bake.

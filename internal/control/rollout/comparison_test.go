@@ -561,3 +561,41 @@ func TestABuildThatHarmsTheOldHostsIsBarredByALimitThatMayLackData(t *testing.T)
 		t.Errorf("the last rollout ended with %v", r.Svc().Latest().Ending)
 	}
 }
+
+// newRigWhoseQueriesTimeOut returns a fleet with a limit that may lack data. Everything breaks it, but a query about the stable build
+// times out if timesOut says so of the number of open waves.
+func newRigWhoseQueriesTimeOut(t *testing.T, timesOut func(waves int) bool) *rig {
+	mayLackData := fleet.ShallowCopy(byLimit)
+	mayLackData.PassIfMissing = true
+	r := newGaugeRig(t, mayLackData, 20*time.Second, func(*rig, *host) bool { return false })
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		if q.New.Build == q.Old.Build && timesOut(len(r.Svc().Running().GetWaves())) {
+			return rollout.Finding{Unanswered: true}
+		}
+		return rollout.Finding{Result: rollout.Bad}
+	}
+	return r
+}
+
+func TestATimeoutDoesNotPassForTheEmptyAnswerThatALimitAllows(t *testing.T) {
+	for name, timesOut := range map[string]func(waves int) bool{
+		"beside the new one": func(waves int) bool { return waves > 0 },
+		"alone":              func(waves int) bool { return waves == 0 },
+	} {
+		r := newRigWhoseQueriesTimeOut(t, timesOut)
+		r.land("sound")
+		if r.runFor(15 * time.Minute); len(r.Svc().Bars) > 0 {
+			t.Errorf("without an answer about the stable build %s, the outage has brought %v", name, r.Svc().Bars)
+		}
+		r.compare = func(*rollout.Analysis) rollout.Finding { return rollout.Finding{} }
+		r.untilShipped("sound")
+	}
+}
+
+func TestAQueryThatAlwaysTimesOutForTheStableBuildKeepsNoBuildFromABar(t *testing.T) {
+	r := newRigWhoseQueriesTimeOut(t, func(int) bool { return true })
+	r.land("bad")
+	if r.runFor(7 * time.Minute); r.Svc().Barred(statetest.BuildID("bad")) == nil {
+		t.Errorf("the last rollout ended with %v", r.Svc().Latest().Ending)
+	}
+}

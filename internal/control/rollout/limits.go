@@ -22,6 +22,11 @@ type limitCheck struct {
 	beside, alone comparisonState
 }
 
+// mayHideOutage reports whether a finding about the stable release lacks data that was to be expected, or is no answer at all.
+func (c *limitCheck) mayHideOutage(f Finding) bool {
+	return f.Result == Missing && (c.hadData || f.Unanswered)
+}
+
 type limitChecks []*limitCheck
 
 // newLimitChecks leaves out a command that the stable release has never passed. That may reject every build, outage or not.
@@ -46,16 +51,16 @@ func newLimitChecks(policy *api.Policy, stable *api.Rollout) (checks limitChecks
 // mayBeBrokenBeside reports whether the old hosts have broken a limit during the rollout, or have failed to show that they keep it.
 func (checks limitChecks) mayBeBrokenBeside() bool {
 	return slices.ContainsFunc(checks, func(c *limitCheck) bool {
-		return c.beside.wasBad || c.hadData && c.beside.answered != nil && c.beside.finding.Result == Missing
+		return c.beside.wasBad || c.beside.answered != nil && c.mayHideOutage(c.beside.finding)
 	})
 }
 
 // keptAlone reports whether the stable release broke no limit just before the first wave. A leader that came later does not know.
-// Missing data will do, or a stable release that never has any would keep every build from a bar. But not if it used to have data,
-// and has broken the limit since.
+// Missing data will do, or a stable release that never has any would keep every build from a bar. But not if that may hide an outage,
+// and it has broken the limit since.
 func (checks limitChecks) keptAlone() bool {
 	return !slices.ContainsFunc(checks, func(c *limitCheck) bool {
-		return c.alone.answered == nil || c.alone.wasBad || c.hadData && c.alone.finding.Result == Missing && c.beside.wasBad
+		return c.alone.answered == nil || c.alone.wasBad || c.mayHideOutage(c.alone.finding) && c.beside.wasBad
 	})
 }
 
