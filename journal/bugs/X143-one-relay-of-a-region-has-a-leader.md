@@ -34,7 +34,7 @@ In 600 random fleets of up to 75 relays, with slow and unreachable ones and regi
 
 ## Cost
 
-If there is no leader at all for over two minutes, a fleet of over eight relays makes more handshakes ([X47](X47-hosts-keep-moving-without-a-leader.md)). These are the moves of 1,000 hosts, with 4,000 on each relay. `swell` was not run again.
+If there is no leader at all for over two minutes, a fleet of over eight relays makes more handshakes ([X47](X47-hosts-keep-moving-without-a-leader.md)). These are the moves of 1,000 hosts, with 4,000 on each relay.
 
 | Regions | Relays | First minute | Second | Each from the fourth on |
 |--:|--:|---|---|---|
@@ -52,3 +52,26 @@ The last two rows. Each relay that is out of reach takes 3 s of a round. `knownb
 ## Test
 
 `failover.TestAHostFindsTheOneRelayOfARegionThatHasALeader`.
+
+## Attacked
+
+Somebody else asked whether the cost brings back X47. That was neither shown nor ruled out, and the fix stays: a missed rollback is worse than a load that ends when a leader is back.
+
+These are the shares of a fleet of 120,000 that move in ten seconds, from 600 hosts on a fake clock. The first move takes all of them in ten seconds, with or without the fix.
+
+| Relays | From the fourth minute, before | Now | Handshakes a second in all, now |
+|--:|--:|--:|--:|
+| 18 | 16 to 26% | 45 to 51% | 5,800 |
+| 30 | 16 to 26% | 77 to 83% | 9,600 |
+
+So the steady rate stays below that of the first move, 12,000 a second. But it lasts, and with 30 relays it is above the peaks of 63% that X47 had. With `swell`'s one machine, expect a long outage at that size to fill it.
+
+`swell --plain --hosts 3000 --relays 30 --outage 170s` was run once each way, on four shared cores.
+
+| | Cores that the hosts used | Relays lost in the run | End of the phase, after the outage |
+|---|--:|--:|--:|
+| Before | 0.7 | 346 | 12.0 s |
+| Now | 0.9 | 41 | 11.5 s |
+
+Both runs failed, since the outage is longer than that rollout's limit of 162 s. So they do not show how soon the hosts were back. Three earlier runs with 15,000 and 7,500 hosts, without `--plain`, never reached the outage.
+Other work had their cores, hosts kept losing their relays, and `ship all` ran out of time. One of the three was without the fix.
