@@ -257,7 +257,7 @@ Seed 12213 of `chaos`, with the flags above, was played at ac88a133, and again w
 
 | Run | Violation | Cause |
 |---|---|---|
-| Both | P4: a start after the second look | **Not mended.** A build that hangs its supervisor did so while it was watched. The host put that down to itself, and started the build once more before it gave up. The fallback kept the traffic. The checker allows that only after a fault that the lab has played, and a host cannot tell the two apart. By reading, this is older than X155 and X156. |
+| Both | P4: a start after the second look | **Not mended:** [X171](bugs/X171-more-starts-after-a-second-look.md). A build that hangs its supervisor did so while it was watched. The host put that down to itself, and started the build once more before it gave up. The fallback kept the traffic. The checker allows that only after a fault that the lab has played, and a host cannot tell the two apart. By reading, this is older than X155 and X156. |
 | Both | P3: one request timed out in the first run, and eight in the second | The known issue H14: in an outage of starts, hosts stopped a program because a start beside it had failed. The logs of five of the eight were read. |
 | First | P3: another request timed out | A bug, [X170](bugs/X170-a-long-pause-after-an-outage.md), which is fixed. |
 | Second | P4: a canary run was given one host that is no canary | **Not mended.** The leader had begun an incident for that service 2 s before, as its log shows. Why the checker did not count it was not looked into. |
