@@ -32,6 +32,7 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 | `supervisor.TestAProcessThatLeavesItsCgroupIsStillStopped` | A bug: a program that died just before its adoption left its other processes running. | See H3. |
 | `store-disks` in `check/fleet` | A bug: the publisher stayed for 90 s with a hung store, if that had been the first to answer. | X-stalled-upload. |
 | `examples`, the case `virtualenv` | A bug in gunicorn 20.1. Its workers get the stop signal from the host, and again from their master. If the second one kills them, the master can fail in its handler of SIGCHLD, lose track of a worker, and wait 30 s for it. Fleetwave kills it at the end of `drain`, as documented, but the test waits no longer than that. On busy cores one of 8 rollbacks failed so, and another took 26 s. | The example gives gunicorn `--graceful-timeout 3`. The test is as it was, and now shows the program's log when it fails. 48 switches under the same load all passed. |
+| `relay.TestAHostThatDoesNotReadHoldsUpNobody` | With the race detector on busy cores, its 40 goals took 27 s. The relay rightly hangs up on a host that has taken nothing for 24 s. | If the test has lasted for half of that, the stuck host catches up. Otherwise nothing has changed. On a tenth of a core the old test failed twice, and this one passed twice. |
 
 ## A second reader's verdicts
 

@@ -14,6 +14,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/relay"
+	"github.com/fleetwave/fleetwave/internal/relay/relaydriver"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
@@ -154,18 +155,23 @@ func TestAHostThatDoesNotReadHoldsUpNobody(t *testing.T) {
 	stuck, host := r.host(1), r.host(2)
 
 	const goals, padding = 40, 1 << 20 // far more than a socket holds
+	received, lastRead := 0, time.Now()
 	for epoch := range uint64(goals) {
-		r.send(leader, &api.FromLeader{Term: 1, Goals: r.goal(epoch+1, padding)})
+		goal := r.goal(epoch+1, padding)
+		r.send(leader, &api.FromLeader{Term: 1, Goals: goal})
 		r.send(stuck, &api.HostToRelay{})
 		r.send(host, &api.HostToRelay{})
 		await(t, host, "the next goal", func(m *api.RelayToHost) bool { return len(m.Goals) == 1 })
-	}
 
-	last, received := r.goal(goals, padding)[0].Body, 0
-	await(t, stuck, "the last goal", func(m *api.RelayToHost) bool {
-		received += len(m.Goals)
-		return len(m.Goals) == 1 && bytes.Equal(m.Goals[0].Body, last)
-	})
+		// The stuck host reads at the end, and on a slow machine also before the relay would rightly hang up on it.
+		if epoch+1 == goals || time.Since(lastRead) > relaydriver.HostTimeout/2 {
+			await(t, stuck, "the latest goal", func(m *api.RelayToHost) bool {
+				received += len(m.Goals)
+				return len(m.Goals) == 1 && bytes.Equal(m.Goals[0].Body, goal[0].Body)
+			})
+			lastRead = time.Now()
+		}
+	}
 	if received == goals {
 		t.Error("every goal was queued for the host that did not read")
 	}
