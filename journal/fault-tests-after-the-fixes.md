@@ -260,7 +260,12 @@ Seed 12213 of `chaos`, with the flags above, was played at ac88a133, and again w
 | Both | P4: a start after the second look | **Not mended:** [X171](bugs/X171-more-starts-after-a-second-look.md). A build that hangs its supervisor did so while it was watched. The host put that down to itself, and started the build once more before it gave up. The fallback kept the traffic. The checker allows that only after a fault that the lab has played, and a host cannot tell the two apart. By reading, this is older than X155 and X156. |
 | Both | P3: one request timed out in the first run, and eight in the second | The known issue H14: in an outage of starts, hosts stopped a program because a start beside it had failed. The logs of five of the eight were read. |
 | First | P3: another request timed out | A bug, [X170](bugs/X170-a-long-pause-after-an-outage.md), which is fixed. |
-| Second | P4: a canary run was given one host that is no canary | **Not mended.** The leader had begun an incident for that service 2 s before, as its log shows. Why the checker did not count it was not looked into. |
+| Second | P4: a canary run was given one host that is no canary | **The checker is wrong, and is not mended.** See below. |
 
 `kills-supervisor`, `reboot-cut-off` and `frozen-supervisor` passed at ac88a133. With the fix of X170, so did `writes-to-build`, `forks-away`, `answers-without-permits`, `flaky-canary`, `no-majority` and `slow-rollback`,
 and `explore` had no violation in the 200 seeds from 132000000. These are first runs.
+
+**The borrowed host.** The second run's history shows a true incident. An outage of starts began 22 s before the canary run, and outlasted its beginning. An operator rolled back the stable build of `mail` just then.
+Three hosts stopped their healthy programs for the build before, which failed even so. The leader then began an incident, as the guarantees say that it does, and 2 s later tried the stable build on one of those hosts,
+as [the service file's reference](../docs/SERVICE-FILE.md) says that it may. The checker's `hostsAreBorrowedOnlyForIncidents` knows only incidents that end a rollout, follow a verdict, or show in a canary run. It does not know those that follow
+an operator's rollback (`incidentAfterRollback`). So `chaos` can report this violation falsely. That three hosts stopped in vain is the known issue H14.

@@ -21,4 +21,10 @@ After such a rollback, a true outage shows on those hosts no more than it did be
 
 ## Tests
 
-`rollout.TestLeavingTheStableBuildAfterAVerdictIsNoIncident` fails without the fix. `explore` found no violation on 200 seeds from 131800000 with outages, which may never meet the case. Nobody else has attacked this fix.
+`rollout.TestLeavingTheStableBuildAfterAVerdictIsNoIncident` fails without the fix. `explore` found no violation on 200 seeds from 131800000 with outages, which may never meet the case.
+
+## Attacked
+
+Somebody else confirmed that the test fails without the fix, and tried 224 shapes in the rig: 4 or 40 hosts, a fixed count of 5 or 20, a switch of 2 or 20 s, and the next event up to 30 s after the verdict.
+No rollback of the stable build, next rollout, or rollback of that began an incident. With a count of 20, a true outage began one in all 16 shapes, and in none of the 16 where it followed a rollback, which is the cost above.
+Stages and a change of leader were not tried.
