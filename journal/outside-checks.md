@@ -343,3 +343,27 @@ Somebody who wrote neither then read both (004d85b3).
 | The second fix of [X81](bugs/X81-old-failures-made-an-incident.md) | It holds where the leader changes, but is too narrow. The same false incident needs no new leader: [X115](bugs/X115-old-failures-of-silent-hosts.md). |
 | The second edit of the planted bug `skip-the-permit` | Sound. The two edits make `mayActivate` return just what the one edit did at a12d05ce. It is caught, by a switch after a rollback (P5). |
 | `overtook`, in the lab's rule that rollbacks are fast | Sound, by reading. It excuses a host only if the entry that ended the rollout also made its build the goal again, and the withdrawal is judged by itself. But no story failed when it was made always true. Two new ones do, for the cause and for the time. None tests its build or its stage. |
+
+## At 26040460
+
+Somebody who wrote none of the product ran both checks once, whole and unchanged, with the seeds 12301 and 12302 and the static binary of `make build`. They ran at the same time on sixteen cores.
+
+    FAIL: 1 violations in 1 of 47 scenarios, 1 conflicts, 0 harness errors; 296 rollouts, 965 faults, 638 orders, 2977 starts, 112051 requests, 536 s, seed 12301
+    FAIL: 1 of 73 scenarios failed, 1 violations, 0 harness errors; 556 commits, 37 reverts, 439 rollouts, 164 faults, 5789 starts, 160355 requests, 54396 answers of where, 425 s, seed 12302
+
+All the further scenarios ran meanwhile on eight other cores, with the seed 12303, and with a static build of version 0.1.0 as the previous one.
+
+    FAIL: 1 violations in 1 of 24 scenarios, 0 conflicts, 0 harness errors; 298 rollouts, 691 faults, 813 orders, 2511 starts, 86118 requests, 422 s, seed 12303
+    PASS: 0 of 6 scenarios failed, 0 violations, 0 harness errors; 34 commits, 5 reverts, 33 rollouts, 77 faults, 403 starts, 15358 requests, 4034 answers of where, 154 s, seed 12303
+
+| Check | Scenario | Promise | Bug | What happened |
+|---|---|---|---|---|
+| `check/fleet` | `rollback-without-stores` | P5 | [F4](bugs/F4-no-rollback-without-stores.md) | The rollback was committed, but could not be confirmed. |
+| `check/fleet` | `new-version` | P8 | [X45](bugs/X45-an-old-commands-repeat-is-refused.md) | A `pause` was repeated with its key 25 s later, and exited with 4. Nothing was done twice. |
+| `check/trains` | `second-culprit-without-canaries` | D39 | [T20](bugs/T20-a-second-culprit-without-canaries.md) | The second culprit was never named. The train gave a range of three commits. |
+
+All three are among the README's known issues, and nothing new showed. The judges caught all of their doctored records, and the conflict is the usual one in `withdrawn-cut-off`.
+The reproductions of the bugs of version 0.1.0 were not run.
+
+**The documents** were read against the changes since 82284fac. The list of promises and the quoted promises of GUARANTEES.md are unchanged. The README's known issues and `knownbugs/list.txt` have the same 54 rows in the same order,
+each with a test and a file here that says it is open. Some omissions were mended: the guarantees did not name X111 or X144, nor X71's lasting outage, and the changelog and SCALE.md did not say that the fix of X143 gives back a part of X47's.

@@ -153,15 +153,25 @@ func TestAHostThatDoesNotReadHoldsUpNobody(t *testing.T) {
 	r := newRig(t)
 	leader := r.lead(&api.FromLeader{Term: 1})
 	stuck, host := r.host(1), r.host(2)
+	// A second relay, which has no stuck host, shows how long the same work takes on this machine.
+	control := newRig(t)
+	controlLeader, controlHost := control.lead(&api.FromLeader{Term: 1}), control.host(2)
+	deliver := func(goal []*api.Signed, from, to *wire.Conn) time.Duration {
+		began := time.Now()
+		r.send(from, &api.FromLeader{Term: 1, Goals: goal})
+		r.send(to, &api.HostToRelay{})
+		await(t, to, "the next goal", func(m *api.RelayToHost) bool { return len(m.Goals) == 1 })
+		return time.Since(began)
+	}
 
 	const goals, padding = 40, 1 << 20 // far more than a socket holds
 	received, lastRead := 0, time.Now()
+	var beside, alone time.Duration
 	for epoch := range uint64(goals) {
 		goal := r.goal(epoch+1, padding)
-		r.send(leader, &api.FromLeader{Term: 1, Goals: goal})
 		r.send(stuck, &api.HostToRelay{})
-		r.send(host, &api.HostToRelay{})
-		await(t, host, "the next goal", func(m *api.RelayToHost) bool { return len(m.Goals) == 1 })
+		beside += deliver(goal, leader, host)
+		alone += deliver(control.goal(epoch+1, padding), controlLeader, controlHost)
 
 		// The stuck host reads at the end, and on a slow machine also before the relay would rightly hang up on it.
 		if epoch+1 == goals || time.Since(lastRead) > relaydriver.HostTimeout/2 {
@@ -174,6 +184,9 @@ func TestAHostThatDoesNotReadHoldsUpNobody(t *testing.T) {
 	}
 	if received == goals {
 		t.Error("every goal was queued for the host that did not read")
+	}
+	if beside > 2*alone+relaydriver.HostTimeout/2 {
+		t.Errorf("the goals took %v beside the stuck host, and %v without it", beside, alone)
 	}
 }
 

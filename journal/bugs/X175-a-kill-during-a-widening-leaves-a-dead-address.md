@@ -14,8 +14,17 @@ Stepping aside cannot be undone, and the record still named the old program when
 ## Fix
 
 The record names the new program before a socket steps aside (`supervisor.saveWith`). That costs such a switch one more write of the record. And a successor does not take over a socket that has stepped aside (`proxy.HasSteppedAside`),
-which a rollback would otherwise use if the new program had died too. Only its author has tried to break this fix.
+which a rollback would otherwise use if the new program had died too.
 
 ## Tests
 
 `supervisor.TestAnAddressIsServedIfTheSupervisorDiesAsItWidensIt` and `TestAnAddressCanBeUsedAgainIfTheProgramTooDiesAsItIsWidened`.
+
+## Attacked
+
+Only by reading, by somebody who had not written the fix. Nothing was found. A kill was imagined after each step of `switchTo`.
+
+- The record names the new program only after the router has switched within the permit. So no program is adopted that was not allowed the traffic.
+- Its saved phase is still that of a ready program, and it may not yet have been admitted. `adopt` sets the one and does the other.
+- After a kill between the record and the stepping aside, the narrower front is taken over, and drained as unused. If the record cannot be written, it is dropped, and no program outlives the supervisor.
+- The old program now dies with the supervisor from a moment earlier, without its drain. That is what happens to any program that is draining.

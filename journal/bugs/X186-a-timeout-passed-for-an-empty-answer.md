@@ -29,7 +29,16 @@ Both stay with X71.
 ## Tests
 
 `rollout.TestATimeoutDoesNotPassForTheEmptyAnswerThatALimitAllows` fails without the fix. `analysis.TestAnEmptyAnswerIsToldFromNone` covers the findings, and
-`rollout.TestAQueryThatAlwaysTimesOutForTheStableBuildKeepsNoBuildFromABar` guards against what the fix could have broken. Nobody else has attacked it.
+`rollout.TestAQueryThatAlwaysTimesOutForTheStableBuildKeepsNoBuildFromABar` guards against what the fix could have broken.
 
 With the fix, `comparisons` and `limits` of `check/fleet` passed on real processes, though neither has a limit that may lack data. `explore` found no violation in seeds 133000000 to 133000059.
 A run of 200 seeds before that was stopped after 170 s on a busy machine, without a result.
+
+## Attacked
+
+Only by reading, by somebody who had not written the fix. No new bug was found.
+
+- The flag is read only where it puts a bar off, so it cannot let a build succeed or delay a rollback. A trial needs no such flag: a suspect's failed comparison counts only once its parent has passed on data.
+- Some more failures still count as an empty answer: a command that is killed or cannot be started, a query that matches several series, and a result that is empty because Prometheus answered only in part, with a warning.
+  Each matters only for a limit that the stable build has never had to pass on data, which is what X71 has left.
+- A query that Prometheus rejects as invalid counts as unanswered, so the cost above applies to it too.
