@@ -269,3 +269,14 @@ and `explore` had no violation in the 200 seeds from 132000000. These are first 
 Three hosts stopped their healthy programs for the build before, which failed even so. The leader then began an incident, as the guarantees say that it does, and 2 s later tried the stable build on one of those hosts,
 as [the service file's reference](../docs/SERVICE-FILE.md) says that it may. The checker's `hostsAreBorrowedOnlyForIncidents` knows only incidents that end a rollout, follow a verdict, or show in a canary run. It does not know those that follow
 an operator's rollback (`incidentAfterRollback`). So `chaos` can report this violation falsely. That three hosts stopped in vain is the known issue H14.
+
+## After the last fixes
+
+These are first runs. The product has not changed since 26040460.
+
+| Run | Commit | Result |
+|---|---|---|
+| `make planted` | 3028f5f8 | 32 of 32 were caught. |
+| The reproductions of the bugs of version 0.1.0 | 26040460 | Of the first 105, only C11's shows, which cannot see the budget that services now share. The run was stopped there for lack of time. Those that are scenarios of `check` are in [the checks from outside](outside-checks.md). |
+| `swell --hosts 120000` | 26040460 | The right answers in every phase. Three goals missed the target of 1 s, as in version 0.1.0. Its outage lasts a minute, so it does not reach the cost of [X143](bugs/X143-one-relay-of-a-region-has-a-leader.md). |
+| `bad-day`, three seeds | 26040460 | No violation. Every culprit was named, and no other commit. |

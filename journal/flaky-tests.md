@@ -51,3 +51,4 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 - **The stuck host that catches up (539bc1a5) was not quite as strict, and has been tightened.** Both versions were run against relays with a planted fault. Both catch one that blocks on the stuck host, and one that queues every goal for it.
   But only the old one caught a relay that waits a second for the stuck host at each goal, since the hang-up after 24 s had also bounded the whole delay. The test now sends each goal through a second relay too, which has no stuck host.
   The first may take twice as long, plus 12 s. That catches all three, and a wait of 0.7 s, as the old test does. It passed 20 runs, 20 with the race detector, and four of those at once on one core.
+  The author of 539bc1a5 read that change, and finds it as strict as the first version: it keeps every check, and allows less delay wherever the goals alone take under 6 s.
