@@ -17,6 +17,7 @@ day and a 10 GB program.
 | | |
 |---|---|
 | [restructuring](restructuring.md) | Grouping the packages, using the field's words, and deleting what did not pay for itself. |
+| [shapes](shapes.md) | A tree, a release, a selector and a reason: the shapes that several features share. |
 
 ## Deciding
 
