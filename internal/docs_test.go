@@ -144,27 +144,26 @@ func TestGuaranteesCiteOnlyScenariosThatExist(t *testing.T) {
 	}
 }
 
-func TestEachKnownIssueHasAReproductionAndEachReproductionAnIssue(t *testing.T) {
-	_, issues, _ := strings.Cut(readFile(t, "README.md"), "\n## Known issues\n")
-	described := captures(`(?m)^\| ([A-Z]\d+(?:, [A-Z]\d+)*) \|`, issues)
-	listed := captures(`(?m)^([A-Z][A-Z\d=]+) +(?:always|usually)$`, readFile(t, "knownbugs/list.txt"))
-	if strings.ReplaceAll(strings.Join(described, " "), ", ", "=") != strings.Join(listed, " ") {
-		t.Errorf("the README has %q, and knownbugs/list.txt has %q", described, listed)
-	}
-
-	var reproduced []string
-	_ = fs.WalkDir(repository, "knownbugs", func(name string, _ fs.DirEntry, _ error) error {
-		reproduced = append(reproduced, captures(`^(?:BUG_)?([A-Z]\d+)[-_]`, strings.ToUpper(path.Base(name)))...)
-		return nil
-	})
-	for _, ids := range listed {
-		before := len(reproduced)
-		reproduced = slices.DeleteFunc(reproduced, func(id string) bool { return slices.Contains(strings.Split(ids, "="), id) })
-		if len(reproduced) == before {
-			t.Errorf("%s has no reproduction", ids)
+func TestEachKnownBugHasADescriptionAndAReproduction(t *testing.T) {
+	description := regexp.MustCompile(`(?s)^# .+\n\n.{40,}\nReproduces: (always|usually)\n`)
+	reproduction := regexp.MustCompile(`^knownbugs/[^/]+/([^/]+\.(sh|py)|testdata/.+_test\.go)$`) // what knownbugs/run plays
+	files := map[string][]string{}                                                                // by the bug's folder
+	err := fs.WalkDir(repository, "knownbugs", func(name string, entry fs.DirEntry, err error) error {
+		if parts := strings.Split(name, "/"); err == nil && !entry.IsDir() && len(parts) > 2 {
+			folder := path.Join(parts[:2]...)
+			files[folder] = append(files[folder], name)
 		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
-	if len(reproduced) > 0 {
-		t.Errorf("knownbugs/list.txt lacks %q", reproduced)
+	for folder, names := range files {
+		if page, _ := fs.ReadFile(repository, folder+"/README.md"); !description.Match(page) {
+			t.Errorf("%s/README.md must say what goes wrong, and have the line `Reproduces: always` or `Reproduces: usually`", folder)
+		}
+		if !slices.ContainsFunc(names, reproduction.MatchString) {
+			t.Errorf("%s has no reproduction: if the bug is fixed, delete the whole folder", folder)
+		}
 	}
 }

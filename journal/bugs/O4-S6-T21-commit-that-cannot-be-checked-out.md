@@ -43,5 +43,5 @@ That search blamed a sound commit whose output had an ordinary file with the sam
 That exception let a real pointer ship if a fixture had its base name, and still blamed a build that renamed the fixture. The ends of the paths now decide, and where they cannot, whether the pointer was opened. The test has four more cases.
 Somebody else read that. A pointer can still ship if the repository has a fixture with the very same text, and the build copies the pointer to the fixture's path before it fetches the file.
 
-That is now a known issue, with a reproduction in `knownbugs/testdata/internal/builder`. No fix was written. Its output is the same, byte for byte, as that of a sound build which ships the fixture.
+That is now a known issue, with a reproduction in `knownbugs/O4`. No fix was written. Its output is the same, byte for byte, as that of a sound build which ships the fixture.
 If the build also opens the fixture, the files that it has opened are the same too, since fetching opens the pointer. To refuse both would blame a sound commit again, and could revert it.

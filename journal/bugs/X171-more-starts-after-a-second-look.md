@@ -19,4 +19,4 @@ The likely fix is to end a watch at an excused failure, and report that the host
 
 ## Tests
 
-`knownbugs/testdata/internal/host/reconcile/bug_x171_test.go` is expected to fail. `chaos` can fail in this way too.
+`knownbugs/X171/testdata/internal/host/reconcile/bug_x171_test.go` is expected to fail. `chaos` can fail in this way too.

@@ -16,4 +16,4 @@ Nothing: it was found too late for a fix to be tested. The likely fix is to keep
 
 ## Tests
 
-`knownbugs/testdata/internal/host/reconcile/bug_x172_test.go` is expected to fail. It has not been staged on real processes.
+`knownbugs/X172/testdata/internal/host/reconcile/bug_x172_test.go` is expected to fail. It has not been staged on real processes.

@@ -21,4 +21,4 @@ A host that accuses a build for two crashes need not have started the stable bui
 
 ## Tests
 
-`knownbugs/testdata/internal/control/rollout/bug_x180_test.go` is expected to fail. Its hosts' counts are scripted. It has not been staged on real processes.
+`knownbugs/X180/testdata/internal/control/rollout/bug_x180_test.go` is expected to fail. Its hosts' counts are scripted. It has not been staged on real processes.
