@@ -1376,9 +1376,11 @@ type Service struct {
 	// The URLs that get a webhook for every ending and withdrawal.
 	Notify []string `protobuf:"bytes,6,rep,name=notify,proto3" json:"notify,omitempty"`
 	// The order in which parts of the fleet get each release. Empty for a service that rolls out everywhere at once.
-	Stages        []*RolloutStage `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stages []*RolloutStage `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
+	// The file says that run.replace is start-first. A program with run.data or a writable mount needs this, or stop-first.
+	StartFirstStated bool `protobuf:"varint,620,opt,name=start_first_stated,json=startFirstStated,proto3" json:"start_first_stated,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Service) Reset() {
@@ -1458,6 +1460,13 @@ func (x *Service) GetStages() []*RolloutStage {
 		return x.Stages
 	}
 	return nil
+}
+
+func (x *Service) GetStartFirstStated() bool {
+	if x != nil {
+		return x.StartFirstStated
+	}
+	return false
 }
 
 // A part of a service's hosts that has rollouts of its own. It takes only releases that have succeeded in the stage before
@@ -1883,9 +1892,15 @@ type Run struct {
 	// Fixes $PORT. If it is zero, each program gets a free port.
 	Port uint32 `protobuf:"varint,161,opt,name=port,proto3" json:"port,omitempty"`
 	// Further ports, by name. The program finds each in $PORT_NAME.
-	Ports         map[string]*Port `protobuf:"bytes,162,rep,name=ports,proto3" json:"ports,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ports map[string]*Port `protobuf:"bytes,162,rep,name=ports,proto3" json:"ports,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The file states a drain that is also the default. A program with run.data or a writable mount is killed only after a drain that was stated.
+	DrainStated bool `protobuf:"varint,620,opt,name=drain_stated,json=drainStated,proto3" json:"drain_stated,omitempty"`
+	// How many old programs may be draining on a host at once. Zero means three.
+	MaxDraining uint32 `protobuf:"varint,621,opt,name=max_draining,json=maxDraining,proto3" json:"max_draining,omitempty"`
+	// The stop signal goes to the command's own process, and to the others only once that has exited.
+	SignalMainFirst bool `protobuf:"varint,622,opt,name=signal_main_first,json=signalMainFirst,proto3" json:"signal_main_first,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -2042,6 +2057,27 @@ func (x *Run) GetPorts() map[string]*Port {
 		return x.Ports
 	}
 	return nil
+}
+
+func (x *Run) GetDrainStated() bool {
+	if x != nil {
+		return x.DrainStated
+	}
+	return false
+}
+
+func (x *Run) GetMaxDraining() uint32 {
+	if x != nil {
+		return x.MaxDraining
+	}
+	return 0
+}
+
+func (x *Run) GetSignalMainFirst() bool {
+	if x != nil {
+		return x.SignalMainFirst
+	}
+	return false
 }
 
 // A port that a program listens on besides $PORT.
@@ -5607,7 +5643,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bWanLimit\x12\x19\n" +
 	"\bregion_a\x18\x01 \x01(\tR\aregionA\x12\x19\n" +
 	"\bregion_b\x18\x02 \x01(\tR\aregionB\x12\x12\n" +
-	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\x99\x02\n" +
+	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\xc8\x02\n" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x06source\x18\x02 \x01(\v2\x14.fleetwave.v1.SourceR\x06source\x12#\n" +
@@ -5615,7 +5651,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05hosts\x18\x04 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12,\n" +
 	"\x06policy\x18\x05 \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06notify\x18\x06 \x03(\tR\x06notify\x123\n" +
-	"\x06stages\x18\xaa\x01 \x03(\v2\x1a.fleetwave.v1.RolloutStageR\x06stages\"\xb3\x01\n" +
+	"\x06stages\x18\xaa\x01 \x03(\v2\x1a.fleetwave.v1.RolloutStageR\x06stages\x12-\n" +
+	"\x12start_first_stated\x18\xec\x04 \x01(\bR\x10startFirstStated\"\xb3\x01\n" +
 	"\fRolloutStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x05hosts\x18\x02 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x17\n" +
@@ -5656,7 +5693,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\tdashboard\x18\x05 \x01(\tR\tdashboard\x12\x1d\n" +
 	"\n" +
 	"auto_merge\x18\x06 \x01(\tR\tautoMerge\x12$\n" +
-	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xfd\b\n" +
+	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xf2\t\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
 	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x128\n" +
@@ -5677,7 +5714,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06mounts\x18+ \x03(\tR\x06mounts\x12\x13\n" +
 	"\x04data\x18\xa0\x01 \x01(\tR\x04data\x12\x13\n" +
 	"\x04port\x18\xa1\x01 \x01(\rR\x04port\x123\n" +
-	"\x05ports\x18\xa2\x01 \x03(\v2\x1c.fleetwave.v1.Run.PortsEntryR\x05ports\x1a6\n" +
+	"\x05ports\x18\xa2\x01 \x03(\v2\x1c.fleetwave.v1.Run.PortsEntryR\x05ports\x12\"\n" +
+	"\fdrain_stated\x18\xec\x04 \x01(\bR\vdrainStated\x12\"\n" +
+	"\fmax_draining\x18\xed\x04 \x01(\rR\vmaxDraining\x12+\n" +
+	"\x11signal_main_first\x18\xee\x04 \x01(\bR\x0fsignalMainFirst\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aS\n" +

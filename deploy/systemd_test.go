@@ -207,7 +207,7 @@ func TestThePackageUnderARealSystemd(t *testing.T) {
 	write(t, dir+"/web.yaml", "name: web\nhosts: {name: agent}\n"+
 		// A program that finished its requests by itself would pass without being drained.
 		"run: {command: [./server, program, v1, "+supervisortest.DiesOnSIGTERM+"],\n"+
-		"  listen: '"+web+"', front: http, health: {http: /health}, data: files, drain: 5m}\n")
+		"  listen: '"+web+"', front: http, health: {http: /health}, data: files, replace: start-first, drain: 5m}\n")
 	fleet.Do(t, "apply", dir+"/web.yaml")
 	fleet.Do(t, "ship", build, "--service", "web")
 

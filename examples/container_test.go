@@ -303,7 +303,7 @@ func testHostileImage(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 	archive := imagetest.Save(t, image)
 
 	service := deployed{fleet: fleet, name: "hostile"}
-	applyRun(t, fleet, service.name, `{runtime: container, mounts: ["`+shared+`:rw"]}`)
+	applyRun(t, fleet, service.name, `{runtime: container, mounts: ["`+shared+`:rw"], replace: start-first}`)
 	service.runScript(t, archive, "I am 0, and set-uid gives 0")
 	_, _, _, program := service.processes()
 	if uid := must(os.Stat(fmt.Sprint("/proc/", program))).Sys().(*syscall.Stat_t).Uid; uid < 2e9 {
@@ -317,7 +317,7 @@ func testHostileImage(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 
 	// As a user of the host, the image must not become the host's root.
 	named := deployed{fleet: fleet, name: "hostile-nobody"}
-	applyRun(t, fleet, named.name, `{runtime: container, user: nobody, mounts: ["`+shared+`:rw"]}`)
+	applyRun(t, fleet, named.name, `{runtime: container, user: nobody, mounts: ["`+shared+`:rw"], replace: start-first}`)
 	named.runScript(t, archive, "I am 65534, and set-uid gives 65534")
 	if log := service.log() + strings.ReplaceAll(named.log(), "ESCAPED: unshare is broken", ""); strings.Contains(log, "ESCAPED") {
 		t.Error(log)

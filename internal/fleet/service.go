@@ -62,7 +62,8 @@ func FillDefaults(s *api.Service) {
 	}
 
 	orDefault(&s.Run, &api.Run{})
-	orDefault(&s.Run.DrainMs, 30_000)
+	orDefault(&s.Run.DrainMs, DefaultDrain.Milliseconds())
+	dropIdleMarks(s)
 	orDefault(&s.Run.StopSignal, "SIGTERM")
 	orDefault(&s.Run.Health, &api.Health{})
 	switch {
@@ -157,6 +158,8 @@ func CheckService(s *api.Service) error {
 		need(err == nil, "run.listen %q must be an address such as \":8080\"", run.GetListen())
 	}
 	need(api.Run_Replace_name[int32(run.GetReplace())] != "", "run.replace must be start-first or stop-first")
+	need(!SharesDataUnasked(s, run), "run.replace is missing, and a program with run.data or a :rw mount needs it: "+
+		"write stop-first or, if the old and the new program can use those files at once, start-first")
 	need(run.GetProxyProtocol() <= 2, "run.proxy_protocol must be v1 or v2")
 	need(run.GetProxyProtocol() == 0 || run.GetFront() == api.Run_FRONT_TCP,
 		"run.proxy_protocol works only with the tcp front: set run.front to tcp")

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -95,6 +96,9 @@ func checkVariables(run *api.Run) error {
 	return errors.Join(problems...)
 }
 
+// keyOfSetting lists the fields of api.Run whose key in the file has a different name.
+var keyOfSetting = map[string]string{"drain_stated": "drain", "signal_main_first": "stop_signal_to"}
+
 // ChangedSettings returns the keys of the run section that differ, in order. Each variable counts by itself.
 func ChangedSettings(from, to *api.Run) (keys []string) {
 	before, after := DescribeVariables(from), DescribeVariables(to)
@@ -115,7 +119,7 @@ func ChangedSettings(from, to *api.Run) (keys []string) {
 		name := string(field.Name())
 		holdsVariables := name == "env" || name == "secrets" || name == "overrides"
 		if !holdsVariables && !from.ProtoReflect().Get(field).Equal(to.ProtoReflect().Get(field)) {
-			keys = append(keys, strings.TrimSuffix(name, "_ms"))
+			keys = append(keys, cmp.Or(keyOfSetting[name], strings.TrimSuffix(name, "_ms")))
 		}
 	}
 	slices.Sort(keys)

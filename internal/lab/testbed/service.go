@@ -169,6 +169,7 @@ func (s *Service) Spec() *api.Service {
 	if s.InContainer() {
 		spec.Run.Runtime, spec.Run.User, spec.Run.Command = api.Run_RUNTIME_CONTAINER, "", nil
 		spec.Run.Mounts = []string{b.lab, b.processLog() + ":rw", b.procLink(), string(b.outages())}
+		spec.StartFirstStated, spec.Run.DrainStated = !s.StopFirst, true // Programs only append to the writable file.
 		env[program.EnvProc] = b.procLink()
 	}
 	if s.HasSource() {

@@ -15,7 +15,7 @@ func serviceFields(s *api.Service) fields {
 	return fields{
 		"name":    text(&s.Name),
 		"source":  section(&s.Source, sourceFields),
-		"run":     section(&s.Run, runFields),
+		"run":     section(&s.Run, func(r *api.Run) fields { return runFields(r, &s.StartFirstStated) }),
 		"hosts":   func(v value) { s.Hosts = selector(v) },
 		"notify":  func(v value) { s.Notify = v.texts() },
 		"rollout": section(&s.Policy, rolloutFields),
@@ -61,7 +61,7 @@ func forgeFields(f *api.Forge) fields {
 	}
 }
 
-func runFields(r *api.Run) fields {
+func runFields(r *api.Run, startFirstStated *bool) fields {
 	return fields{
 		"command":   command(&r.Command),
 		"env":       func(v value) { r.Env, r.Secrets = environment(v) },
@@ -75,10 +75,12 @@ func runFields(r *api.Run) fields {
 		"replace": func(v value) {
 			if v.oneOf("start-first", "stop-first") == "stop-first" {
 				r.Replace = api.Run_REPLACE_STOP_FIRST
+			} else {
+				*startFirstStated = true
 			}
 		},
 		"user":  text(&r.User),
-		"drain": positiveMillis(&r.DrainMs),
+		"drain": func(v value) { r.DrainMs, r.DrainStated = v.millis(1), true },
 		"stop_signal": func(v value) {
 			r.StopSignal = v.oneOf("SIGTERM", "SIGINT", "SIGQUIT", "SIGHUP", "SIGUSR1", "SIGUSR2", "SIGWINCH", "SIGKILL")
 		},

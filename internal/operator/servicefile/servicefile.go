@@ -14,6 +14,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -85,12 +86,14 @@ func ChangedSections(a, b *api.Service) (keys []string) {
 	fields := x.Descriptor().Fields()
 	for i := range fields.Len() {
 		field := fields.Get(i)
-		if x.Has(field) != y.Has(field) || !x.Get(field).Equal(y.Get(field)) {
-			keys = append(keys, cmp.Or(keyOfField[field.Name()], string(field.Name())))
+		key := cmp.Or(keyOfField[field.Name()], string(field.Name()))
+		differs := x.Has(field) != y.Has(field) || !x.Get(field).Equal(y.Get(field))
+		if differs && !slices.Contains(keys, key) {
+			keys = append(keys, key)
 		}
 	}
 	return keys
 }
 
 // keyOfField lists the fields of api.Service whose key in the file has a different name.
-var keyOfField = map[protoreflect.Name]string{"policy": "rollout"}
+var keyOfField = map[protoreflect.Name]string{"policy": "rollout", "start_first_stated": "run"}

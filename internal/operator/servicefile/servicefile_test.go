@@ -89,7 +89,8 @@ func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 		good + "  runtime: docker":                                        "f:4: run.runtime is \"docker\", and must be one of",
 		good + "  mounts: [/srv]":                                         "f:4: run.mounts is only for containers",
 		good + "  runtime: container\n  mounts: [srv]":                    "f:5: run.mounts has \"srv\"",
-		good + "  data: ../db":                                            `f:4: run.data is "../db"`,
+		good + "  data: db":                                               "f:2: run.replace is missing",
+		good + "  data: ../db\n  replace: stop-first":                     `f:4: run.data is "../db"`,
 		good + "  port: 9100":                                             "f:4: run.port is fixed, so",
 		good + "  replace: stop-first\n  port: 70000":                     "f:5: run.port must be between",
 		good + "  replace: stop-first\n  listen: :80\n  port: 80":         "f:6: run.port has the port 80, which run.listen has too",
@@ -250,5 +251,12 @@ func TestAValueOverSeveralLinesIsReadAsWrittenOrRefused(t *testing.T) {
 		if got := s.GetRun().GetEnv()["V"]; got != want {
 			t.Errorf("%q was read as %q, with the error %v", written, got, err)
 		}
+	}
+}
+
+func TestAFileCanStateTheDefaultsThatPutDataAtRisk(t *testing.T) {
+	s, err := Parse("f", []byte("name: db\nrun: {command: ./db, data: db, replace: start-first, drain: 30s}"))
+	if err != nil || !s.StartFirstStated || !s.Run.DrainStated {
+		t.Errorf("got {%v}, %v", s, err)
 	}
 }

@@ -1,0 +1,47 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// Two defaults suit a program without data and can cost one with data its writes: it starts beside its predecessor, and it is killed
+// when its drain is over. So neither applies to such a program unless its file states it.
+//
+// A release's id is a digest of its run section. The marks that a default was stated are therefore kept only where they make a
+// difference, and the one that no host needs is outside that section.
+
+// DefaultDrain is run.drain where the file leaves it out.
+const DefaultDrain = 30 * time.Second
+
+// KeepsData reports whether a program's settings give it files of the host to write to.
+func KeepsData(run *api.Run) bool {
+	return run.GetData() != "" || slices.ContainsFunc(run.GetMounts(), func(mount string) bool {
+		_, writable := ParseMount(mount)
+		return writable
+	})
+}
+
+// sharesData reports whether the old and the new program would write to the same files at once.
+func sharesData(run *api.Run) bool {
+	return KeepsData(run) && run.Replace == api.Run_REPLACE_START_FIRST
+}
+
+// SharesDataUnasked reports whether two programs with these settings would write to the same files at once, although the service's file
+// does not ask for that.
+func SharesDataUnasked(s *api.Service, run *api.Run) bool {
+	return sharesData(run) && !s.GetStartFirstStated()
+}
+
+// MayKill reports whether a program may be killed once its drain is over. Otherwise its host waits for it to exit.
+func MayKill(run *api.Run) bool {
+	return !KeepsData(run) || run.DrainStated || Millis(run.DrainMs) != DefaultDrain
+}
+
+// dropIdleMarks clears the marks that make no difference, so that stating such a default changes no release.
+func dropIdleMarks(s *api.Service) {
+	s.StartFirstStated = s.StartFirstStated && sharesData(s.Run)
+	s.Run.DrainStated = s.Run.DrainStated && KeepsData(s.Run) && Millis(s.Run.DrainMs) == DefaultDrain
+}
