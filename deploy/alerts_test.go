@@ -47,7 +47,7 @@ func TestAlertsAreAboutWhatARealFleetReports(t *testing.T) {
 
 	repository := t.TempDir()
 	write(t, filepath.Join(repository, "service.yaml"),
-		"name: nap\nsource: {repository: ., build: 'date >out', output: out}\nrun: {command: sleep 600}\n")
+		"name: nap\nsource: {repository: ., build: 'date >out', output: out}\nrun: {command: sleep 600}\nrollout: {waves: [100], bake: 0s}\n")
 	devtest.Run(t, "sh", "-ec", `cd "$0"; git init -qb main; git add .; git -c user.name=a -c user.email=a@b commit -qm one`,
 		repository)
 	fleet.Do(t, "apply", filepath.Join(repository, "service.yaml"))
@@ -103,7 +103,7 @@ func TestAlertsAreAboutWhatARealFleetReports(t *testing.T) {
 func TestAHostThatMissesTheRollbackDeadlineIsCounted(t *testing.T) {
 	t.Parallel()
 	fleet, dir := devtest.Start(t), t.TempDir()
-	write(t, filepath.Join(dir, "nap.yaml"), "name: nap\nrun: {command: sleep 600}\nrollout: {rollback_deadline: 1s}\n")
+	write(t, filepath.Join(dir, "nap.yaml"), "name: nap\nrun: {command: sleep 600}\nrollout: {waves: [100], bake: 0s, rollback_deadline: 1s}\n")
 	fleet.Do(t, "apply", filepath.Join(dir, "nap.yaml"))
 	for _, version := range []string{"one", "two"} {
 		write(t, filepath.Join(dir, "build"), version)

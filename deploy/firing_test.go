@@ -61,7 +61,7 @@ func TestAlertsFireInARealPrometheus(t *testing.T) {
 		return fleet.Command("ship", filepath.Join(dir, "run"), "--service", "nap").Run()
 	}
 
-	write(t, filepath.Join(dir, "nap.yaml"), "name: nap\nrun: {command: ./run}\nrollout: {bake: 1s, rollback_deadline: 1s}\n")
+	write(t, filepath.Join(dir, "nap.yaml"), "name: nap\nrun: {command: ./run}\nrollout: {waves: [100], bake: 1s, rollback_deadline: 1s}\n")
 	fleet.Do(t, "apply", filepath.Join(dir, "nap.yaml"))
 	if err := ship("exec sleep 600"); err != nil {
 		t.Fatal(err)
@@ -90,7 +90,7 @@ func TestARollbackRaisesAnAlertThoughItsLeaderWasLostBeforeAnyScrape(t *testing.
 	t.Parallel()
 	devtest.Need(t, "prometheus")
 	fleet, dir := devtest.Start(t), t.TempDir()
-	write(t, filepath.Join(dir, "nap.yaml"), "name: nap\nrun: {command: ./run}\n")
+	write(t, filepath.Join(dir, "nap.yaml"), "name: nap\nrun: {command: ./run}\nrollout: {waves: [100], bake: 0s}\n")
 	write(t, filepath.Join(dir, "run"), "#!/bin/sh\nexit 1\n")
 	fleet.Do(t, "apply", filepath.Join(dir, "nap.yaml"))
 	if fleet.Command("ship", filepath.Join(dir, "run"), "--service", "nap").Run() == nil {
@@ -117,7 +117,7 @@ func TestAnIncidentRaisesAnAlertUntilItIsOver(t *testing.T) {
 
 	commit()
 	write(t, filepath.Join(repository, "service.yaml"),
-		"name: nap\nsource: {repository: ., build: 'test ! -e "+outage+" && date >out', output: out}\nrun: {command: sleep 600}\n")
+		"name: nap\nsource: {repository: ., build: 'test ! -e "+outage+" && date >out', output: out}\nrun: {command: sleep 600}\nrollout: {waves: [100], bake: 0s}\n")
 	fleet.Do(t, "apply", filepath.Join(repository, "service.yaml"))
 	awaitSeries(t, prometheus, `fleetwave_rollouts_total{ending="succeeded"}==1`)
 	write(t, outage, "")

@@ -204,7 +204,7 @@ func TestThePackageUnderARealSystemd(t *testing.T) {
 	t.Log("ship")
 	build := filepath.Join(t.TempDir(), "server")
 	devtest.Run(t, "cp", supervisortest.Command("")[0], build)
-	write(t, dir+"/web.yaml", "name: web\nhosts: {name: agent}\n"+
+	write(t, dir+"/web.yaml", "name: web\nhosts: {name: agent}\nrollout: {waves: [100], bake: 0s}\n"+
 		// A program that finished its requests by itself would pass without being drained.
 		"run: {command: [./server, program, v1, "+supervisortest.DiesOnSIGTERM+"],\n"+
 		"  listen: '"+web+"', front: http, health: {http: /health}, data: files, replace: start-first, drain: 5m}\n")
@@ -261,7 +261,7 @@ func TestProgramsAreDrainedUnderARealSystemdWhereverTheDataFolderIs(t *testing.T
 	m.do("FLEETWAVE_TOKEN=%s fleetwave-join agent --name agent --region eu-west --advertise %s --listen %[2]s --data /srv/large-disk", token, agent)
 	build := filepath.Join(t.TempDir(), "server")
 	devtest.Run(t, "cp", supervisortest.Command("")[0], build)
-	write(t, dir+"/web.yaml", "name: web\nhosts: {name: agent}\nrun: {command: [./server, program, v1], listen: '"+web+"', health: {http: /health}}\n")
+	write(t, dir+"/web.yaml", "name: web\nhosts: {name: agent}\nrollout: {waves: [100], bake: 0s}\nrun: {command: [./server, program, v1], listen: '"+web+"', health: {http: /health}}\n")
 	fleet.Do(t, "apply", dir+"/web.yaml")
 	fleet.Do(t, "ship", build, "--service", "web")
 

@@ -28,7 +28,7 @@ func TestAnUpgradeUnderARealSystemdWithARebootInTheMiddle(t *testing.T) {
 	m.do("dpkg --install /fleetwave.deb && FLEETWAVE_TOKEN=%s fleetwave-join agent --name agent --region eu-west --advertise %s --listen %[2]s",
 		strings.TrimSpace(fleet.Do(t, "token", "create", "--role", "host")), agent)
 	devtest.Run(t, "cp", supervisortest.Command("")[0], dir+"/server")
-	write(t, dir+"/web.yaml", "name: web\nhosts: {name: agent}\n"+
+	write(t, dir+"/web.yaml", "name: web\nhosts: {name: agent}\nrollout: {waves: [100], bake: 0s}\n"+
 		"run: {command: [./server, program, v1], listen: '"+web+"', front: http, health: {http: /health}}\n")
 	fleet.Do(t, "apply", dir+"/web.yaml")
 	fleet.Do(t, "ship", dir+"/server", "--service", "web")

@@ -61,6 +61,9 @@ func must[T any](value T, err error) T {
 // applyRun creates a service from the text of its run section.
 func applyRun(t *testing.T, fleet devtest.Fleet, name, run string) {
 	file := filepath.Join(t.TempDir(), "service.yaml")
+	if !strings.Contains(run, "\nrollout:") {
+		run += "\nrollout: {waves: [100], bake: 0s}"
+	}
 	if err := os.WriteFile(file, fmt.Appendf(nil, "name: %s\nrun: %s\n", name, run), 0o644); err != nil {
 		t.Fatal(err)
 	}
@@ -175,7 +178,7 @@ func testPublishedImages(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 		return append([]string{"publish", "--image", archive, "--service", service.name, "--commit", commit, "--wait"}, flags...)
 	}
 	first, firstImage := merge("one")
-	text := fmt.Sprintf("name: published\nsource: {repository: %s, poll: 100ms}\nrun: {runtime: container, listen: ':8817', health: {http: /}}\n", repository)
+	text := fmt.Sprintf("name: published\nrollout: {waves: [100], bake: 0s}\nsource: {repository: %s, poll: 100ms}\nrun: {runtime: container, listen: ':8817', health: {http: /}}\n", repository)
 	if err := os.WriteFile(file, []byte(text), 0o644); err != nil {
 		t.Fatal(err)
 	}

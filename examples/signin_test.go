@@ -38,7 +38,7 @@ func newCompany(t *testing.T) *company {
 	t.Parallel()
 	c := &company{t: t, provider: oidctest.Start(t), Fleet: devtest.Start(t)}
 	for _, service := range []string{"search", "shop"} {
-		c.Do(t, "apply", c.file("name: "+service+"\nrun: {command: ./run}\n"))
+		c.Do(t, "apply", c.file("name: "+service+"\nrun: {command: ./run}\nrollout: {waves: [100], bake: 0s}\n"))
 	}
 	c.address = regexp.MustCompile(`--fleet (\S+)`).FindStringSubmatch(c.applyAccess(strings.NewReplacer()))[1]
 	return c

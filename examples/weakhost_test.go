@@ -45,7 +45,7 @@ func TestAHostThatTakesLongerThanAPermitToPrepareAProgramStartsItOnce(t *testing
 	devtest.Run(t, "sh", "container/make-image.sh", archive)
 
 	service := deployed{fleet: f, name: "slow"}
-	applyRun(t, f, service.name, "{runtime: container}\nrollout: {deadline: 1m}")
+	applyRun(t, f, service.name, "{runtime: container}\nrollout: {waves: [100], bake: 0s, deadline: 1m}")
 	service.runScript(t, imagetest.Save(t, withScript(t, must(tarball.ImageFromPath(archive, nil)), "root", "")))
 	if log := service.log(); strings.Count(log, "started as process") != 1 || strings.Contains(log, "permit ran out") {
 		t.Error(log)
@@ -59,7 +59,7 @@ func TestAHostWithoutTheMemoryControllerSaysSoBeforeAShip(t *testing.T) {
 	dir := t.TempDir()
 	plan := func(limits string) string {
 		return f.Do(t, "plan", writeScript(t, filepath.Join(dir, "limited.yaml"),
-			"name: limited\nrun: {command: sleep 600, limits: {"+limits+"}}\nrollout: {deadline: 1m}"))
+			"name: limited\nrun: {command: sleep 600, limits: {"+limits+"}}\nrollout: {waves: [100], bake: 0s, deadline: 1m}"))
 	}
 	supervisortest.Eventually(t, "plan warns", func() bool {
 		return strings.Contains(plan("memory: 64MiB"), "cannot enforce run.limits.memory, and would not start the program. On "+firstHost(f).Name)

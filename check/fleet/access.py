@@ -48,7 +48,7 @@ def audit(f):
 @scenario(30, hosts=3, builders=1)
 def roles(f):
     """Every credential makes every call that its role forbids, at every controller. Then an admin makes them, and each order must be on record."""
-    f.must("P1", "ApplyService", service={"name": "other", "run": {"command": ["true"]}})
+    f.must("P1", "ApplyService", service={"name": "other", "run": {"command": ["true"]}, "policy": {"wavesPercent": [100]}})
     f.apply()
     stable = f.settle("first")
     f.apply(bake=600, deadline=2400)

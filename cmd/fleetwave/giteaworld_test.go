@@ -70,7 +70,7 @@ run:
   listen: ":` + appPort + `"
   health: {http: /healthz, interval: 200ms, timeout: 10s}
   drain: 1s
-rollout: {bake: 2s, canary: {hosts: {name: [us-east-1, eu-west-1]}}}
+rollout: {waves: [100], bake: 2s, canary: {hosts: {name: [us-east-1, eu-west-1]}}}
 `
 
 // A giteaWorld is a real Gitea, a fleet of real processes, and a stand-in for CI. The repository has the app that testdata/app

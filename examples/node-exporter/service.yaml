@@ -11,4 +11,6 @@ run:
   health: {http: /}
 
 rollout:
+  waves: [100]
+  bake: 0s                # so that the example is quick; leave both out in earnest
   ignore_silent: {after: 10m, max: 5%}       # it runs on every machine, and some are always gone

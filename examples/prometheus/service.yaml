@@ -10,4 +10,6 @@ run:
   health: {http: /-/ready}
 
 rollout:
+  waves: [100]
+  bake: 0s                # so that the example is quick; leave both out in earnest
   max_unavailable: {total: 50%, per_rack: 1}

@@ -11,4 +11,6 @@ run:
     command: redis-cli -e -p $PORT ping    # fails while Redis is still loading its data
 
 rollout:
+  waves: [100]
+  bake: 0s                # so that the example is quick; leave both out in earnest
   max_unavailable: 1      # the other hosts serve while one switches

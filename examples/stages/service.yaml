@@ -13,6 +13,7 @@ run:
     http: /healthz
 
 rollout:
+  waves: [100]
   bake: 1s
   deadline: 5m
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"net"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
@@ -20,6 +21,32 @@ var portName = regexp.MustCompile(`^[a-z][a-z_]{0,31}$`)
 
 // PortVariable returns the variable in which a program finds a named port.
 func PortVariable(name string) string { return "PORT_" + strings.ToUpper(name) }
+
+// hostName matches a name that could be looked up. Its last part is never a number, as the 80 of "80:8080" is.
+var hostName = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[A-Za-z][\w-]*\.?$`)
+
+// checkListen reports why no host could listen on an address.
+func checkListen(key, address string) error {
+	refuse := func(why string) error {
+		return fmt.Errorf("%s %q must be an address such as \":8080\"%s", key, address, why)
+	}
+	host, port, err := net.SplitHostPort(address)
+	_, notAnIP := netip.ParseAddr(host)
+	number, notAPort := strconv.ParseUint(port, 10, 16)
+	switch {
+	case strings.ContainsAny(address, "“”‘’„«»"):
+		return refuse(": replace the curly quotation marks with straight ones")
+	case strings.Contains(address, "$"):
+		return refuse(", where clients connect: no variable is replaced here, and $PORT is for the program to listen on")
+	case err != nil:
+		return refuse("")
+	case host != "" && notAnIP != nil && !hostName.MatchString(host):
+		return refuse(", with nothing but an IP address or a host's name before the colon: the program's own port is $PORT")
+	case notAPort != nil || number == 0:
+		return refuse(", with a port from 1 to 65535")
+	}
+	return nil
+}
 
 // checkPorts reports what is wrong with run.port and run.ports.
 func checkPorts(run *api.Run) error {
@@ -59,9 +86,8 @@ func checkPorts(run *api.Run) error {
 			continue
 		}
 		need(run.GetListen() != "", "%s.listen needs run.listen, which is the service's main address", key)
-		_, number, err := net.SplitHostPort(port.Listen)
-		need(err == nil, "%s.listen %q must be an address such as \":9121\"", key, port.Listen)
-		if err == nil {
+		problems = append(problems, checkListen(key+".listen", port.Listen))
+		if _, number, err := net.SplitHostPort(port.Listen); err == nil {
 			claim(key+".listen", number)
 		}
 	}

@@ -3,7 +3,6 @@ package fleet
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"path/filepath"
 	"regexp"
@@ -47,6 +46,12 @@ const defaultRevertsPerHour = 30
 func TimeAllowed(p *api.Policy) time.Duration {
 	deadline := Millis(p.GetDeadlineMs())
 	return deadline - min(max(deadline/10, 5*time.Second), time.Minute)
+}
+
+// DefaultPolicy has the waves and the bake of a service that states neither. They keep a program that dies soon after its start
+// from most hosts.
+func DefaultPolicy() *api.Policy {
+	return &api.Policy{WavesPercent: []float64{10, 100}, BakeMs: 10_000}
 }
 
 // FillDefaults completes a service in place.
@@ -154,8 +159,7 @@ func CheckService(s *api.Service) error {
 		need(run.GetListen() == "" && (health.GetHttpPath() == "" || run.GetPort() != 0),
 			"run.front is none, so run.listen and run.health.http have no use")
 	} else {
-		_, _, err := net.SplitHostPort(run.GetListen())
-		need(err == nil, "run.listen %q must be an address such as \":8080\"", run.GetListen())
+		problems = append(problems, checkListen("run.listen", run.GetListen()))
 	}
 	need(api.Run_Replace_name[int32(run.GetReplace())] != "", "run.replace must be start-first or stop-first")
 	need(!SharesDataUnasked(s, run), "run.replace is missing, and a program with run.data or a :rw mount needs it: "+
@@ -194,8 +198,8 @@ func CheckService(s *api.Service) error {
 		"rollout.rollback_deadline must be positive and at most %v", MaxRollbackDeadline)
 	need(p.GetBakeMs() >= 0 && p.GetBakeMs() <= MaxDeadline.Milliseconds(), "rollout.bake must be between 0 and %v", MaxDeadline)
 	bakes := Millis(p.GetBakeMs()) * time.Duration(len(p.GetWavesPercent()))
-	need(bakes < TimeAllowed(p), "the bakes take %v, but a rollout is given up after %v: "+
-		"shorten rollout.bake or raise rollout.deadline", bakes, TimeAllowed(p))
+	need(bakes < TimeAllowed(p), "the bakes take %v, which is %v for each wave, but a rollout is given up after %v: "+
+		"shorten rollout.bake, have fewer waves or raise rollout.deadline", bakes, Millis(p.GetBakeMs()), TimeAllowed(p))
 
 	for _, bound := range []*api.Amount{p.GetMaxUnavailable(), p.GetMaxUnavailablePerRack()} {
 		need(bound == nil || validAmount(bound, 100), "rollout.max_unavailable must be a number of hosts, or a share up to 100%%")

@@ -229,7 +229,7 @@ if %r:
 def test():
     hosts, lock = start_fleet(int(os.environ.get("HOSTS", 1))), bool(os.environ.get("LOCK"))
     program = PROGRAM % (T, not CONTROL, T) + SERVER
-    apply('name: web\nrun: {command: ./server, listen: ":8080", health: {http: /}}\nrollout: {bake: 1s, rollback_deadline: 60s}\n')
+    apply('name: web\nrun: {command: ./server, listen: ":8080", health: {http: /}}\nrollout: {waves: [100], bake: 1s, rollback_deadline: 60s}\n')
     for version in "v1", "v2":
         fw("ship", build(version, program), "-s", "web")
     write(T + ("/locked" if lock else "/migrated"), "")

@@ -50,7 +50,7 @@ func TestWebhooksAreSignedAndOutliveTheirLeader(t *testing.T) {
 	}))
 	defer receiver.Close()
 
-	spec := &api.Service{Name: "s", Run: &api.Run{Command: []string{"sleep", "1000"}}, Notify: []string{receiver.URL}}
+	spec := &api.Service{Name: "s", Run: &api.Run{Command: []string{"sleep", "1000"}}, Policy: &api.Policy{WavesPercent: []float64{100}}, Notify: []string{receiver.URL}}
 	if _, err := admin.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: spec}); err != nil {
 		t.Fatal(err)
 	}
@@ -108,7 +108,7 @@ func TestARedirectIsNoDelivery(t *testing.T) {
 	}))
 	defer receiver.Close()
 
-	spec := &api.Service{Name: "s", Run: &api.Run{Command: []string{"sleep", "1000"}}, Notify: []string{receiver.URL + "/hook"}}
+	spec := &api.Service{Name: "s", Run: &api.Run{Command: []string{"sleep", "1000"}}, Policy: &api.Policy{WavesPercent: []float64{100}}, Notify: []string{receiver.URL + "/hook"}}
 	if _, err := client.New(load(t, fleet.Admin())).ApplyService(t.Context(), &api.ApplyServiceRequest{Service: spec}); err != nil {
 		t.Fatal(err)
 	}
@@ -157,7 +157,7 @@ func TestAWebhookNamesTheCommitsThatMustLandAgain(t *testing.T) {
 	devtest.Run(t, "git", "-C", work, "push", origin, "main")
 	canaries := &api.Canaries{Hosts: &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: []string{"us-east", "eu-west"}}}}}
 	spec := &api.Service{
-		Name: "s", Run: &api.Run{Command: []string{"sh", "out"}}, Policy: &api.Policy{BakeMs: 2000, Canary: canaries}, Notify: []string{receiver.URL},
+		Name: "s", Run: &api.Run{Command: []string{"sh", "out"}}, Policy: &api.Policy{WavesPercent: []float64{100}, BakeMs: 2000, Canary: canaries}, Notify: []string{receiver.URL},
 		Source: &api.Source{Repository: origin, BuildCommand: "cp run out", Output: "out", OnCulprit: api.Source_ON_CULPRIT_REVERT},
 	}
 	if _, err := client.New(load(t, fleet.Admin())).ApplyService(t.Context(), &api.ApplyServiceRequest{Service: spec}); err != nil {

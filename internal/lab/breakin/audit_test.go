@@ -18,6 +18,7 @@ func TestWhoeverPublishesABuildIsInTheAuditRecord(t *testing.T) {
 	repository, commit := newRepository(t)
 	must(f.admin.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: &api.Service{
 		Name: service, Run: &api.Run{Command: []string{"./run"}}, Source: &api.Source{Repository: repository},
+		Policy: &api.Policy{WavesPercent: []float64{100}},
 	}}))(t)
 	f.Do(t, "publish", repository+"/.git/HEAD", "--service", service, "--commit", commit)
 	if audit := f.Do(t, "audit"); !strings.Contains(audit, "published build") || !strings.Contains(audit, commit[:7]) {
@@ -37,9 +38,9 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 	}
 	repository, commit := newRepository(t)
 	run, build := "\nrun: {command: ./run, user: "+devtest.Me(t)+"}\n", file("run", "#!/bin/sh\nexec sleep 600\n")
-	f.Do(t, "apply", file("built.yaml", "name: built"+run+"source: {repository: "+repository+"}"))
-	f.Do(t, "apply", file("slow.yaml", "name: slow"+run+"rollout: {bake: 10m}"))
-	staged := file("staged.yaml", "name: staged"+run+"stages: [{name: first, hosts: {region: eu-west}}, {name: rest, approval: true}]")
+	f.Do(t, "apply", file("built.yaml", "name: built"+run+"rollout: {waves: [100], bake: 0s}\nsource: {repository: "+repository+"}"))
+	f.Do(t, "apply", file("slow.yaml", "name: slow"+run+"rollout: {waves: [100], bake: 10m}"))
+	staged := file("staged.yaml", "name: staged"+run+"rollout: {waves: [100], bake: 0s}\nstages: [{name: first, hosts: {region: eu-west}}, {name: rest, approval: true}]")
 
 	made := map[string]bool{}
 	recorded := func(call, sentence string, args ...string) {

@@ -260,7 +260,7 @@ func newTargetWithLargeSettings(t *testing.T) *target {
 		env[fmt.Sprint("V", i)] = strings.Repeat("x", 10_000)
 	}
 	must(f.admin.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: &api.Service{
-		Name: service, Run: &api.Run{Command: []string{"./run"}, User: devtest.Me(t), Env: env},
+		Name: service, Run: &api.Run{Command: []string{"./run"}, User: devtest.Me(t), Env: env}, Policy: &api.Policy{WavesPercent: []float64{100}},
 	}}))(t)
 	f.ship("v1")
 	return f

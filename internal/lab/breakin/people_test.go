@@ -152,7 +152,7 @@ func TestTheLoginOfAComparisonReachesOnlyItsPrometheus(t *testing.T) {
 	errors := &api.Comparison{Name: "errors", Prometheus: strings.Replace(server.URL, "//", "//me:hunter2@", 1), Query: `e{b="$build"}`, Max: new(1.0)}
 	must(f.admin.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: &api.Service{
 		Name: service, Run: &api.Run{Command: []string{"./run"}, User: devtest.Me(t)}, Notify: []string{server.URL + "/hook"},
-		Policy: &api.Policy{BakeMs: 1000, Comparisons: []*api.Comparison{errors}},
+		Policy: &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000, Comparisons: []*api.Comparison{errors}},
 	}}))(t)
 	f.ship("v1") // It succeeds only if the login is used.
 
@@ -176,7 +176,7 @@ func TestABackupShowsNoLogin(t *testing.T) {
 	must(f.admin.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: &api.Service{
 		Name: service, Run: &api.Run{Command: []string{"./run"}}, Notify: []string{"http://127.0.0.1:1/hook/hunter2"},
 		Source: &api.Source{Repository: "http://git:hunter2@127.0.0.1:1/vault.git", BuildCommand: "make", Output: "out"},
-		Policy: &api.Policy{BakeMs: 1000, Comparisons: []*api.Comparison{errors}},
+		Policy: &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000, Comparisons: []*api.Comparison{errors}},
 	}}))(t)
 	f.Do(t, "backup", file)
 	if strings.Contains(string(must(os.ReadFile(file))(t)), "hunter2") {

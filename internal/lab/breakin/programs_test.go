@@ -59,7 +59,7 @@ func (h sharedHost) await(name string) (text string) {
 // define makes a service of this host alone, from the keys of its run section.
 func (h sharedHost) define(name, run string) {
 	h.Do(h.t, "apply", h.write(h.t.TempDir(), "service.yaml",
-		fmt.Sprintf("name: %s\nrun: {%s}\nhosts: {name: %s}\nrollout: {deadline: 1m}\n", name, run, h.node.Name)))
+		fmt.Sprintf("name: %s\nrun: {%s}\nhosts: {name: %s}\nrollout: {waves: [100], bake: 0s, deadline: 1m}\n", name, run, h.node.Name)))
 }
 
 const pythonPrelude = `

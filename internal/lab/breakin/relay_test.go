@@ -140,7 +140,7 @@ func TestAStolenRelayAloneCannotGetASoundBuildBarred(t *testing.T) {
 	f := newTarget(t)
 	f.ship("v1")
 	must(f.admin.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: &api.Service{
-		Name: service, Run: &api.Run{Command: []string{"./run"}, User: devtest.Me(t)}, Policy: &api.Policy{BakeMs: 8000, DeadlineMs: 40_000},
+		Name: service, Run: &api.Run{Command: []string{"./run"}, User: devtest.Me(t)}, Policy: &api.Policy{WavesPercent: []float64{100}, BakeMs: 8000, DeadlineMs: 40_000},
 	}}))(t)
 	f.Halt(f.Of(relay)[0])
 	conn, _ := f.linkToLeader(f.steal(relay))

@@ -44,7 +44,7 @@ func newTarget(t *testing.T) *target {
 func (f *target) apply(deadline time.Duration) {
 	must(f.admin.ApplyService(f.t.Context(), &api.ApplyServiceRequest{Service: &api.Service{
 		Name: service, Run: &api.Run{Command: []string{"./run"}, User: devtest.Me(f.t)},
-		Policy: &api.Policy{DeadlineMs: deadline.Milliseconds()},
+		Policy: &api.Policy{WavesPercent: []float64{100}, DeadlineMs: deadline.Milliseconds()},
 	}}))(f.t)
 }
 

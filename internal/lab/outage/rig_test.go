@@ -45,7 +45,7 @@ func newRig(t *testing.T) *rig {
 	r.admin = client.New(r.identity(identity.FirstAdmin))
 	r.admin.Patience = patience
 	_, err := r.admin.ApplyService(t.Context(), &api.ApplyServiceRequest{Service: &api.Service{
-		Name: service, Run: &api.Run{Command: []string{"./run"}, User: devtest.Me(t)},
+		Name: service, Run: &api.Run{Command: []string{"./run"}, User: devtest.Me(t)}, Policy: &api.Policy{WavesPercent: []float64{100}},
 	}})
 	r.check(err)
 	return r

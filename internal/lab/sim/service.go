@@ -193,7 +193,7 @@ func (svc *service) definition(afterWarmUp bool) *api.Command {
 			Health: &api.Health{StartTimeoutMs: millis(min(max(svc.Deadline/9, 10), 60) + longestStart)},
 		},
 		Hosts:  program.Selector(&svc.w.Fleet, svc.Service),
-		Policy: &api.Policy{DeadlineMs: millis(svc.Deadline), RollbackDeadlineMs: millis(svc.RollbackDeadline)},
+		Policy: &api.Policy{WavesPercent: []float64{100}, DeadlineMs: millis(svc.Deadline), RollbackDeadlineMs: millis(svc.RollbackDeadline)},
 	}
 	if afterWarmUp {
 		spec.Policy = program.Policy(svc.Service)

@@ -225,7 +225,7 @@ func (s *Service) start(ctx context.Context) error {
 	}
 	first = s.Spec()
 	first.Stages = nil
-	first.Policy = &api.Policy{DeadlineMs: firstDeadline.Milliseconds()}
+	first.Policy = &api.Policy{WavesPercent: []float64{100}, DeadlineMs: firstDeadline.Milliseconds()}
 	recipe := s.Next(scenario.Content{Kind: scenario.Same}, scenario.Behaviour{Kind: scenario.Healthy})
 	began := clock.Boot()
 	var err error

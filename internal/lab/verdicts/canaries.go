@@ -18,7 +18,7 @@ import (
 const CanaryRow = "errors-on-canaries"
 
 const canarySettings = `source: {repository: %s, build: 'true', output: out, poll: 200ms}
-rollout: {bake: 5s, traffic: judge, canary: {hosts: {name: [%s]}}}`
+rollout: {waves: [100], bake: 5s, traffic: judge, canary: {hosts: {name: [%s]}}}`
 
 var (
 	canaryShape = Shape{Regions: 3, HostsPerRegion: 2, RequestsPerSecond: 300, Connections: 300}

@@ -110,7 +110,7 @@ func runInWaves(ctx context.Context, fleetwave string, shape Shape, trials []Tri
 
 // install puts a build on every host without judging it, and then applies the benchmark's settings.
 func (f *loadedFleet) install(ctx context.Context, b Behaviour) error {
-	if err := f.apply(ctx, ""); err != nil {
+	if err := f.apply(ctx, "rollout: {waves: [100], bake: 0s}"); err != nil {
 		return err
 	}
 	if r, err := f.ship(ctx, b); err != nil {

@@ -75,7 +75,7 @@ func TestACommitWhoseRequestsFailIsCaughtOnTheCanaries(t *testing.T) {
 	f := smallFleet(t)
 	commit, err := f.commit(t.Context(), Behaviour{Name: "failing", Failing: 0.5})
 	must(t, err)
-	const rollout = "rollout: {bake: 5m, traffic: {warm_up: 1s}, canary: {hosts: {name: [region1-1, region2-1, region3-1]}, group_size: 3}}"
+	const rollout = "rollout: {waves: [100], bake: 5m, traffic: {warm_up: 1s}, canary: {hosts: {name: [region1-1, region2-1, region3-1]}, group_size: 3}}"
 	must(t, f.apply(t.Context(), "source: {repository: "+f.repository()+", build: 'true', output: out}\n"+rollout))
 
 	var run *api.CanaryRun

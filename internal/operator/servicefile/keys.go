@@ -18,7 +18,7 @@ func serviceFields(s *api.Service) fields {
 		"run":     section(&s.Run, func(r *api.Run) fields { return runFields(r, &s.StartFirstStated) }),
 		"hosts":   func(v value) { s.Hosts = selector(v) },
 		"notify":  func(v value) { s.Notify = v.texts() },
-		"rollout": section(&s.Policy, rolloutFields),
+		"rollout": func(v value) { v.fields(rolloutFields(s.Policy)) },
 		"stages":  sections(&s.Stages, stageFields),
 	}
 }
@@ -141,6 +141,7 @@ func healthFields(h *api.Health) fields {
 func rolloutFields(p *api.Policy) fields {
 	return fields{
 		"waves": func(v value) {
+			p.WavesPercent = nil
 			for _, item := range v.items() {
 				p.WavesPercent = append(p.WavesPercent, item.percent())
 			}

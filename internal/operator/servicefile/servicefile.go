@@ -57,7 +57,7 @@ func Parse(filename string, text []byte) (*api.Service, error) {
 		return nil, fmt.Errorf("%s is larger than %d KiB: is it a service file?", filename, maxFileBytes>>10)
 	}
 	r := &reader{lines: map[string]int{}}
-	s := &api.Service{}
+	s := &api.Service{Policy: fleet.DefaultPolicy()}
 	if documents := r.parse(text); len(documents) == 1 {
 		documents[0].fields(serviceFields(s))
 	} else if len(r.problems) == 0 {

@@ -78,42 +78,42 @@ func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 		good + "  front: udp":                           `f:4: run.front is "udp", and must be one of http, tcp, kernel, inherit, none`,
 		good + "rollout:\n  traffic: on":                `f:5: rollout.traffic is "on", and must be one of judge, observe`,
 		good + "rollout:\n  traffic: judge\n  bake: 5s": "f:5: rollout.traffic needs the http front",
-		good + "  listen: :80\n  front: http\nrollout:\n  traffic: judge": "f:7: rollout.traffic needs a rollout.bake",
-		good + "  proxy_protocol: v1":                                     "f:4: run.proxy_protocol works only with the tcp front",
-		good + "  listen: 8080":                                           `f:4: run.listen "8080" must be an address`,
-		good + "  limits:\n    memory: 512":                               "f:5: run.limits.memory is \"512\", and must be a size",
-		good + "  limits:\n    memory: 1MiB":                              "f:5: run.limits.memory must be at least",
-		good + "  limits:\n    cpu: half":                                 "f:5: run.limits.cpu is \"half\", and must be a number of cores",
-		good + "  limits:\n    cpu: 0.001":                                "f:5: run.limits.cpu must be between",
-		good + "  limits:\n    processes: 2":                              "f:5: run.limits.processes counts threads",
-		good + "  runtime: docker":                                        "f:4: run.runtime is \"docker\", and must be one of",
-		good + "  mounts: [/srv]":                                         "f:4: run.mounts is only for containers",
-		good + "  runtime: container\n  mounts: [srv]":                    "f:5: run.mounts has \"srv\"",
-		good + "  data: db":                                               "f:2: run.replace is missing",
-		good + "  data: ../db\n  replace: stop-first":                     `f:4: run.data is "../db"`,
-		good + "  port: 9100":                                             "f:4: run.port is fixed, so",
-		good + "  replace: stop-first\n  port: 70000":                     "f:5: run.port must be between",
-		good + "  replace: stop-first\n  listen: :80\n  port: 80":         "f:6: run.port has the port 80, which run.listen has too",
-		good + "  ports:\n    Admin: {}":                                  `f:4: run.ports has the name "Admin"`,
-		good + "  ports:\n    admin:\n      listen: :81":                  "f:6: run.ports.admin.listen needs run.listen",
-		good + "  listen: :80\n  ports:\n    admin:\n      listen: 81":    `f:7: run.ports.admin.listen "81" must be an address`,
-		good + "  ports:\n    admin:\n      front: udp":                   `f:6: run.ports.admin.front is "udp"`,
-		good + "rollout:\n  max_unavailable: 0":                           `f:5: rollout.max_unavailable is "0"`,
-		good + "rollout:\n  max_unavailable:\n    per_rack: 101%":         `f:6: rollout.max_unavailable.per_rack has "101%"`,
-		good + "rollout:\n  ignore_silent:\n    max: 1\n    after: 1s":    "f:7: rollout.ignore_silent.after must be between",
-		good + "rollout:\n  ignore_silent:\n    after: 1m\n    max: 60%":  "f:7: rollout.ignore_silent.max must be",
-		good + "rollout:\n  ignore_silent:\n    after: 1m":                "f:5: rollout.ignore_silent.max must be",
-		good + "  user: [a]":                                              "f:4: run.user must be a single value",
-		good + "  user: &me ann":                                          "f:4: run.user uses a YAML anchor",
-		good + "  env: {A=B: c}":                                          "f:4: run.env.A=B is not a name",
-		good + "  health: {failures: -1}":                                 "f:4: run.health.failures is \"-1\"",
-		good + "hosts: {tier: []}":                                        "f:4: hosts.tier is an empty list",
-		good + "rollout:\n  waves:\n  - 1\n  - x":                         `f:7: rollout.waves has "x"`,
-		good + "rollout:\n  waves: [50]":                                  "f:5: rollout.waves must end in 100",
-		good + "rollout:\n  bake: 44m":                                    "f:5: the bakes take 44m0s",
-		good + "source:\n  repository: r\n  build: make\n  output: ../x":  `f:7: source.output "../x" must be a path inside`,
-		good + "source:\n  repository: r\n  output: x":                    "f:4: source.build is missing",
-		strings.Repeat("#", maxFileBytes+1):                               "f is larger than",
+		good + "  listen: :80\n  front: http\nrollout: {traffic: {}, bake: 0}": "f:6: rollout.traffic needs a rollout.bake",
+		good + "  proxy_protocol: v1":                                          "f:4: run.proxy_protocol works only with the tcp front",
+		good + "  listen: 8080":                                                `f:4: run.listen "8080" must be an address`,
+		good + "  limits:\n    memory: 512":                                    "f:5: run.limits.memory is \"512\", and must be a size",
+		good + "  limits:\n    memory: 1MiB":                                   "f:5: run.limits.memory must be at least",
+		good + "  limits:\n    cpu: half":                                      "f:5: run.limits.cpu is \"half\", and must be a number of cores",
+		good + "  limits:\n    cpu: 0.001":                                     "f:5: run.limits.cpu must be between",
+		good + "  limits:\n    processes: 2":                                   "f:5: run.limits.processes counts threads",
+		good + "  runtime: docker":                                             "f:4: run.runtime is \"docker\", and must be one of",
+		good + "  mounts: [/srv]":                                              "f:4: run.mounts is only for containers",
+		good + "  runtime: container\n  mounts: [srv]":                         "f:5: run.mounts has \"srv\"",
+		good + "  data: db":                                                    "f:2: run.replace is missing",
+		good + "  data: ../db\n  replace: stop-first":                          `f:4: run.data is "../db"`,
+		good + "  port: 9100":                                                  "f:4: run.port is fixed, so",
+		good + "  replace: stop-first\n  port: 70000":                          "f:5: run.port must be between",
+		good + "  replace: stop-first\n  listen: :80\n  port: 80":              "f:6: run.port has the port 80, which run.listen has too",
+		good + "  ports:\n    Admin: {}":                                       `f:4: run.ports has the name "Admin"`,
+		good + "  ports:\n    admin:\n      listen: :81":                       "f:6: run.ports.admin.listen needs run.listen",
+		good + "  listen: :80\n  ports:\n    admin:\n      listen: 81":         `f:7: run.ports.admin.listen "81" must be an address`,
+		good + "  ports:\n    admin:\n      front: udp":                        `f:6: run.ports.admin.front is "udp"`,
+		good + "rollout:\n  max_unavailable: 0":                                `f:5: rollout.max_unavailable is "0"`,
+		good + "rollout:\n  max_unavailable:\n    per_rack: 101%":              `f:6: rollout.max_unavailable.per_rack has "101%"`,
+		good + "rollout:\n  ignore_silent:\n    max: 1\n    after: 1s":         "f:7: rollout.ignore_silent.after must be between",
+		good + "rollout:\n  ignore_silent:\n    after: 1m\n    max: 60%":       "f:7: rollout.ignore_silent.max must be",
+		good + "rollout:\n  ignore_silent:\n    after: 1m":                     "f:5: rollout.ignore_silent.max must be",
+		good + "  user: [a]":                                                   "f:4: run.user must be a single value",
+		good + "  user: &me ann":                                               "f:4: run.user uses a YAML anchor",
+		good + "  env: {A=B: c}":                                               "f:4: run.env.A=B is not a name",
+		good + "  health: {failures: -1}":                                      "f:4: run.health.failures is \"-1\"",
+		good + "hosts: {tier: []}":                                             "f:4: hosts.tier is an empty list",
+		good + "rollout:\n  waves:\n  - 1\n  - x":                              `f:7: rollout.waves has "x"`,
+		good + "rollout:\n  waves: [50]":                                       "f:5: rollout.waves must end in 100",
+		good + "rollout:\n  bake: 44m":                                         "f:5: the bakes take 1h28m0s, which is 44m0s for each wave",
+		good + "source:\n  repository: r\n  build: make\n  output: ../x":       `f:7: source.output "../x" must be a path inside`,
+		good + "source:\n  repository: r\n  output: x":                         "f:4: source.build is missing",
+		strings.Repeat("#", maxFileBytes+1):                                    "f is larger than",
 	} {
 		if _, err := Parse("f", []byte(text)); err == nil || !strings.HasPrefix(err.Error(), want) ||
 			strings.Contains(err.Error(), "\n") {
@@ -258,5 +258,44 @@ func TestAFileCanStateTheDefaultsThatPutDataAtRisk(t *testing.T) {
 	s, err := Parse("f", []byte("name: db\nrun: {command: ./db, data: db, replace: start-first, drain: 30s}"))
 	if err != nil || !s.StartFirstStated || !s.Run.DrainStated {
 		t.Errorf("got {%v}, %v", s, err)
+	}
+}
+
+func TestWavesAndABakeAreTheDefaults(t *testing.T) {
+	template, err := Parse("f", []byte(Template("a")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	waves, bake := template.Policy.WavesPercent, template.Policy.BakeMs
+	for rollout, want := range map[string]*api.Policy{
+		"":                        {WavesPercent: waves, BakeMs: bake},
+		"rollout: {deadline: 5m}": {WavesPercent: waves, BakeMs: bake},
+		"rollout: {waves: [100]}": {WavesPercent: []float64{100}, BakeMs: bake},
+		"rollout: {bake: 0s}":     {WavesPercent: waves},
+	} {
+		s, err := Parse("f", []byte("name: a\nrun: {command: ./a}\n"+rollout))
+		if err != nil {
+			t.Fatal(err)
+		}
+		fleet.FillDefaults(s) // The controllers do this again.
+		if !slices.Equal(s.Policy.WavesPercent, want.WavesPercent) || s.Policy.BakeMs != want.BakeMs {
+			t.Errorf("%q gave %v", rollout, s.Policy)
+		}
+	}
+}
+
+func TestListenIsAnAddressThatAHostCouldListenOn(t *testing.T) {
+	for listen, want := range map[string]string{
+		":80": "", "0.0.0.0:80": "", "[::]:80": "", "[fe80::1%eth0]:80": "", "localhost:65535": "", "web-1.example.com:80": "",
+		"80:8080": "before the colon", "10.0.0.256:80": "before the colon", "*:80": "before the colon", "http://a:80": "such as",
+		":99999": "from 1 to 65535", ":0": "from 1 to 65535", ":": "from 1 to 65535", ":80/tcp": "from 1 to 65535",
+		":$PORT": "no variable", "“:8080”": "curly",
+	} {
+		for _, run := range []string{"listen: '" + listen + "'", "listen: ':1', ports: {admin: {listen: '" + listen + "'}}"} {
+			_, err := Parse("f", []byte("name: a\nrun: {command: ./a, "+run+"}"))
+			if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+				t.Errorf("%s gave %v", run, err)
+			}
+		}
 	}
 }

@@ -46,11 +46,11 @@ func TestFindingAndUndoingABadRelease(t *testing.T) {
 	repository, merge := c.repository()
 	serviceFile := func(cache string) string {
 		return "name: search\nsource: {repository: " + repository + ", build: echo compiling; cp program run, output: run}\n" +
-			"run: {command: ./run, env: {CACHE: " + cache + "}}\n"
+			"run: {command: ./run, env: {CACHE: " + cache + "}}\nrollout: {waves: [100], bake: 0s}\n"
 	}
 	merge("Answer queries", "echo all is well")
 	c.apply(serviceFile("small"))
-	c.apply("name: shop\nrun: {command: ./run}\n")
+	c.apply("name: shop\nrun: {command: ./run}\nrollout: {waves: [100], bake: 0s}\n")
 
 	t.Log("a link from a chat leads through the sign-in to its page")
 	b := newBrowser(t)
@@ -122,7 +122,7 @@ func TestFindingAndUndoingABadRelease(t *testing.T) {
 
 func TestSteeringARollout(t *testing.T) {
 	c := newCompany(t, "https://dashboard.test")
-	c.apply("name: shop\nrun: {command: ./run}\n")
+	c.apply("name: shop\nrun: {command: ./run}\nrollout: {waves: [100], bake: 0s}\n")
 	c.Do(t, "ship", c.file(script("echo one")), "--service", "shop")
 	c.apply("name: shop\nrun: {command: ./run}\nrollout: {waves: [30, 60, 100], bake: 10m}\n")
 	c.Do(t, "ship", c.file(script("echo two")), "--service", "shop", "--detach")
@@ -146,7 +146,7 @@ func TestApprovingAStage(t *testing.T) {
 	c := newCompany(t, "https://dashboard.test")
 	repository, merge := c.repository()
 	merge("Take orders", "echo one")
-	c.apply("name: shop\nsource: {repository: " + repository + ", build: cp program run, output: run}\nrun: {command: ./run}\n" +
+	c.apply("name: shop\nsource: {repository: " + repository + ", build: cp program run, output: run}\nrun: {command: ./run}\nrollout: {waves: [100], bake: 0s}\n" +
 		"stages: [{name: staging, hosts: {region: ap-south}}, {name: production, approval: true}]\n")
 
 	b := newBrowser(t)
@@ -214,8 +214,8 @@ func (v visitor) watch(service string) *bufio.Reader {
 
 func TestSharingShowsNobodyMoreThanTheirRolesAllow(t *testing.T) {
 	c := newCompany(t, "http://127.0.0.1")
-	c.apply("name: search\nrun: {command: ./run}\n")
-	c.apply("name: shop\nrun: {command: ./run}\n")
+	c.apply("name: search\nrun: {command: ./run}\nrollout: {waves: [100], bake: 0s}\n")
+	c.apply("name: shop\nrun: {command: ./run}\nrollout: {waves: [100], bake: 0s}\n")
 	ann, bob, olga := c.signIn("ann"), c.signIn("bob"), c.signIn("olga")
 	const shop, freezeShop = `{"service": "shop"}`, `{"service": "shop", "reason": "a test"}`
 
@@ -300,7 +300,7 @@ func TestASharedDashboardNeedsHTTPS(t *testing.T) {
 
 func TestReadsCrowdOutNoOrderAndNobodyElsesReads(t *testing.T) {
 	c := newCompany(t, "http://127.0.0.1")
-	c.apply("name: shop\nrun: {command: ./run}\n")
+	c.apply("name: shop\nrun: {command: ./run}\nrollout: {waves: [100], bake: 0s}\n")
 	c.Do(t, "ship", c.file(script("echo one")), "--service", "shop")
 	c.apply("name: shop\nrun: {command: ./run}\nrollout: {waves: [30, 100], bake: 10m}\n")
 	c.Do(t, "ship", c.file(script("echo two")), "--service", "shop", "--detach")
@@ -342,7 +342,7 @@ func TestReadsCrowdOutNoOrderAndNobodyElsesReads(t *testing.T) {
 
 func TestAViewerIsNotGivenWhatAnAdminHasJustRead(t *testing.T) {
 	c := newCompany(t, "http://127.0.0.1")
-	c.apply("name: shop\nsource: {repository: 'http://git:hunter2@127.0.0.1:1/shop', build: make, output: out}\nrun: {command: ./run}\n")
+	c.apply("name: shop\nsource: {repository: 'http://git:hunter2@127.0.0.1:1/shop', build: make, output: out}\nrun: {command: ./run}\nrollout: {waves: [100], bake: 0s}\n")
 	c.Do(t, "access", "apply", c.file(c.access+"  - {users: [eve@example.com], role: view}\n"))
 	eve := c.signIn("eve")
 	time.Sleep(time.Second) // The admin's session is to last longest.

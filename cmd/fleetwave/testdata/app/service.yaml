@@ -13,5 +13,6 @@ run:
   health: {http: /healthz, interval: 200ms, timeout: 10s}
   drain: 1s
 rollout:
+  waves: [100]
   bake: 2s
 notify: [$WEBHOOK]
