@@ -139,8 +139,10 @@ type GuardReply struct {
 	Testimony         *Testimony             `protobuf:"bytes,5,opt,name=testimony,proto3" json:"testimony,omitempty"`
 	MemberListVersion uint64                 `protobuf:"varint,6,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"`
 	MemberList        *Signed                `protobuf:"bytes,7,opt,name=member_list,json=memberList,proto3" json:"member_list,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The version of the member list that the sender would have after a power cut.
+	SavedMemberListVersion uint64 `protobuf:"varint,600,opt,name=saved_member_list_version,json=savedMemberListVersion,proto3" json:"saved_member_list_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GuardReply) Reset() {
@@ -220,6 +222,13 @@ func (x *GuardReply) GetMemberList() *Signed {
 		return x.MemberList
 	}
 	return nil
+}
+
+func (x *GuardReply) GetSavedMemberListVersion() uint64 {
+	if x != nil {
+		return x.SavedMemberListVersion
+	}
+	return 0
 }
 
 // What a controller has on its disk.
@@ -564,7 +573,7 @@ const file_guard_proto_rawDesc = "" +
 	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\x125\n" +
 	"\vmember_list\x18\a \x01(\v2\x14.fleetwave.v1.SignedR\n" +
 	"memberList\x12\x18\n" +
-	"\aabstain\x18\b \x01(\bR\aabstain\"\x98\x02\n" +
+	"\aabstain\x18\b \x01(\bR\aabstain\"\xd4\x02\n" +
 	"\n" +
 	"GuardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -574,7 +583,8 @@ const file_guard_proto_rawDesc = "" +
 	"\ttestimony\x18\x05 \x01(\v2\x17.fleetwave.v1.TestimonyR\ttestimony\x12.\n" +
 	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\x125\n" +
 	"\vmember_list\x18\a \x01(\v2\x14.fleetwave.v1.SignedR\n" +
-	"memberList\"\xce\x02\n" +
+	"memberList\x12:\n" +
+	"\x19saved_member_list_version\x18\xd8\x04 \x01(\x04R\x16savedMemberListVersion\"\xce\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +

@@ -32,7 +32,7 @@ type durability struct {
 	held               map[string]uint64 // by follower: the highest index that it is known to hold
 	marked             map[string]uint64 // by store: the highest index that it has marked in this term
 	refused            map[string]string // by store: why it has not taken the last mark, if it has said
-	// majorityList is a member list that a majority is known to have. Only marks in its stores count, because those are
+	// majorityList is a member list that a majority is known to have saved. Only marks in its stores count, because those are
 	// the stores that a booting controller is sure to ask.
 	majorityList *api.MemberList
 	waived       bool          // an operator has declared committed entries durable for this term
@@ -136,6 +136,10 @@ func (t *Term) notDurable() string {
 	if t.waitingSince.IsZero() || time.Since(t.waitingSince) < notDurableAfter {
 		return ""
 	}
+	if t.majorityList.GetVersion() < t.r.id.MemberList().GetVersion() {
+		return "decisions are held back until the leader and a majority of controllers have saved the member list: " +
+			"check that each can write to its identity folder"
+	}
 	return "decisions are held back until a store, or one controller more than a majority, has a record of them"
 }
 
@@ -165,12 +169,23 @@ func (t *Term) waive() bool {
 	return true
 }
 
+// pollSaved waits until a majority that includes this controller has a member list on its disks, or a later one.
+func (t *Term) pollSaved(memberList *api.MemberList) error {
+	if err := t.poll(memberList.GetVersion()); err != nil {
+		return err
+	}
+	if t.r.id.SavedMemberListVersion() < memberList.GetVersion() {
+		return errors.New("this controller has not saved the member list")
+	}
+	return nil
+}
+
 // keepWitnesses keeps the mark up to date in every store. The stores are marked independently, so the fastest one
 // decides how long MakeDurable takes.
 func (t *Term) keepWitnesses() {
 	for t.ctx.Err() == nil {
 		changed, memberList := t.r.id.MemberListChanged(), t.r.id.MemberList()
-		if t.poll(memberList.GetVersion()) != nil {
+		if t.pollSaved(memberList) != nil {
 			wait.Sleep(t.ctx, retryEvery)
 			continue
 		}

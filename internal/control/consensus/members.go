@@ -32,7 +32,7 @@ func (t *Term) AddVoter(ctx context.Context, name string) error {
 	case !slices.Contains(names(t.r.id.MemberList(), api.Role_ROLE_CONTROLLER), name):
 		return fmt.Errorf("%w: the member list has no controller %s", ErrNotProposed, name)
 	}
-	if err := t.poll(t.r.id.MemberList().GetVersion()); err != nil {
+	if err := t.pollSaved(t.r.id.MemberList()); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotProposed, err)
 	}
 	go t.r.raft.AddNonvoter(id, address, 0, 0)

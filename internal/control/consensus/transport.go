@@ -94,7 +94,7 @@ func (r *replica) RequestVote(to raft.ServerID, _ raft.ServerAddress, req *raft.
 	return err
 }
 
-// sendHeartbeat reports whether the peer accepted a heartbeat of this term, and the version of its member list.
+// sendHeartbeat reports whether the peer accepted a heartbeat of this term, and the version of the member list on its disk.
 func (r *replica) sendHeartbeat(ctx context.Context, to string, term uint64) (backed bool, memberList uint64) {
 	me := []byte(r.name)
 	header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: me, Addr: me}
@@ -109,7 +109,7 @@ func (r *replica) sendHeartbeat(ctx context.Context, to string, term uint64) (ba
 		return false, 0
 	}
 	r.lastAck.Store(raft.ServerID(to), time.Now())
-	return true, reply.MemberListVersion
+	return true, reply.SavedMemberListVersion
 }
 
 // heartbeat sends a heartbeat in the background, and answers Raft from the peer's earlier replies. Raft sends the next

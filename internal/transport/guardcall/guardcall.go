@@ -242,6 +242,7 @@ func Serve(ctx context.Context, c Conn, id *identity.Identity, inOrder bool, han
 		}
 		reply.Id = id
 		reply.MemberListVersion, reply.MemberList = gossip.outgoing()
+		reply.SavedMemberListVersion = gossip.id.SavedMemberListVersion()
 		if c.Send(reply) != nil {
 			end()
 		}

@@ -33,6 +33,9 @@ type Identity struct {
 	memberList atomic.Pointer[memberList]
 
 	saving sync.Mutex // orders the changes to holder and member list, and their files
+	// savedList is the member list that a restart would find. resaving is set during and just after a further try to save a newer one.
+	savedList atomic.Pointer[memberList]
+	resaving  atomic.Bool
 
 	mu      sync.Mutex
 	watches map[*revocationWatch]struct{} // the calls of AfterRevoked that have neither fired nor been stopped
@@ -51,6 +54,7 @@ func New(key ed25519.PrivateKey, roots []*x509.Certificate, c *api.Credentials) 
 	id := &Identity{key: key, learnt: make(chan struct{}, 1)}
 	id.roots.Store(new(rootChain(roots)))
 	id.memberList.Store(&memberList{MemberList: &api.MemberList{}, replaced: make(chan struct{})})
+	id.savedList.Store(id.memberList.Load())
 	return id, id.AdoptCredentials(c)
 }
 

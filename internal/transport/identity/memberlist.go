@@ -3,6 +3,8 @@ package identity
 import (
 	"errors"
 	"fmt"
+	"log/slog"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 	"google.golang.org/protobuf/proto"
@@ -13,6 +15,9 @@ import (
 
 // ErrRevoked means that a peer's key is among the member list's revoked keys.
 var ErrRevoked = errors.New("revoked")
+
+// resavePause is the least time between two tries to save a member list.
+const resavePause = time.Second
 
 // A memberList is a verified member list. It is immutable, and replaced is closed when a newer one is adopted.
 type memberList struct {
@@ -104,10 +109,41 @@ func (id *Identity) AdoptMemberList(signed *api.Signed) error {
 		}
 	}
 	id.mu.Unlock()
-	if next.Keys.GetOldestTrusted() != last.Keys.GetOldestTrusted() {
+	return id.saveNewestList()
+}
+
+// saveNewestList brings the folder up to date with the member list in force. The caller holds id.saving.
+func (id *Identity) saveNewestList() (err error) {
+	newest, saved := id.memberList.Load(), id.savedList.Load()
+	if newest.Keys.GetOldestTrusted() != saved.Keys.GetOldestTrusted() {
 		err = id.saveRoots()
 	}
-	return errors.Join(err, id.saveMemberList(signed))
+	if err = errors.Join(err, id.saveMemberList(newest.signed)); err == nil {
+		id.savedList.Store(newest)
+	}
+	return err
+}
+
+// SavedMemberListVersion returns the version of the member list that this node would have after a power cut. It does not
+// wait for the disk. If a newer list is in force, it tries again to save that, in the background.
+func (id *Identity) SavedMemberListVersion() uint64 {
+	saved := id.savedList.Load()
+	if saved != id.memberList.Load() && id.resaving.CompareAndSwap(false, true) {
+		go id.resave()
+	}
+	return saved.GetVersion()
+}
+
+func (id *Identity) resave() {
+	id.saving.Lock()
+	defer id.saving.Unlock()
+	defer time.AfterFunc(resavePause, func() { id.resaving.Store(false) })
+	if id.savedList.Load() == id.memberList.Load() {
+		return
+	}
+	if err := id.saveNewestList(); err != nil {
+		slog.Warn("cannot save the member list", "folder", id.dir, "error", err)
+	}
 }
 
 func (r *memberList) revokes(holder *api.Node) bool {
