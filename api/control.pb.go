@@ -1023,7 +1023,9 @@ type GetServiceResponse struct {
 	// How long ago head was last known to be the newest commit on the branch. It is absent if this leader has not been told.
 	BranchReadMsAgo *int64 `protobuf:"varint,8,opt,name=branch_read_ms_ago,json=branchReadMsAgo,proto3,oneof" json:"branch_read_ms_ago,omitempty"`
 	// If it was asked for: the ids of the known commits that are on the branch, oldest first. Each contains the one before.
-	Branch        []string `protobuf:"bytes,9,rep,name=branch,proto3" json:"branch,omitempty"`
+	Branch []string `protobuf:"bytes,9,rep,name=branch,proto3" json:"branch,omitempty"`
+	// With branch: the ids of the known commits that a force push has taken off it.
+	Dropped       []string `protobuf:"bytes,660,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,6 +1140,13 @@ func (x *GetServiceResponse) GetBranchReadMsAgo() int64 {
 func (x *GetServiceResponse) GetBranch() []string {
 	if x != nil {
 		return x.Branch
+	}
+	return nil
+}
+
+func (x *GetServiceResponse) GetDropped() []string {
+	if x != nil {
+		return x.Dropped
 	}
 	return nil
 }
@@ -6867,7 +6876,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\x9b\x04\n" +
+	"withBranch\"\xb6\x04\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -6881,7 +6890,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06barred\x18\xb4\x01 \x03(\v2\x19.fleetwave.v1.BarredBuildR\x06barred\x12\x14\n" +
 	"\x05bases\x18\a \x03(\tR\x05bases\x120\n" +
 	"\x12branch_read_ms_ago\x18\b \x01(\x03H\x00R\x0fbranchReadMsAgo\x88\x01\x01\x12\x16\n" +
-	"\x06branch\x18\t \x03(\tR\x06branchB\x15\n" +
+	"\x06branch\x18\t \x03(\tR\x06branch\x12\x19\n" +
+	"\adropped\x18\x94\x05 \x03(\tR\adroppedB\x15\n" +
 	"\x13_branch_read_ms_ago\"p\n" +
 	"\vBarredBuild\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +

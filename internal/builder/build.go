@@ -57,16 +57,11 @@ func (b *builder) work(ctx context.Context) {
 	failures := retryLog{log: b.log, what: "asking for a commit to build"}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		b.claiming.Lock()
-		asked := b.branches()
-		claim, err := call(ctx, b.controllers.ClaimCommit, asked)
+		claim, err := call(ctx, b.controllers.ClaimCommit, b.branches())
 		b.claiming.Unlock()
 		failures.note(ctx, err)
 		if claim.GetCommit() == nil {
 			pause = idleGap
-			continue
-		}
-		// A leader of version 0.1.0 knows nothing of setbacks, so the whole job has to back off.
-		if pause = b.backoffLeft(claim.Service.GetName()); pause > 0 && asked.Setbacks[claim.Service.GetName()].GetBackoffMs() > 0 {
 			continue
 		}
 		pause = 0
@@ -117,12 +112,6 @@ func (b *builder) forgetSetback(service string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	delete(b.setbacks, service)
-}
-
-func (b *builder) backoffLeft(service string) time.Duration {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.setbacks[service].backoffLeft()
 }
 
 // runClaim builds a claimed commit, extending the claim meanwhile. It returns the result that it reported to the

@@ -80,6 +80,8 @@ type builder struct {
 	users       *buildUsers // nil if builds run as the builder
 	counters    counters
 	slots       slots
+	// rewindAfter replaces the constant in tests.
+	rewindAfter time.Duration
 	// claiming lets one job at a time ask for a commit. Commits that arrive together then go to different builders, and
 	// a builder that freezes while it asks delays at most one.
 	claiming sync.Mutex

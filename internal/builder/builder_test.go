@@ -38,6 +38,7 @@ type world struct {
 
 	mu      sync.Mutex
 	line    []*api.Commit
+	dropped []string
 	largest int // batch
 	claimed map[string]bool
 	lost    bool
@@ -108,6 +109,7 @@ func (w *world) builder(cfg Config) *builder {
 		w.t.Fatal(err)
 	}
 	b.controllers, b.stores = w, w
+	b.rewindAfter = -1 // The tests of stale answers put it back.
 	return b
 }
 
@@ -131,7 +133,7 @@ func (w *world) head() string {
 func (w *world) GetService(_ context.Context, req *api.GetServiceRequest) (*api.GetServiceResponse, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	answer := &api.GetServiceResponse{Service: w.service, Head: w.head()}
+	answer := &api.GetServiceResponse{Service: w.service, Head: w.head(), Dropped: w.dropped}
 	for _, c := range w.line {
 		if req.GetWithBranch() {
 			answer.Branch = append(answer.Branch, c.Id)
@@ -156,7 +158,11 @@ func (w *world) ObserveCommits(_ context.Context, req *api.ObserveCommitsRequest
 	}
 	if req.Rewritten {
 		fmt.Fprint(&w.logs, "[rewritten]")
-		w.line = w.line[:1+slices.IndexFunc(w.line, func(c *api.Commit) bool { return c.Id == req.Fork })]
+		kept := 1 + slices.IndexFunc(w.line, func(c *api.Commit) bool { return c.Id == req.Fork })
+		for _, c := range w.line[kept:] {
+			w.dropped = append(w.dropped, c.Id)
+		}
+		w.line = w.line[:kept]
 	}
 	w.line, w.largest = append(w.line, req.Commits...), max(w.largest, len(req.Commits))
 	return &api.Done{}, nil

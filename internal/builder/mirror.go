@@ -279,22 +279,20 @@ func (c commit) firstParent() string {
 	return c.parents[0]
 }
 
-// since returns how the branch has changed from the controllers' head to the tip. If there is no head yet, it reports only the
-// tip: older commits are not to be built. After a force push it calls known, for the commits that the controllers have on the branch.
-func (m *mirror) since(ctx context.Context, src *api.Source, head, tip string, known func() ([]string, error)) (branchChange, error) {
-	if head == "" {
-		commits, err := m.log(ctx, "-1", tip)
-		return branchChange{commits: commits}, err
+// since returns the commits from the controllers' head to the tip, or none if the tip does not contain that head. If there is no head
+// yet, it returns only the tip: older commits are not to be built.
+func (m *mirror) since(ctx context.Context, head, tip string) ([]commit, error) {
+	switch {
+	case head == "":
+		return m.log(ctx, "-1", tip)
+	case m.has(ctx, head):
+		return m.line(ctx, head, tip)
 	}
-	if m.has(ctx, head) {
-		if line, err := m.line(ctx, head, tip); err != nil || len(line) > 0 {
-			return branchChange{commits: line}, err
-		}
-	}
-	branch, err := known()
-	if err != nil {
-		return branchChange{}, err
-	}
+	return nil, nil
+}
+
+// rewrite returns how a force push has changed a branch, of which the controllers have some commits up to a head.
+func (m *mirror) rewrite(ctx context.Context, src *api.Source, branch []string, head, tip string) (_ branchChange, err error) {
 	// Each known commit contains the one before, so those that the tip contains come first. The tip itself does not count: if the
 	// branch was reset to it, it is queued again, because the fleet may be running a later one.
 	kept := sort.Search(len(branch), func(i int) bool {
@@ -322,11 +320,7 @@ func (m *mirror) since(ctx context.Context, src *api.Source, head, tip string, k
 	if err == nil && (len(line) == 0 || line[0].firstParent() == "") {
 		line, err = m.log(ctx, "-1", tip)
 	}
-	change := branchChange{commits: line, rewritten: true}
-	if err == nil && len(branch) == 0 { // A leader of version 0.1.0 does not list its commits, so the fork is a guess.
-		change.fork = line[0].firstParent()
-	}
-	return change, err
+	return branchChange{commits: line, rewritten: true}, err
 }
 
 // line returns the commits through which a branch has gone from one commit to a later one, oldest first, or none if the

@@ -35,7 +35,7 @@ const (
 
 var (
 	errBranchMoved = errors.New("somebody else pushed first")
-	errMustWait    = errors.New("a commit that may be the fix has yet to be tried")
+	errMustWait    = errors.New("a commit that may be the fix has yet to be tried, or to be seen")
 )
 
 // A refusal is a reason not to revert that only a person can remove, so the controllers are told of it. After any other error
@@ -135,6 +135,11 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 	tip, err := m.fetch(ctx, src)
 	if err != nil {
 		return "", nil, err
+	}
+	// The watcher finds out whether a replica is behind, or the branch has been wound back. In that case the job changes.
+	line := append([]string{job.Culprit.Commit}, job.Later...)
+	if earlier, err := m.mayBeEarlier(ctx, src, line, line[len(line)-1], tip); err != nil || earlier {
+		return "", nil, cmp.Or(err, errMustWait)
 	}
 	later, err := m.commitsAfter(ctx, job, tip)
 	if existing := FindRevert(records(later), job.Culprit.Commit); err != nil || existing != "" {
@@ -249,6 +254,8 @@ func (b *builder) pushRevert(ctx context.Context, m *mirror, job *api.RevertJob,
 	switch now, pollErr := remoteBranch(ctx, b.dir, src, to.branch); {
 	case pollErr == nil && now != to.tip:
 		return errBranchMoved
+	case strings.Contains(err.Error(), "(stale info)"): // The branch has moved, and the replica that was asked does not know yet.
+		return errMustWait
 	case pollErr != nil || unanswered:
 		return err
 	}

@@ -46,6 +46,7 @@ type watcher struct {
 	failure atomic.Value              // string: why the last poll failed, or ""
 	polling atomic.Pointer[time.Time] // when the running poll began
 	frozen  atomic.Bool               // whether the service was frozen when it was last listed
+	doubt   doubt                     // only polls use it
 	nudged  chan struct{}
 	stop    context.CancelFunc
 }
@@ -139,9 +140,9 @@ func (b *builder) watch(ctx context.Context, w *watcher) {
 	failures := retryLog{log: b.log.With("service", w.service), what: "watching the branch"}
 	for {
 		// The jitter spreads the polls of several builders, so that together they see a commit sooner.
-		every := fleet.Millis(w.source.PollMs)
-		next := time.Now().Add(every - rand.N(every/4+1))
-		w.polling.Store(new(time.Now()))
+		began, every := time.Now(), fleet.Millis(w.source.PollMs)
+		every -= rand.N(every/4 + 1)
+		w.polling.Store(&began)
 		err := b.poll(ctx, w, space.mirror)
 		w.polling.Store(nil)
 		failures.note(ctx, err)
@@ -152,7 +153,10 @@ func (b *builder) watch(ctx context.Context, w *watcher) {
 			summary = summarize(err)
 		}
 		w.failure.Store(summary)
-		if !wait.SleepUnless(ctx, time.Until(next), w.nudged) {
+		if _, inDoubt := errors.AsType[staleTip](err); inDoubt {
+			every = min(every, doubtPoll)
+		}
+		if !wait.SleepUnless(ctx, every-time.Since(began), w.nudged) {
 			return
 		}
 	}
@@ -164,7 +168,7 @@ func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
 	if tip, err := remoteTip(ctx, b.dir, w.source); err != nil {
 		return err
 	} else if tip == w.head.Load() {
-		w.read.Store(began)
+		w.upToDate(began)
 		return nil
 	}
 	// Read the controllers' head before fetching the tip. In the other order, a commit that another builder reported in
@@ -177,10 +181,7 @@ func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
 	if err != nil {
 		return err
 	}
-	var found branchChange
-	if tip != known.Head {
-		found, err = m.since(ctx, w.source, known.Head, tip, func() ([]string, error) { return b.knownBranch(ctx, w.service, known.Head) })
-	}
+	found, err := b.findChange(ctx, w, m, known.Head, tip)
 	if err == nil {
 		err = b.observe(ctx, w, m, known.Head, found)
 	}
@@ -191,17 +192,34 @@ func (b *builder) poll(ctx context.Context, w *watcher, m *mirror) error {
 		return err
 	}
 	w.head.Store(tip)
-	w.read.Store(began)
+	w.upToDate(began)
 	return nil
 }
 
-// knownBranch returns the commits that the controllers have on the branch, up to a head.
-func (b *builder) knownBranch(ctx context.Context, service, head string) ([]string, error) {
-	now, err := call(ctx, b.controllers.GetService, &api.GetServiceRequest{Service: service, WithBranch: true})
-	if err == nil && now.Head != head {
-		return nil, errors.New("the controllers' head has moved")
+// upToDate records that the controllers had the whole branch at some time.
+func (w *watcher) upToDate(at time.Time) {
+	w.read.Store(at)
+	w.doubt = doubt{}
+}
+
+// findChange returns how the branch has changed from the controllers' head to a tip.
+func (b *builder) findChange(ctx context.Context, w *watcher, m *mirror, head, tip string) (branchChange, error) {
+	if tip == head {
+		return branchChange{}, nil
 	}
-	return now.GetBranch(), err
+	if commits, err := m.since(ctx, head, tip); err != nil || len(commits) > 0 {
+		return branchChange{commits: commits}, err
+	}
+	known, err := call(ctx, b.controllers.GetService, &api.GetServiceRequest{Service: w.service, WithBranch: true})
+	if err != nil {
+		return branchChange{}, err
+	} else if known.Head != head {
+		return branchChange{}, errors.New("the controllers' head has moved")
+	}
+	if err := b.awaitRewind(ctx, w, m, known, tip); err != nil {
+		return branchChange{}, err
+	}
+	return m.rewrite(ctx, w.source, known.Branch, head, tip)
 }
 
 func (b *builder) headHasMoved(ctx context.Context, service, from string) bool {

@@ -136,7 +136,6 @@ func (w *workspace) takeCheckout(a account) (c checkout, release func()) {
 
 // recreate leaves an empty repository, which borrows the mirror's objects.
 func (c checkout) recreate(ctx context.Context, objectFormat string) error {
-	_ = os.Remove(c.dir + ".reusable") // Version 0.1.0 left this mark, and would trust it after a downgrade.
 	if os.RemoveAll(c.dir) != nil {
 		// Some tools, Go among them, make their caches read-only.
 		_ = c.account.run(ctx, c.dir, nil, nil, "chmod", "-R", "u+rwX", ".")

@@ -94,7 +94,9 @@ func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api
 				&api.BarredBuild{Build: bar.Build, Reason: bar.Reason})
 		}
 		for _, c := range svc.Commits {
-			if req.WithBranch && !c.Dropped {
+			if req.WithBranch && c.Dropped {
+				described.Dropped = append(described.Dropped, c.Id)
+			} else if req.WithBranch {
 				described.Branch = append(described.Branch, c.Id)
 			}
 		}

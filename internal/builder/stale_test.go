@@ -1,0 +1,108 @@
+package builder
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// replica copies the repository as it is now.
+func (w revertWorld) replica() string {
+	dir := filepath.Join(w.t.TempDir(), "replica.git")
+	w.git("clone", "--bare", "--no-local", w.origin, dir)
+	return dir
+}
+
+// pollAt has a builder poll once, with another repository answering for the service's.
+func (w revertWorld) pollAt(repository string, b *builder, watching *watcher) error {
+	w.service.Source.Repository = repository
+	space, release := b.workspace("web")
+	defer release()
+	b.rewindAfter, watching.service, watching.source = rewindAfter, "web", w.service.Source
+	return b.poll(w.t.Context(), watching, space.mirror)
+}
+
+func TestAnEarlierTipDropsNothing(t *testing.T) {
+	w := newRevertWorld(t)
+	warm := w.builder(Config{})
+	replicas := map[string]string{"from before the first known commit": w.replica()}
+	step := func(replica string) {
+		t.Helper()
+		if err := w.pollAt(w.origin, warm, &watcher{}); err != nil || w.head() != w.git("rev-parse", "HEAD") {
+			t.Fatalf("a new commit was not reported at once: %v", err)
+		}
+		replicas[replica] = w.replica()
+	}
+	w.change("b.txt", "known")
+	step("one commit behind")
+	w.change("b.txt", "mistake")
+	step("from before a force push")
+	w.git("commit", "--amend", "-m", "amended")
+	w.git("push", "--force", "origin", "main")
+	step("")
+	delete(replicas, "")
+
+	head := w.head()
+	for name, replica := range replicas {
+		for _, b := range []*builder{warm, w.builder(Config{})} {
+			if _, doubted := errors.AsType[staleTip](w.pollAt(replica, b, &watcher{})); !doubted || w.head() != head {
+				t.Fatalf("a replica %s was believed", name)
+			}
+		}
+	}
+}
+
+func TestAnEarlierTipIsAForcePushOnceItHasLasted(t *testing.T) {
+	w := newRevertWorld(t)
+	b, watching := w.builder(Config{}), &watcher{}
+	first, replica := w.report().Id, w.replica()
+	second := w.change("b.txt", "second")
+	w.pollAt(w.origin, b, watching)
+
+	w.pollAt(replica, b, watching)
+	watching.doubt.lasted = rewindAfter
+	w.pollAt(w.origin, b, watching)
+	if w.pollAt(replica, b, watching); w.head() != second {
+		t.Fatal("it was believed although the head had shown in between")
+	}
+	watching.doubt.lasted = rewindAfter
+	if err := w.pollAt(replica, b, watching); err != nil || w.head() != first {
+		t.Errorf("it was not believed: %v", err)
+	}
+}
+
+func TestATipLastsOnlyWhileItIsWatchedAndNobodySeesTheHead(t *testing.T) {
+	var d doubt
+	now := time.Now()
+	for i, step := range []struct {
+		after     time.Duration
+		tip       string
+		readMsAgo *int64
+		want      time.Duration
+	}{
+		{0, "a", nil, 0},
+		{time.Second, "a", nil, time.Second},
+		{time.Hour, "a", nil, time.Second + maxAnswerWeight},
+		{time.Second, "a", new(int64(500)), 500 * time.Millisecond},
+		{time.Second, "a", nil, 1500 * time.Millisecond}, // A new leader has not been told yet.
+		{time.Second, "b", nil, 0},
+	} {
+		now = now.Add(step.after)
+		if d.note(&api.GetServiceResponse{Head: "head", BranchReadMsAgo: step.readMsAgo}, step.tip, now); d.lasted != step.want {
+			t.Errorf("after step %d it has lasted %v, want %v", i, d.lasted, step.want)
+		}
+	}
+}
+
+// A refusal stands until a person has dealt with it.
+func TestAReplicaThatIsBehindGetsNoRevertRefused(t *testing.T) {
+	w := newRevertWorld(t)
+	w.service.Source.Repository = w.replica()
+	job := w.job(w.change("b.txt", "bad"))
+	if err := w.builder(Config{}).runRevert(t.Context(), job); err != nil || w.reverts != nil {
+		t.Errorf("the error is %v, and the controllers were told %v", err, w.reverts)
+	}
+}
