@@ -38,11 +38,17 @@ const (
 	maxFixtureBytes    = 1_000_000
 )
 
-var freeze = flag.String("freeze", "", "make the fixture of this `version` from the present code, and open none")
+var (
+	freeze     = flag.String("freeze", "", "make the fixture of this `version`, and open none")
+	freezeFrom = flag.String("freeze-from", "", "the `folder` with the fleetwave that makes the fixture, if it is not the present code")
+)
 
 func TestTheDataOfEveryReleaseStillOpens(t *testing.T) {
 	devtest.Long(t)
 	if *freeze != "" {
+		if *freezeFrom != "" {
+			t.Setenv("PATH", *freezeFrom+":"+os.Getenv("PATH"))
+		}
 		t.Run("freeze", func(t *testing.T) { playReleased(t, "make.txtar", filepath.Join(releasedFiles, *freeze+".tar.zst")) })
 		return
 	}
@@ -59,6 +65,12 @@ func TestTheDataOfEveryReleaseStillOpens(t *testing.T) {
 func playReleased(t *testing.T, script, fixture string) {
 	params := scriptParams(filepath.Join(releasedFiles, script))
 	params.Cmds["fleet"], params.Cmds["shows"] = releasedFleet, shows
+	// A version is a condition, which holds while its fixture is open.
+	params.Condition = func(version string) (bool, error) {
+		named := filepath.Join(releasedFiles, version+".tar.zst")
+		_, err := os.Stat(named)
+		return named == fixture, err
+	}
 	params.Cmds["noise"] = func(ts *testscript.TestScript, _ bool, args []string) {
 		content := make([]byte, 256<<10)
 		rand.NewChaCha8([32]byte{}).Read(content)
@@ -69,13 +81,16 @@ func playReleased(t *testing.T, script, fixture string) {
 	testscript.Run(t, params)
 }
 
-// fleet, in these scripts, starts a new fleet, or else takes over the one that has been unpacked and starts none of its nodes.
-func releasedFleet(ts *testscript.TestScript, _ bool, _ []string) {
+// fleet, in these scripts, starts a new fleet. fleet PAUSE takes over the one that has been unpacked, that long after it was
+// stopped, and starts none of its nodes.
+func releasedFleet(ts *testscript.TestScript, _ bool, args []string) {
 	program, err := exec.LookPath("fleetwave")
 	ts.Check(err)
 	// Under root a program has a user of its own, who must be able to reach its build and the command serve.
 	ts.Check(os.Chmod(inWork(ts, ".."), 0o755))
-	ts.Check(os.Chmod(filepath.Dir(filepath.Dir(program)), 0o755))
+	server, err := exec.LookPath("serve")
+	ts.Check(err)
+	ts.Check(os.Chmod(filepath.Dir(filepath.Dir(server)), 0o755))
 	config := dev.Config{
 		Dir: inWork(ts, "fleet"), Program: program, HostsPerRegion: 2, Address: releasedAddress, Log: slog.New(slog.DiscardHandler),
 	}
@@ -83,7 +98,9 @@ func releasedFleet(ts *testscript.TestScript, _ bool, _ []string) {
 	if made, err := os.ReadFile(inWork(ts, "made")); err == nil {
 		then, err := time.Parse(time.RFC3339, string(made))
 		ts.Check(err)
-		ts.Check(os.WriteFile(inWork(ts, "clock"), []byte(time.Until(then.Add(time.Hour)).String()), 0o644))
+		pause, err := time.ParseDuration(args[0])
+		ts.Check(err)
+		ts.Check(os.WriteFile(inWork(ts, "clock"), []byte(time.Until(then.Add(pause)).String()), 0o644))
 		open, config.Env = dev.Reopen, []string{clock.OffsetFileEnv + "=" + inWork(ts, "clock")}
 		ts.Setenv(clock.OffsetFileEnv, inWork(ts, "clock"))
 	} else {
