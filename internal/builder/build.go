@@ -393,7 +393,7 @@ func (a attempt) shell(ctx context.Context, command string) (output string, time
 	out := io.MultiWriter(&last, a.log)
 	account := a.tree.account.online().with("FLEETWAVE_COMMIT="+a.commit, "FLEETWAVE_SERVICE="+a.service.Name)
 	stopWatching := watchDisk(a.tree.dir)
-	err = account.run(ctx, a.tree.dir, out, out, "sh", "-c", command)
+	err = account.run(ctx, a.tree.dir, out, out, shellArgs(command)...)
 	return last.String(), ctx.Err() != nil, stopWatching(), err
 }
 
