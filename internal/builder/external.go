@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // Submodules and Git LFS keep files outside the repository. A checkout has only an empty folder or a pointer in their place, since a
@@ -53,14 +54,17 @@ func (c checkout) externalFiles(ctx context.Context, paths []string) (files []ex
 	for name := range strings.SplitSeq(names, "\x00") {
 		inLFS[name] = true
 	}
-	entries, err := c.preparer().git(ctx, c.dir, append([]string{"ls-files", "-z", "--stage", "--"}, pathspecs(paths)...)...)
+	entries, err := c.preparer().git(ctx, c.dir, "ls-files", "-z", "--stage")
+	covered := fleet.ParsePaths(paths)
 	objects, ordinary := map[string]string{}, map[string][]string{}
 	for entry := range strings.SplitSeq(entries, "\x00") {
 		head, path, found := strings.Cut(entry, "\t")
 		mode, object, _ := strings.Cut(head, " ")
-		if submodule := mode == "160000"; found && (submodule || inLFS[path]) {
+		switch submodule := mode == submoduleMode; {
+		case !found:
+		case (submodule && covered.CoversSubmodule(path)) || (inLFS[path] && covered.Covers(path)):
 			files, objects[path] = append(files, externalFile{path: path, submodule: submodule}), object
-		} else if len(names) > 0 {
+		case len(names) > 0 && !inLFS[path] && covered.Covers(path):
 			ordinary[object] = append(ordinary[object], path)
 		}
 	}
@@ -132,7 +136,8 @@ func (p placeholders) check() error {
 	return nil
 }
 
-// checkCopies fails the commit if its output has a copy of a pointer, which was made before the pointer was replaced.
+// checkCopies fails the commit if its output has a copy of a pointer, which was made before the pointer was replaced. A file that
+// may be either that or a twin's copy does not ship, and fails no commit.
 func (p placeholders) checkCopies(output *artifact.Source) error {
 	unopened, _ := p.opened.untouched() // If that is not known, any may have been opened.
 	pointers, sizes := map[string][]externalFile{}, map[int64]bool{}
@@ -142,6 +147,7 @@ func (p placeholders) checkCopies(output *artifact.Source) error {
 		}
 	}
 	var offset int64
+	var doubt error
 	for _, f := range output.Manifest.Files {
 		if f.Mode().IsRegular() && sizes[f.Size] {
 			text := make([]byte, f.Size)
@@ -152,16 +158,18 @@ func (p placeholders) checkCopies(output *artifact.Source) error {
 				file := slices.MaxFunc(same, func(a, b externalFile) int { return commonEnd(f.Path, a.path) - commonEnd(f.Path, b.path) })
 				if !file.twinExplains(f.Path, unopened[file.path]) {
 					return file.failure()
+				} else if !unopened[file.path] {
+					doubt = file.doubt(f.Path)
 				}
 			}
 		}
 		offset += f.Size
 	}
-	return nil
+	return doubt
 }
 
-// twinExplains reports whether a file of the output, which has the pointer's text, is rather a copy of a twin. The paths tell. Where they
-// do not, it is a twin's only if nothing has opened the pointer.
+// twinExplains reports whether a file of the output, which has the pointer's text, may be a copy of a twin. The paths tell. Where they
+// do not, that takes a pointer which nothing has opened.
 func (e externalFile) twinExplains(copied string, unopened bool) bool {
 	return slices.ContainsFunc(e.twins, func(twin string) bool {
 		closer := commonEnd(copied, twin) - commonEnd(copied, e.path)
@@ -185,6 +193,12 @@ func (e externalFile) failure() error {
 	}
 	return badCommit("%q is %s, which builders do not fetch, and the build has read it: have source.build fetch it or, "+
 		"if the build does not need it, exclude it in source.paths", e.path, what)
+}
+
+// doubt is no commitError: a sound build gives the same bytes, and nothing may be reverted on a guess.
+func (e externalFile) doubt(copied string) error {
+	return fmt.Errorf("%q in the output may be a pointer of Git LFS: change a byte of %q, which has the same text as the unfetched %q, "+
+		"or leave it out of the output", copied, e.twins[0], e.path)
 }
 
 // watchesPerQueue keeps a queue from overflowing. A watch causes two events at most, and by default a queue holds 16,384.

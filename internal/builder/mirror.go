@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
-	"path"
 	"path/filepath"
 	"slices"
 	"sort"
@@ -40,6 +40,8 @@ const (
 	maxMerged, maxMergedInFull = 250, 50
 
 	tipRef = "refs/heads/tip"
+	// submoduleMode is the mode of a submodule in git's trees.
+	submoduleMode = "160000"
 )
 
 // A mirror is a bare copy of one service's branch. Checkouts borrow its objects. The remote's address is never written
@@ -61,7 +63,11 @@ type mirror struct {
 	patience time.Duration // what the next fetch gets, if the last one stalled
 }
 
-var errStalled = errors.New("a fetch from the repository has stopped making progress")
+var (
+	errStalled = errors.New("a fetch from the repository has stopped making progress")
+	errShallow = errors.New("the repository is a shallow clone, and lacks the branch's history: " +
+		"run `git fetch --unshallow` in it, or set source.repository to the full one")
+)
 
 // progress is when the running fetch last wrote anything.
 type progress struct{ last atomic.Pointer[time.Time] }
@@ -161,12 +167,15 @@ func (m *mirror) fetchLocked(ctx context.Context, src *api.Source, refspec strin
 	}()
 
 	address, login := hideLogin(src.Repository)
-	_, err := m.account().with(login...).with("LC_ALL=C").watchGit(ctx, m.dir, &m.fetching, // progressLines are in English.
+	said := tail.Buffer{MaxBytes: tailBytes}
+	_, err := m.account().with(login...).with("LC_ALL=C").watchGit(ctx, m.dir, io.MultiWriter(&m.fetching, &said), // It is read in English.
 		"fetch", "--progress", "--no-auto-gc", "--no-tags", "--no-write-fetch-head", "--", address, refspec)
 	m.opened, m.patience = err == nil, 0 // An interrupted fetch can leave lock files.
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
 		m.patience = min(2*patience, maxPatience)
 		return errStalled
+	} else if strings.Contains(said.String(), "shallow roots are not allowed") { // Git only warns, and leaves the branch where it was.
+		return errShallow
 	}
 	return err
 }
@@ -414,23 +423,14 @@ func (m *mirror) describe(ctx context.Context, c commit, before string) error {
 
 // changedFiles lists the files in which two commits or trees differ. If there are paths, it lists only those that they cover.
 func (m *mirror) changedFiles(ctx context.Context, paths []string, from, to string) (files []string, err error) {
-	out, err := m.git(ctx, append([]string{"diff-tree", "-r", "-z", "--name-status", from, to, "--"}, pathspecs(paths)...)...)
-	fields := strings.Split(out, "\x00") // A letter for the kind of change comes before each name.
+	out, err := m.git(ctx, "diff-tree", "-r", "-z", "--raw", "--ignore-submodules=none", from, to, "--")
+	covered, fields := fleet.ParsePaths(paths), strings.Split(out, "\x00")
 	for i := 1; i < len(fields); i += 2 {
-		files = append(files, fields[i])
+		modes, name := fields[i-1], fields[i] // The first begins with the file's two modes, as in ":100644 160000 ".
+		submodule := strings.HasPrefix(modes, ":"+submoduleMode) || strings.Contains(modes, " "+submoduleMode+" ")
+		if covered.Covers(name) || (submodule && covered.CoversSubmodule(name)) {
+			files = append(files, name)
+		}
 	}
 	return files, err
-}
-
-// pathspecs translates source.paths for git.
-func pathspecs(paths []string) (specs []string) {
-	for _, pattern := range paths {
-		magic := ":(glob)"
-		if excluded, found := strings.CutPrefix(pattern, "!"); found {
-			magic, pattern = ":(glob,exclude)", excluded
-		}
-		// To git, a pattern with a wildcard matches only files, and not what is in a folder.
-		specs = append(specs, magic+pattern, magic+path.Join(pattern, "**"))
-	}
-	return specs
 }

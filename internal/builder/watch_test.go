@@ -218,9 +218,12 @@ func TestAPlaceholderNeverShipsInPlaceOfItsFiles(t *testing.T) {
 		{"mkdir out; echo done > out/a; cp model.bin out; echo fetched > model.bin", "", pointer},
 		{"mkdir -p .git/lfs/objects; cp model.bin out; rm model.bin", "", pointer},
 		{"mkdir out; git show HEAD:model.bin > out/model.bin", "", pointer},
+		// The first of these is at fault and the second is sound, and nothing tells them apart.
+		{"mkdir out; cp model.bin out/fixture.txt; echo fetched > model.bin", "", `let go: "fixture.txt" in the output may be a pointer`},
+		{"mkdir out; cp -r testdata out; echo fetched > model.bin", "", `let go: "testdata/model.bin" in the output may be a pointer`},
 		// A build that does not need them is sound.
 		{"cp fixture.txt out", "", "built"},
-		{"mkdir out; cp -r testdata out; echo fetched > model.bin", "", "built"},
+		{"mkdir out; cp -r testdata out", "", "built"},
 		{"cp old.bin out", "", "built: done"},
 		{"mkdir out; cp fixture.txt out", "", "built"},
 		{"git status; echo done > out", "", "built: done"},
@@ -304,5 +307,32 @@ func TestACommitOutsideThePathsIsIgnoredIfItCopiesBothAProposalsTitleAndAReverts
 	w.git("push", "origin", "main")
 	if c := w.report(); !c.Ignored {
 		t.Errorf("it is reported as %v", c)
+	}
+}
+
+func TestOnlyCommitsOutsideThePathsAreIgnored(t *testing.T) {
+	w := newRevertWorld(t)
+	w.service.Source.Paths = []string{"**.{py,html}", "lib/src", "!old*", "older.py"}
+	w.report()
+	os.Mkdir(filepath.Join(w.repo, "app"), 0o755)
+	for file, want := range map[string]bool{"app/a.py": false, "app/a.js": true, "old.py": true, "older.py": false} {
+		if w.change(file, file); w.report().Ignored != want {
+			t.Errorf("a change of %s is ignored: %t", file, !want)
+		}
+	}
+	w.git("update-index", "--add", "--cacheinfo", "160000,"+strings.Repeat("1", 40)+",lib")
+	w.git("commit", "-m", "submodule")
+	if w.git("push", "origin", "main"); w.report().Ignored {
+		t.Error("a change of the submodule that has lib/src is ignored")
+	}
+}
+
+func TestAShallowRepositoryIsNamedAsTheCause(t *testing.T) {
+	w := newRevertWorld(t)
+	w.change("b.txt", "second")
+	shallow := filepath.Join(t.TempDir(), "shallow.git")
+	w.git("clone", "--bare", "--depth=1", "file://"+w.origin, shallow)
+	if err := w.pollAt(shallow, w.builder(Config{}), &watcher{}); !errors.Is(err, errShallow) {
+		t.Errorf("the poll gave %v", err)
 	}
 }

@@ -1,0 +1,108 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
+)
+
+// maxChoices bounds the braces and double stars of one pattern, since matching may try every combination of them.
+const maxChoices = 8
+
+var (
+	doubleStars = regexp.MustCompile(`\*\*+`)
+	// foreignSyntax matches what means something to other tools, and would match nothing here: a regular expression's anchors, a
+	// backslash between folders, a class such as [:digit:], a shell's +(a|b) and {1..3}, and several patterns in one entry.
+	foreignSyntax = regexp.MustCompile(`^[\^:!]|\$$|\\\w|\[:|[@+?*!]\(|\||\{\w+\.\.\w+\}|, |^\s|\s$|\n`)
+)
+
+// Paths is source.paths, which picks files of a repository. A pattern that matches a folder matches all that is in it. The last
+// entry that matches a file decides. Without any, a file is covered only if no entry includes anything.
+type Paths struct {
+	entries  []pathEntry
+	includes bool
+}
+
+type pathEntry struct {
+	literal, glob         string
+	excludes, onlyFolders bool
+}
+
+// ParsePaths reads source.paths. An entry that checkPaths refuses still matches the file of that very name.
+func ParsePaths(entries []string) (p Paths) {
+	for _, text := range entries {
+		text, excludes := strings.CutPrefix(text, "!")
+		clean := path.Clean(text)
+		p.entries = append(p.entries, pathEntry{clean, crossFolders(clean), excludes, strings.HasSuffix(text, "/")})
+		p.includes = p.includes || !excludes
+	}
+	return p
+}
+
+// crossFolders lets a double star that is only a part of a name, as in **.py, stand for folders too.
+func crossFolders(pattern string) string {
+	names := strings.Split(pattern, "/")
+	for i, name := range names {
+		if name != "**" {
+			names[i] = doubleStars.ReplaceAllString(name, "{*,*/**/*}")
+		}
+	}
+	return strings.Join(names, "/")
+}
+
+// Covers reports whether a file is one of the service's.
+func (p Paths) Covers(file string) bool { return p.covers(file, false) }
+
+// CoversSubmodule is Covers for a submodule, whose files are unknown: it is enough that some of them may be covered.
+func (p Paths) CoversSubmodule(folder string) bool { return p.covers(folder, true) }
+
+func (p Paths) covers(file string, submodule bool) bool {
+	for _, e := range slices.Backward(p.entries) {
+		if e.matches(file, submodule) || (submodule && !e.excludes && e.reachesInto(file)) {
+			return !e.excludes
+		}
+	}
+	return !p.includes
+}
+
+func (e pathEntry) matches(file string, isFolder bool) bool {
+	if e.onlyFolders && !isFolder {
+		file = path.Dir(file)
+	}
+	for ; file != "."; file = path.Dir(file) {
+		if matched, _ := doublestar.Match(e.glob, file); matched || file == e.literal { // A name may have brackets, as app/[id] has.
+			return true
+		}
+	}
+	return e.literal == "."
+}
+
+// reachesInto reports whether the entry names a folder, and goes on to something in it.
+func (e pathEntry) reachesInto(folder string) bool { return strings.HasPrefix(e.literal, folder+"/") }
+
+func checkPaths(entries []string) error {
+	var problems []error
+	for _, entry := range entries {
+		pattern := strings.TrimPrefix(entry, "!")
+		switch {
+		case !filepath.IsLocal(pattern):
+			problems = append(problems, fmt.Errorf("source.paths has %q, and must have paths inside the repository", entry))
+		case !doublestar.ValidatePattern(pattern) || foreignSyntax.MatchString(pattern):
+			problems = append(problems, fmt.Errorf("source.paths has %q, which is not one pattern: "+
+				"put / between folders, and use only *, **, ?, [a-z] and {a,b}, or ? in place of an odd character", entry))
+		case strings.Count(pattern, "{")+strings.Count(pattern, "**") > maxChoices:
+			problems = append(problems, fmt.Errorf("source.paths has %q, with over %d of { and **: split it", entry, maxChoices))
+		}
+	}
+	if p := ParsePaths(entries); p.includes && p.entries[0].excludes {
+		problems = append(problems, fmt.Errorf("source.paths begins with %q, which excludes nothing, since later entries override "+
+			"earlier ones: move it down or, to start from all files, put ** first", entries[0]))
+	}
+	return errors.Join(problems...)
+}
