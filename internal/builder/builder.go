@@ -51,6 +51,9 @@ type Config struct {
 	BuildUser string
 	// BuildUIDs is the range, as FIRST-LAST, from which those users get their numbers. Empty means DefaultBuildUIDs.
 	BuildUIDs string
+	// TrustCommitters lets a builder start that cannot keep builds from each other, or from its own keys. It is off by default because any
+	// commit could then change every service's builds. Turn it on only if all who can commit may do that. See journal/trusted-committers.md.
+	TrustCommitters bool
 	// WebhookListen, if set, is the address for push webhooks. Their senders must know the secret in WebhookSecretFile.
 	WebhookListen, WebhookSecretFile string
 }
@@ -154,10 +157,10 @@ func open(cfg Config) (*builder, error) {
 			return nil, fmt.Errorf("--build-user %s: %w", cfg.BuildUser, err)
 		}
 	}
-	if lack, cause := b.users.lack(); cause != nil {
-		b.log.Warn(lack, "err", cause)
-	} else if lack != "" {
-		b.log.Warn(lack)
+	if lack := b.users.lack(); lack != nil && !cfg.TrustCommitters {
+		return nil, fmt.Errorf("%w. If all who can commit to any service may control every service, pass --trust-committers instead", lack)
+	} else if lack != nil {
+		b.log.Warn(lack.Error())
 	}
 	return b, b.discardForeignWorkspaces()
 }

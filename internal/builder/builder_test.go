@@ -64,7 +64,7 @@ func newWorld(t *testing.T) *world {
 		claimed: map[string]bool{}, finished: map[string]*api.FinishCommitRequest{}, builds: map[string]string{},
 	}
 	w.service = &api.Service{
-		Name: "web", Source: &api.Source{Repository: w.repo, BuildCommand: ". ./build", Output: "out", PollMs: 20},
+		Name: "web", Source: &api.Source{Repository: w.repo, BuildCommand: "set +e; . ./build", Output: "out", PollMs: 20},
 	}
 	fleet.FillDefaults(w.service)
 	w.git("init", "-b", "main")
@@ -100,7 +100,7 @@ func (w *world) script(text string) string {
 }
 
 func (w *world) builder(cfg Config) *builder {
-	cfg.Log = slog.New(slog.DiscardHandler)
+	cfg.Log, cfg.TrustCommitters = slog.New(slog.DiscardHandler), true
 	if cfg.DataDir == "" {
 		cfg.DataDir = w.t.TempDir()
 	}
@@ -248,7 +248,7 @@ func TestRacingBuildersReportAndBuildEveryCommitOnce(t *testing.T) {
 	commits := []string{w.script("echo $FLEETWAVE_SERVICE $FLEETWAVE_COMMIT > out")}
 	for range 3 {
 		var builder sync.WaitGroup
-		cfg := Config{DataDir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+		cfg := Config{DataDir: t.TempDir(), Log: slog.New(slog.DiscardHandler), TrustCommitters: true}
 		builder.Go(func() { run(t.Context(), cfg, w, w) })
 		t.Cleanup(builder.Wait) // before its folder is removed
 	}

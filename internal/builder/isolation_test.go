@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -251,5 +252,25 @@ func TestABuildSendsNoDatagramsToTheMachinesPorts(t *testing.T) {
 		another.LocalAddr().(*net.UDPAddr).Port)
 	if got := w.buildAs(b, "web", w.script(listen)); got != "its own" {
 		t.Errorf("the port leads to the machine: the build gave %q", got)
+	}
+}
+
+func TestABuilderThatCannotKeepBuildsApartStartsOnlyIfCommittersAreTrusted(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	data, broken := t.TempDir(), t.TempDir()
+	os.Chmod(filepath.Dir(data), 0o755)
+	os.WriteFile(filepath.Join(broken, "pasta"), []byte("#!/bin/sh\nexit 1\n"), 0o755)
+	t.Setenv("PATH", broken+":"+os.Getenv("PATH"))
+	for user, remedy := range map[string]string{"": "--build-user", "nobody": "passt"} {
+		cfg := Config{DataDir: data, BuildUser: user, Log: slog.New(slog.DiscardHandler)}
+		if _, err := open(cfg); err == nil || !strings.Contains(err.Error(), remedy) || !strings.Contains(err.Error(), "--trust-committers") {
+			t.Errorf("with the user %q it gave %v", user, err)
+		}
+		cfg.TrustCommitters = true
+		if _, err := open(cfg); err != nil {
+			t.Error(err)
+		}
 	}
 }

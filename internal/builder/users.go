@@ -73,19 +73,20 @@ func newBuildUsers(cfg Config, data, workspaces string) (*buildUsers, error) {
 	return u, nil
 }
 
-// lack says how builds are less well kept apart than they could be, or returns "". The users are nil without --build-user.
-func (u *buildUsers) lack() (what string, cause error) {
+// lack says how builds are less well kept apart than they could be, or returns nil. The users are nil without --build-user.
+func (u *buildUsers) lack() error {
 	switch {
 	case u == nil:
-		return "builds run as the builder, so any commit can read its keys and change other services' builds: run it as root with --build-user", nil
+		return errors.New("builds run as the builder, so any commit can read its keys and change other services' builds: " +
+			"run it as root with --build-user")
 	case !u.namespaces:
-		return "builds cannot have namespaces, so all services share /tmp and loopback, and see each other's command lines: " +
-			"give the builder CAP_SYS_ADMIN", u.whyNot
+		return fmt.Errorf("builds cannot have namespaces, so all services share /tmp and loopback, and see each other's command lines: "+
+			"give the builder CAP_SYS_ADMIN (%w)", u.whyNot)
 	case !u.networks:
-		return "builds share this machine's network, so one service's can answer another's on loopback: " +
-			"install pasta, which is in the package passt", u.whyNot
+		return fmt.Errorf("builds share this machine's network, so one service's can answer another's on loopback: "+
+			"install pasta, which is in the package passt, and needs /dev/net/tun and a default route (%w)", u.whyNot)
 	}
-	return "", nil
+	return nil
 }
 
 // uidOf returns the number of the user whose workspace a folder is, or zero.

@@ -117,7 +117,9 @@ func (b *builder) branches() *api.ClaimCommitRequest {
 	defer b.mu.Unlock()
 	report := &api.ClaimCommitRequest{Unreadable: map[string]string{}, ReadMsAgo: map[string]int64{}, Setbacks: map[string]*api.Setback{}}
 	report.RevertSetbacks = maps.Clone(b.revertSetbacks)
-	report.Lacks, _ = b.users.lack()
+	if lack := b.users.lack(); lack != nil {
+		report.Lacks = summarize(lack)
+	}
 	for name, s := range b.setbacks {
 		report.Setbacks[name] = &api.Setback{Commit: s.commit, Reason: s.reason, Count: s.count, BackoffMs: s.backoffLeft().Milliseconds()}
 	}

@@ -184,7 +184,9 @@ func (b *Bed) diskBytes() int64 {
 func (n *Node) command() (args, env []string) {
 	b := n.bed
 	args = []string{n.binary, commands[n.Role], "--identity", n.IdentityDir, "--data", n.DataDir}
-	if n.Role != scenario.Builder {
+	if n.Role == scenario.Builder {
+		args = append(args, "--trust-committers")
+	} else {
 		args = append(args, "--listen", n.listenAddress().String())
 	}
 	if n.Role != scenario.Controller {

@@ -80,6 +80,8 @@ func (a *app) roleCommands() []*cobra.Command {
 	flags.StringVar(&building.BuildUser, "build-user", "",
 		"give each service's builds a user of their own, with the name and the group of this `USER` (needs root)")
 	flags.StringVar(&building.BuildUIDs, "build-uids", builder.DefaultBuildUIDs, "the `range` of ids for those users")
+	flags.BoolVar(&building.TrustCommitters, "trust-committers", false,
+		"start even if builds cannot be kept apart, so that any commit can read this builder's keys and change other services' builds")
 	flags.StringVar(&building.WebhookListen, "webhook-listen", "", "take GitHub and GitLab push webhooks at this `ADDRESS`")
 	flags.StringVar(&building.WebhookSecretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
 	builderCommand.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")

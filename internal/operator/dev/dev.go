@@ -279,6 +279,9 @@ func (f *Fleet) spawn(n *api.Node, token string) error {
 	if n.Role != api.Role_ROLE_CONTROLLER {
 		args = append(args, "--name", n.Name, "--region", n.Region, "--advertise", n.Address)
 	}
+	if n.Role == api.Role_ROLE_BUILDER {
+		args = append(args, "--trust-committers")
+	}
 	if n.Role == api.Role_ROLE_HOST {
 		ip, _, _ := net.SplitHostPort(n.Address)
 		args = append(args, "--rack", n.Rack, "--bind", ip)
