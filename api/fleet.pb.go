@@ -2349,8 +2349,10 @@ type Health struct {
 	// This many failures in a row make a ready program unhealthy.
 	Failures       uint32 `protobuf:"varint,5,opt,name=failures,proto3" json:"failures,omitempty"`
 	StartTimeoutMs int64  `protobuf:"varint,6,opt,name=start_timeout_ms,json=startTimeoutMs,proto3" json:"start_timeout_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Sent with the request for http_path. Host may be among them.
+	Headers       map[string]string `protobuf:"bytes,640,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
@@ -2423,6 +2425,13 @@ func (x *Health) GetStartTimeoutMs() int64 {
 		return x.StartTimeoutMs
 	}
 	return 0
+}
+
+func (x *Health) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
 }
 
 // A host matches if, for every key, its label has one of the values. "region", "rack" and "name" count as labels.
@@ -5766,7 +5775,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\aas_file\x18\x02 \x01(\bR\x06asFile\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02id\"\xc5\x01\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\"\xbf\x02\n" +
 	"\x06Health\x12\x1b\n" +
 	"\thttp_path\x18\x01 \x01(\tR\bhttpPath\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x1f\n" +
@@ -5775,7 +5784,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\x03R\ttimeoutMs\x12\x1a\n" +
 	"\bfailures\x18\x05 \x01(\rR\bfailures\x12(\n" +
-	"\x10start_timeout_ms\x18\x06 \x01(\x03R\x0estartTimeoutMs\"\x97\x01\n" +
+	"\x10start_timeout_ms\x18\x06 \x01(\x03R\x0estartTimeoutMs\x12<\n" +
+	"\aheaders\x18\x80\x05 \x03(\v2!.fleetwave.v1.Health.HeadersEntryR\aheaders\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x01\n" +
 	"\bSelector\x12:\n" +
 	"\x06labels\x18\x01 \x03(\v2\".fleetwave.v1.Selector.LabelsEntryR\x06labels\x1aO\n" +
 	"\vLabelsEntry\x12\x10\n" +
@@ -6157,7 +6170,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -6225,8 +6238,9 @@ var file_fleet_proto_goTypes = []any{
 	nil,                   // 63: fleetwave.v1.Run.PortsEntry
 	nil,                   // 64: fleetwave.v1.Override.EnvEntry
 	nil,                   // 65: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 66: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 67: fleetwave.v1.Goal.UnchangedSinceEntry
+	nil,                   // 66: fleetwave.v1.Health.HeadersEntry
+	nil,                   // 67: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 68: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
@@ -6263,84 +6277,85 @@ var file_fleet_proto_depIdxs = []int32{
 	31,  // 31: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
 	64,  // 32: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
 	65,  // 33: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	66,  // 34: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	40,  // 35: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	38,  // 36: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	36,  // 37: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	34,  // 38: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	34,  // 39: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	35,  // 40: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	34,  // 41: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	31,  // 42: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	11,  // 43: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	11,  // 44: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	11,  // 45: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	7,   // 46: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	11,  // 47: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	11,  // 48: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	11,  // 49: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	11,  // 50: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	25,  // 51: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	31,  // 52: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	45,  // 53: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	42,  // 54: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	42,  // 55: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	67,  // 56: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	43,  // 57: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	25,  // 58: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	38,  // 59: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	42,  // 60: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	42,  // 61: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	43,  // 62: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	46,  // 63: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	42,  // 64: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	42,  // 65: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	42,  // 66: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	42,  // 67: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	33,  // 68: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	11,  // 69: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	49,  // 70: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	50,  // 71: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	54,  // 72: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	11,  // 73: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	11,  // 74: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 75: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 76: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	11,  // 77: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	11,  // 78: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	53,  // 79: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	8,   // 80: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	11,  // 81: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	11,  // 82: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	48,  // 83: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	37,  // 84: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	58,  // 85: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	58,  // 86: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	51,  // 87: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	11,  // 88: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	11,  // 89: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	11,  // 90: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	56,  // 91: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	9,   // 92: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	11,  // 93: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	11,  // 94: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	11,  // 95: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	11,  // 96: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	55,  // 97: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	57,  // 98: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	58,  // 99: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	11,  // 100: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	37,  // 101: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	0,   // 102: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	29,  // 103: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	26,  // 104: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	29,  // 105: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	32,  // 106: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	107, // [107:107] is the sub-list for method output_type
-	107, // [107:107] is the sub-list for method input_type
-	107, // [107:107] is the sub-list for extension type_name
-	107, // [107:107] is the sub-list for extension extendee
-	0,   // [0:107] is the sub-list for field type_name
+	66,  // 34: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	67,  // 35: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	40,  // 36: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	38,  // 37: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	36,  // 38: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	34,  // 39: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	34,  // 40: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	35,  // 41: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	34,  // 42: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	31,  // 43: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	11,  // 44: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	11,  // 45: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	11,  // 46: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	7,   // 47: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	11,  // 48: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	11,  // 49: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	11,  // 50: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	11,  // 51: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	25,  // 52: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	31,  // 53: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	45,  // 54: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	42,  // 55: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	42,  // 56: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	68,  // 57: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	43,  // 58: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	25,  // 59: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	38,  // 60: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	42,  // 61: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	42,  // 62: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	43,  // 63: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	46,  // 64: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	42,  // 65: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	42,  // 66: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	42,  // 67: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	42,  // 68: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	33,  // 69: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	11,  // 70: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	49,  // 71: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	50,  // 72: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	54,  // 73: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	11,  // 74: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	11,  // 75: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 76: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 77: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	11,  // 78: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	11,  // 79: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	53,  // 80: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	8,   // 81: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	11,  // 82: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	11,  // 83: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	48,  // 84: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	37,  // 85: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	58,  // 86: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	58,  // 87: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	51,  // 88: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	11,  // 89: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	11,  // 90: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	11,  // 91: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	56,  // 92: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	9,   // 93: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	11,  // 94: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	11,  // 95: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	11,  // 96: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	11,  // 97: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	55,  // 98: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	57,  // 99: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	58,  // 100: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	11,  // 101: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	37,  // 102: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	0,   // 103: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	29,  // 104: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	26,  // 105: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	29,  // 106: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	32,  // 107: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -6355,7 +6370,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -696,7 +696,9 @@ type StartProgram struct {
 	// The folder of the host's table of ports, if it has one. Programs are then kept from each other's ports.
 	PortsDir string `protobuf:"bytes,162,opt,name=ports_dir,json=portsDir,proto3" json:"ports_dir,omitempty"`
 	// The agent answers a program that awaits a permit.
-	Renewable     bool `protobuf:"varint,163,opt,name=renewable,proto3" json:"renewable,omitempty"`
+	Renewable bool `protobuf:"varint,163,opt,name=renewable,proto3" json:"renewable,omitempty"`
+	// The release has yet to succeed.
+	Candidate     bool `protobuf:"varint,640,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,6 +820,13 @@ func (x *StartProgram) GetPortsDir() string {
 func (x *StartProgram) GetRenewable() bool {
 	if x != nil {
 		return x.Renewable
+	}
+	return false
+}
+
+func (x *StartProgram) GetCandidate() bool {
+	if x != nil {
+		return x.Candidate
 	}
 	return false
 }
@@ -1693,7 +1702,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05order\"F\n" +
 	"\aMakeWay\x12\x13\n" +
 	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
-	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xf0\x04\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\x8f\x05\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -1707,7 +1716,8 @@ const file_host_proto_rawDesc = "" +
 	"\bdata_dir\x18\xa0\x01 \x01(\tR\adataDir\x12O\n" +
 	"\fport_listens\x18\xa1\x01 \x03(\v2+.fleetwave.v1.StartProgram.PortListensEntryR\vportListens\x12\x1c\n" +
 	"\tports_dir\x18\xa2\x01 \x01(\tR\bportsDir\x12\x1d\n" +
-	"\trenewable\x18\xa3\x01 \x01(\bR\trenewable\x1a6\n" +
+	"\trenewable\x18\xa3\x01 \x01(\bR\trenewable\x12\x1d\n" +
+	"\tcandidate\x18\x80\x05 \x01(\bR\tcandidate\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +

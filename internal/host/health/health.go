@@ -5,16 +5,9 @@
 package health
 
 import (
-	"bufio"
 	"context"
-	"fmt"
-	"io"
 	"net"
-	"net/http"
 )
-
-// maxResponseBytes is how much of a program's answer to an HTTP check is read.
-const maxResponseBytes = 64 << 10
 
 // A Check returns nil if the program is healthy. It must return soon after the context ends.
 type Check func(context.Context) error
@@ -31,44 +24,4 @@ func TCP(dial Dialer) Check {
 		}
 		return err
 	}
-}
-
-// HTTP passes if the program answers a GET of the path with a 2xx or 3xx status.
-func HTTP(dial Dialer, host, path string) Check {
-	return func(ctx context.Context) error {
-		conn, err := dial(ctx)
-		if err != nil {
-			return err
-		}
-		defer conn.Close()
-		defer context.AfterFunc(ctx, func() { conn.Close() })()
-
-		status, err := get(conn, "http://"+host+path)
-		if err != nil {
-			return fmt.Errorf("GET %s: %w", path, err)
-		}
-		if status < 200 || status >= 400 {
-			return fmt.Errorf("GET %s answered %d", path, status)
-		}
-		return nil
-	}
-}
-
-func get(conn net.Conn, url string) (status int, err error) {
-	request, err := http.NewRequest(http.MethodGet, url, nil)
-	if err != nil {
-		return 0, err
-	}
-	request.Close = true
-	request.Header.Set("User-Agent", "fleetwave-health")
-	if err := request.Write(conn); err != nil {
-		return 0, err
-	}
-	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxResponseBytes)), request)
-	if err != nil {
-		return 0, err
-	}
-	// The body is read because some servers log an error if the client hangs up before the end.
-	_, _ = io.Copy(io.Discard, response.Body)
-	return response.StatusCode, nil
 }

@@ -125,6 +125,7 @@ func (m *Machine) start() {
 	m.lastStarted, m.hostLoss.startsBy = r.Build, 0
 	m.order("start "+name(r)+": "+m.reason(), &api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
 		Program: m.lastProgram, Release: r, ByNs: int64(ends), StartTimeoutMs: m.startTimeout(r).Milliseconds(), Renewable: true,
+		Candidate: !includes(m.good(), r) && !m.isCopyOfGood(r),
 	}}})
 }
 

@@ -29,7 +29,13 @@ const (
 // A notMade is the error of a check that could not be made, which is neither a pass nor a failure.
 type notMade struct{ error }
 
+func (n notMade) Unwrap() error { return n.error }
+
 var errDiverted = notMade{proxy.ErrDiverted}
+
+// A redirect proves neither health nor a fault. So it fails a candidate, which has to prove itself. A release that has succeeded goes on
+// serving, or the service would have nothing to run, but it does not count as healthy.
+var errOnlyRedirects = errors.New("its check proves nothing")
 
 // hostLacks has the errors with which the supervisor is refused what it needs to make a check.
 var hostLacks = []error{unix.EADDRNOTAVAIL, unix.EMFILE, unix.ENFILE, unix.ENOBUFS, unix.ENOMEM}
@@ -66,7 +72,7 @@ func (s *supervisor) awaitReady(ctx context.Context, p *program) error {
 			break
 		}
 		// While another front takes the connections to its address, a program can be checked only after the switch. Its own word has to do.
-		if err == nil || err == errDiverted {
+		if err == nil || err == errDiverted || errors.Is(err, errOnlyRedirects) {
 			s.prepareSteering(p)
 			s.update(func() { p.markReady(s.now(), err) })
 			return nil
@@ -182,7 +188,7 @@ func (s *supervisor) checksFor(p *program) (checks []health.Check) {
 	settings := p.run.GetHealth()
 	switch path := settings.GetHttpPath(); {
 	case path != "" && p.backend != nil:
-		checks = append(checks, health.HTTP(p.backend.Dial, p.backend.Address, path))
+		checks = append(checks, health.HTTP(p.backend.Dial, p.backend.Address, path, settings.GetHeaders()))
 	case p.backend != nil:
 		checks = append(checks, health.TCP(p.backend.Dial))
 	}
@@ -220,6 +226,8 @@ func (s *supervisor) check(ctx context.Context, p *program) (skipped error) {
 				return fmt.Errorf("it has used up the host's threads (%s): %w", limit, failure)
 			}
 			skipped = notMade{failure}
+		} else if errors.As(err, new(health.Redirected)) && !p.order.GetCandidate() {
+			skipped = notMade{fmt.Errorf("%w: %w", errOnlyRedirects, failure)}
 		} else if slices.ContainsFunc(hostLacks, func(lack error) bool { return errors.Is(err, lack) }) {
 			skipped = notMade{failure}
 		} else if shortage := s.shortageSince(p, refusals); shortage != nil {

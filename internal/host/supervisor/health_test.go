@@ -35,6 +35,29 @@ func TestAHealthCommandThatCannotBeStartedIsNeitherAPassNorAFailure(t *testing.T
 	r.expectNoVerdict(r.serve([]string{"sleep", "300"}), func() { r.touch("die") }, func() { os.Remove(filepath.Join(r.build, "die")) })
 }
 
+func TestACandidateThatOnlyRedirectsIsNeverReady(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.candidate, r.run.Health.HttpPath = true, "/elsewhere"
+	for r.run.Health.StartTimeoutMs = 250; ; r.run.Health.StartTimeoutMs *= 2 { // On a busy machine it may not be listening yet.
+		p := r.awaitFault(r.start(supervisortest.Command("v1")), api.Program_FAULT_NEVER_READY, "")
+		if strings.Contains(p.Why, "answered 301, a redirect") {
+			return
+		} else if r.run.Health.StartTimeoutMs > supervisortest.Patience.Milliseconds() {
+			t.Fatalf("it %s", p.Why)
+		}
+	}
+}
+
+func TestAGoodReleaseThatOnlyRedirectsServesButIsNotHealthy(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.Health.HttpPath, r.run.Health.Failures = "/elsewhere", 1
+	p := r.serve(supervisortest.Command("v1"))
+	r.expect("/", "v1")
+	if p = r.fresh(p.Id); !strings.Contains(p.WhyUnchecked, "a redirect") || !p.Unchecked || p.HealthySinceNs != 0 || p.Why != "" {
+		t.Errorf("the program is {%v}", p)
+	}
+}
+
 func TestACheckThatLacksAFileDescriptorIsNeitherAPassNorAFailure(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_TCP)
 	r.run.Health.Failures = 1

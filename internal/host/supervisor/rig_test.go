@@ -101,6 +101,7 @@ type rig struct {
 	dir, build, address string
 	run                 *api.Run
 	renewable           bool
+	candidate           bool
 	portListens         map[string]string
 
 	client     *Client
@@ -229,12 +230,15 @@ func (r *rig) start(command []string) uint64 { return r.startBy(longPermit(), co
 
 func (r *rig) startBy(permitEnds time.Duration, command []string) uint64 {
 	r.Helper()
+	if r.run.Front == api.Run_FRONT_INHERIT && os.Getuid() != 0 {
+		r.Skip("the inherit front needs root")
+	}
 	run := proto.CloneOf(r.run)
 	run.Command = command
 	return r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
 		Program: r.orders + 1, Release: &api.Release{Build: "b", Run: run}, ByNs: int64(permitEnds),
 		StartTimeoutMs: run.Health.StartTimeoutMs, Dir: r.build, Listen: r.address, PortListens: r.portListens, Renewable: r.renewable,
-		Env: map[string]string{"FLEETWAVE_HOST": "h1"},
+		Env: map[string]string{"FLEETWAVE_HOST": "h1"}, Candidate: r.candidate,
 	}}})
 }
 

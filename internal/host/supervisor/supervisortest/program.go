@@ -149,6 +149,7 @@ func routes(name string, startsSick bool) *http.ServeMux {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	})
+	mux.Handle("/elsewhere", http.RedirectHandler("https://shop.test/", http.StatusMovedPermanently))
 	mux.HandleFunc("/client", func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, name, " ", r.RemoteAddr) })
 	mux.HandleFunc("/sicken", func(http.ResponseWriter, *http.Request) { sick.Store(true) })
 	mux.HandleFunc("/recover", func(http.ResponseWriter, *http.Request) { sick.Store(false) })
