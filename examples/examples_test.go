@@ -41,6 +41,9 @@ func TestNoRequestFailsThroughARolloutAndARollback(t *testing.T) {
 		t.Run(e.name, func(t *testing.T) {
 			t.Parallel()
 			devtest.Need(t, e.needs)
+			if e.name == "inherit" {
+				needRoot(t)
+			}
 			build, address := t.TempDir(), net.JoinHostPort(ip, e.port)
 			if e.build == "" {
 				devtest.Run(t, "go", "build", "-o", build, "./"+e.name)

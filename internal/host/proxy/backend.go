@@ -2,16 +2,13 @@ package proxy
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
-	"syscall"
 
 	"github.com/pires/go-proxyproto"
-	"golang.org/x/sys/unix"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -31,30 +28,43 @@ type Backend struct {
 	// byName has those of its named ports again, for the clients of their former addresses.
 	byName map[string]*Backend
 
-	// These carry requests to the program. pass chooses among them.
+	mu    sync.RWMutex
+	links map[netip.Addr]*links // by origin
+}
+
+// links carry requests of one origin to a program. A connection is never used for another origin's clients, since the program may
+// trust it for its address. exchange.pass chooses among the three.
+type links struct {
 	upgrades, http2 *http.Transport
 	idle            pool
 }
 
 // NewBackend returns the backend of a program with the given settings.
 func NewBackend(address string, run *api.Run) *Backend {
-	b := &Backend{Address: address, run: run, byAddress: map[string]*Backend{}, byName: map[string]*Backend{}}
-	b.Connect = func(ctx context.Context) (net.Conn, error) {
-		client, ok := ctx.Value(clientKey{}).(net.Conn)
-		if !ok || run.GetFront() != api.Run_FRONT_INHERIT {
-			return connect(ctx, address)
-		}
-		source, err := sourceFor(client.RemoteAddr(), client.LocalAddr(), net.InterfaceAddrs)
-		if err != nil {
-			return nil, err
-		}
-		return connectFrom(ctx, source, address)
+	return &Backend{
+		Address: address, Connect: func(ctx context.Context) (net.Conn, error) { return connect(ctx, address) },
+		run: run, byAddress: map[string]*Backend{}, byName: map[string]*Backend{}, links: map[netip.Addr]*links{},
 	}
-	b.upgrades, b.http2 = b.newTransport(), b.newTransport()
-	b.http2.Protocols = new(http.Protocols)
-	b.http2.Protocols.SetUnencryptedHTTP2(true)
-	b.idle.dial = b.Dial
-	return b
+}
+
+// linksFor returns the links for the client that the context names.
+func (b *Backend) linksFor(ctx context.Context) *links {
+	origin := originOf(ctx)
+	b.mu.RLock()
+	l := b.links[origin]
+	b.mu.RUnlock()
+	if l != nil {
+		return l
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.links[origin] == nil {
+		l = &links{upgrades: b.newTransport(), http2: b.newTransport(), idle: pool{dial: b.Dial}}
+		l.http2.Protocols = new(http.Protocols)
+		l.http2.Protocols.SetUnencryptedHTTP2(true)
+		b.links[origin] = l
+	}
+	return b.links[origin]
 }
 
 // Route sends the clients of the front at an address to one of the program's ports. It must be called before the switch.
@@ -73,61 +83,18 @@ func (b *Backend) AwaitClients() { b.clients.Wait() }
 
 // CloseIdleConnections closes the connections that are kept for later requests.
 func (b *Backend) CloseIdleConnections() {
-	b.upgrades.CloseIdleConnections()
-	b.http2.CloseIdleConnections()
-	b.idle.closeIdleFor(0)
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	for _, l := range b.links {
+		l.upgrades.CloseIdleConnections()
+		l.http2.CloseIdleConnections()
+		l.idle.closeIdleFor(0)
+	}
 	for _, port := range b.byAddress {
 		if port != b {
 			port.CloseIdleConnections()
 		}
 	}
-}
-
-// TCP keep-alive is off, because programs are on this machine and cannot vanish unnoticed.
-var dialer = net.Dialer{KeepAlive: -1}
-
-// connect connects to a program. One address of this machine can have only as many connections to it as there are ephemeral ports, so
-// further ones come from 127.0.0.2 and so on.
-func connect(ctx context.Context, address string) (net.Conn, error) {
-	conn, first := dialer.DialContext(ctx, "tcp", address)
-	for err, last := first, byte(2); errors.Is(err, unix.EADDRNOTAVAIL) && last < math.MaxUint8; last++ {
-		if conn, err = connectFrom(ctx, net.IPv4(127, 0, 0, last), address); err == nil {
-			return conn, nil
-		}
-	}
-	return conn, first
-}
-
-func connectFrom(ctx context.Context, source net.IP, address string) (net.Conn, error) {
-	bound := dialer
-	bound.LocalAddr = &net.TCPAddr{IP: source}
-	bound.Control = func(_, _ string, raw syscall.RawConn) error {
-		// The port is then chosen when the destination is known, so other destinations can use it too.
-		return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
-	}
-	return bound.DialContext(ctx, "tcp", address)
-}
-
-// sourceFor returns the IPv4 address from which to pass a client on to a program that inherits a private socket. That program expects
-// its clients' true addresses, and may trust loopback. So a client from elsewhere comes from an address of this host that is not
-// loopback: the one that it has reached, if possible.
-func sourceFor(client, reached net.Addr, hostAddresses func() ([]net.Addr, error)) (net.IP, error) {
-	if ip := client.(*net.TCPAddr).IP; ip.Equal(net.IPv6loopback) {
-		return net.IPv4(127, 0, 0, 1), nil
-	} else if ip.IsLoopback() {
-		return ip, nil
-	}
-	usable := func(ip net.IP) bool { return ip.To4() != nil && !ip.IsLoopback() }
-	if ip := reached.(*net.TCPAddr).IP; usable(ip) {
-		return ip, nil
-	}
-	addresses, err := hostAddresses()
-	for _, address := range addresses {
-		if network, ok := address.(*net.IPNet); ok && usable(network.IP) {
-			return network.IP, nil
-		}
-	}
-	return net.IPv4(127, 0, 0, 2), err // The host has nothing better.
 }
 
 type clientKey struct{}

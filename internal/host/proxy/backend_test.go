@@ -35,21 +35,3 @@ func TestAProgramCanHaveMoreClientsThanThereAreEphemeralPorts(t *testing.T) {
 		defer conn.Close()
 	}
 }
-
-func TestAProgramThatInheritsDoesNotTakeAStrangerForLocalhost(t *testing.T) {
-	hostAddresses := func() ([]net.Addr, error) {
-		return []net.Addr{&net.IPNet{IP: net.ParseIP("127.0.0.1")}, &net.IPNet{IP: net.ParseIP("2001:db8::1")}, &net.IPNet{IP: net.ParseIP("192.0.2.1")}}, nil
-	}
-	for _, c := range []struct{ client, reached, want string }{
-		{"198.51.100.7", "192.0.2.5", "192.0.2.5"},
-		{"198.51.100.7", "127.0.0.1", "192.0.2.1"},
-		{"2001:db8::7", "2001:db8::1", "192.0.2.1"},
-		{"127.0.0.9", "127.0.0.1", "127.0.0.9"},
-		{"::1", "::1", "127.0.0.1"},
-	} {
-		got, err := sourceFor(&net.TCPAddr{IP: net.ParseIP(c.client)}, &net.TCPAddr{IP: net.ParseIP(c.reached)}, hostAddresses)
-		if err != nil || got.String() != c.want {
-			t.Errorf("a client from %s that reached %s comes from %v (%v), want %s", c.client, c.reached, got, err, c.want)
-		}
-	}
-}

@@ -80,16 +80,6 @@ func ListenBeside(sockets SocketMaker, address string, router *Router) (*Front, 
 	return Inherit(socket, router), nil
 }
 
-// ListenPrivately opens a socket on a port of 127.0.0.1, for a program to inherit.
-func ListenPrivately(sockets SocketMaker, port int) (*os.File, error) {
-	address := fmt.Sprint("127.0.0.1:", port)
-	socket, err := listen(sockets, address, false)
-	if err != nil {
-		return nil, err
-	}
-	return os.NewFile(uintptr(socket), address), nil
-}
-
 func (f *Front) hasGroup() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -323,6 +323,10 @@ func (m *Member) Dial(ctx context.Context) (net.Conn, error) {
 	if to.Addr().IsUnspecified() {
 		to = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), to.Port())
 	}
+	ip, err := sourceTo(ctx, to.Addr())
+	if err != nil {
+		return nil, err
+	}
 	var from source
 	forget := func(g *group) error {
 		if from == (source{}) {
@@ -334,7 +338,7 @@ func (m *Member) Dial(ctx context.Context) (net.Conn, error) {
 	routing := dialer
 	routing.Control = func(_, _ string, raw syscall.RawConn) (err error) {
 		_ = m.withGroup(forget) // Package net may try more than one socket.
-		closed := raw.Control(func(fd uintptr) { from, err = bindSource(int(fd), to.Addr()) })
+		closed := raw.Control(func(fd uintptr) { from, err = bindSource(int(fd), ip) })
 		if err = errors.Join(closed, err); err != nil {
 			return err
 		}

@@ -45,6 +45,7 @@ func newHTTPServer(router *Router, local net.Addr) *httpServer {
 	h := &httpServer{local: local, conns: make(chan net.Conn), closed: make(chan struct{})}
 	h.server = &http.Server{
 		Handler: http.HandlerFunc(router.passRequest), ConnContext: withClient, ReadHeaderTimeout: headerTimeout, ErrorLog: discard,
+		DisableGeneralOptionsHandler: true,
 	}
 	h.server.Protocols = new(http.Protocols)
 	h.server.Protocols.SetHTTP1(true)
@@ -124,7 +125,9 @@ func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 	var failedOn *Backend
 
 	taken := router.route(r.Context(), func(b *Backend) bool {
-		e := &exchange{backend: b, client: w, body: body, hungUp: hungUp, versions: &router.versions, began: time.Now()}
+		e := &exchange{
+			backend: b, links: b.linksFor(hungUp), client: w, body: body, hungUp: hungUp, versions: &router.versions, began: time.Now(),
+		}
 		err := e.pass(r)
 		var op *net.OpError
 		refused := (errors.As(err, &op) && op.Op == "dial" || errors.Is(err, ErrDiverted)) && !body.touched.Load()
@@ -163,6 +166,7 @@ func closeIfEarly(w http.ResponseWriter, r *http.Request, body *requestBody) boo
 // An exchange is one attempt to pass a request to a program, and its answer to the client.
 type exchange struct {
 	backend  *Backend
+	links    *links
 	client   http.ResponseWriter
 	body     *requestBody
 	versions *versions
@@ -191,9 +195,9 @@ func (e *exchange) pass(r *http.Request) error {
 	case isPlainGet(r):
 		return e.passGet(r)
 	case r.ProtoMajor == 2:
-		return e.passToTransport(b.http2, r)
+		return e.passToTransport(exactHTTP2{e.links.http2}, r)
 	case httpguts.HeaderValuesContainsToken(r.Header["Connection"], "Upgrade") && r.Header.Get("Upgrade") != "" && r.ContentLength == 0:
-		return e.passToTransport(b.upgrades, r)
+		return e.passToTransport(exactHTTP1{e.links.upgrades}, r)
 	}
 	r.Header.Del("Upgrade") // A server may always decline an upgrade, and the body matters more.
 	return e.passThrough(e, r)
@@ -201,7 +205,7 @@ func (e *exchange) pass(r *http.Request) error {
 
 // passToTransport passes a request that ends if its client hangs up. In HTTP/1 that may be a half-close, which a transport cannot pass
 // on, so the program then has abandonLimit to finish.
-func (e *exchange) passToTransport(transport *http.Transport, r *http.Request) error {
+func (e *exchange) passToTransport(transport http.RoundTripper, r *http.Request) error {
 	ctx := e.hungUp
 	if r.ProtoMajor == 1 {
 		var cancel context.CancelFunc

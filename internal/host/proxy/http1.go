@@ -46,18 +46,18 @@ func (e *exchange) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 	}
 	r.Close = !e.backend.keepsAlive()
-	if conn := e.backend.idle.take(); conn != nil {
+	if conn := e.links.idle.take(); conn != nil {
 		// The program may close the connection just as the request is sent.
 		response, err := e.call(conn, r)
 		if err != nil && e.body.broken.Load() {
 			// A stranger could otherwise make other clients' requests connect anew, and so make the build seem slow.
-			e.backend.idle.add(r.Context())
+			e.links.idle.add(r.Context())
 		}
 		if err == nil || !isRepeatable(r) || e.hungUp.Err() != nil {
 			return response, err
 		}
 	}
-	conn, err := e.backend.idle.connect(r.Context())
+	conn, err := e.links.idle.connect(r.Context())
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (e *exchange) call(conn *pooledConn, r *http.Request) (_ *http.Response, er
 
 func (c *call) send(r *http.Request) {
 	defer close(c.sent)
-	err := r.Write(c.conn.out)
+	err := writeRequest(c.conn.out, r)
 	if err == nil {
 		batchWrites()
 		err = c.conn.out.Flush()
@@ -145,7 +145,7 @@ func (c *call) Close() error {
 		c.finishUpload()
 	}
 	if c.stopWatching() && c.ended && c.sentWhole.Load() && !c.response.Close && c.backend.keepsAlive() && c.conn.in.Buffered() == 0 {
-		c.backend.idle.put(c.conn)
+		c.links.idle.put(c.conn)
 	} else {
 		c.conn.Close()
 	}

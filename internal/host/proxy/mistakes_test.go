@@ -195,12 +195,12 @@ func (w lateWriter) Write(p []byte) (int, error) {
 
 func TestAnOversizedBodyIsNotCountedIfTheProgramHangsUpBeforeItsFirstByte(t *testing.T) {
 	f := newSternFront(t)
-	conn, err := f.backend.idle.connect(t.Context())
+	conn, err := f.backend.linksFor(t.Context()).idle.connect(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
 	conn.out = bufio.NewWriter(lateWriter{conn})
-	f.backend.idle.put(conn)
+	f.backend.linksFor(t.Context()).idle.put(conn)
 	f.send(t, 0, head("POST /", "Content-Length: 67108864"), strings.Repeat("x", 1<<20))
 	if counts := f.counts(); traffic.Requests(counts) > 0 {
 		t.Errorf("the meter has %v", counts)
@@ -210,7 +210,7 @@ func TestAnOversizedBodyIsNotCountedIfTheProgramHangsUpBeforeItsFirstByte(t *tes
 // A request that must first connect to the program is slower, and that counts against the build.
 func TestAMalformedRequestLeavesAnIdleConnectionForTheOneThatItSpoils(t *testing.T) {
 	f := newSternFront(t)
-	idle := &f.backend.idle
+	idle := &f.backend.linksFor(t.Context()).idle
 	conn, err := idle.connect(t.Context())
 	if err != nil {
 		t.Fatal(err)

@@ -18,7 +18,8 @@ import (
 // With the inherit front each program has a listening socket of its own, which gets clients only from its switch to the next. So
 // nothing that a program does can bring it a client before that, or answer another program's check, or harm another's socket.
 //
-// The socket is on the front's address, as a proxy.Member. Where the host cannot do that it is on a private port, behind the tcp front.
+// The socket is on the front's address, as a proxy.Member. A host that cannot do that does not start the program, which expects its
+// clients' true addresses.
 
 // These are replaced by tests.
 var newMember, adoptMember = (*proxy.Front).NewMember, (*proxy.Front).AdoptMember
@@ -30,13 +31,7 @@ func (s *supervisor) openOwnSocket(p *program) (socket *os.File, err error) {
 	s.mu.Unlock()
 	p.member, socket, err = newMember(p.front, sockets, fronts...)
 	if errors.Is(err, proxy.ErrNoGroups) {
-		s.logf(p, "gets its clients through the tcp front, and so without their true addresses, because it cannot have a socket on %v: %v", p.front.Addr, err)
-		if p.port, err = s.claims.reservePort(0); err == nil {
-			s.mu.Lock()
-			sockets = s.filteredSockets(fmt.Sprint(":", p.port.number))
-			s.mu.Unlock()
-			socket, err = proxy.ListenPrivately(sockets, p.port.number)
-		}
+		return nil, fmt.Errorf("was not started: it cannot inherit a socket on this host: %w; set run.front to tcp, with run.proxy_protocol", err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("was not started: opening its socket: %w", err)
@@ -146,7 +141,7 @@ func (p *program) setBackend() {
 	}
 }
 
-// frontKind is how the program's clients reach it.
+// frontKind is how the program's clients reach it. An adopted program may have inherited a socket on a private port.
 func (p *program) frontKind() api.Run_Front {
 	if p.inherits() && p.port != nil {
 		return api.Run_FRONT_TCP

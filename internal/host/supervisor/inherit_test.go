@@ -17,24 +17,17 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 )
 
-// eachKindOfHost runs a test with sockets on the front's address, where this host allows that, and with private ones.
-func eachKindOfHost(t *testing.T, test func(*rig)) {
-	t.Parallel()
-	t.Run("groups", func(t *testing.T) { test(newRig(t, api.Run_FRONT_INHERIT)) })
-	t.Run("no groups", func(t *testing.T) {
-		r := newRig(t, api.Run_FRONT_INHERIT)
-		if err := os.MkdirAll(filepath.Join(r.dir, "no-groups"), 0o700); err != nil {
-			t.Fatal(err)
-		}
-		test(r)
-	})
-}
-
-// needGroups skips the test if the program that has been started is behind the tcp front.
-func (r *rig) needGroups() {
-	if strings.Contains(r.awaitLog("started as process"), "through the tcp front") {
-		r.Skip("this host cannot put programs' sockets on the front's address")
+func TestAHostThatCannotGiveAProgramItsOwnSocketDoesNotStartIt(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	if err := os.MkdirAll(filepath.Join(r.dir, "no-groups"), 0o700); err != nil {
+		t.Fatal(err)
 	}
+	r.serve(supervisortest.Command("v1"))
+	r.run.Front = api.Run_FRONT_INHERIT
+	if p := r.awaitFault(r.start(supervisortest.Command("v2")), api.Program_FAULT_HOST, "set run.front to tcp"); p.Ran {
+		t.Errorf("the program is {%v}", p)
+	}
+	r.expect("/", "v1")
 }
 
 // awaitLog returns the log once it has the text.
@@ -54,9 +47,6 @@ func (r *rig) askWhoItIs() (expect func(name string)) {
 	return func(name string) {
 		r.Helper()
 		want := name + " " + conn.LocalAddr().String()
-		if strings.Contains(r.log(), "through the tcp front") {
-			want = name + " " + stranger + ":"
-		}
 		_ = conn.SetDeadline(time.Now().Add(supervisortest.Patience))
 		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 		if err != nil {
@@ -69,35 +59,32 @@ func (r *rig) askWhoItIs() (expect func(name string)) {
 }
 
 func TestAProgramThatInheritsGetsNoClientBeforeItsSwitch(t *testing.T) {
-	eachKindOfHost(t, func(r *rig) {
-		r.run.DrainMs = time.Hour.Milliseconds()
-		r.stop(r.startUnswitched(supervisortest.Command("stopped", supervisortest.IgnoresSIGTERM)).Id)
-		r.startUnswitched(supervisortest.Command("ready"))
-		waiting := r.askWhoItIs()
-		r.serve(supervisortest.Command("v1"))
-		waiting("v1")
-		r.startUnswitched(supervisortest.Command("later"))
-		for range 50 {
-			r.askWhoItIs()("v1")
-		}
-	})
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	r.run.DrainMs = time.Hour.Milliseconds()
+	r.stop(r.startUnswitched(supervisortest.Command("stopped", supervisortest.IgnoresSIGTERM)).Id)
+	r.startUnswitched(supervisortest.Command("ready"))
+	waiting := r.askWhoItIs()
+	r.serve(supervisortest.Command("v1"))
+	waiting("v1")
+	r.startUnswitched(supervisortest.Command("later"))
+	for range 50 {
+		r.askWhoItIs()("v1")
+	}
 }
 
 func TestAProgramThatInheritsGetsNoClientAfterTheNextSwitch(t *testing.T) {
-	eachKindOfHost(t, func(r *rig) {
-		r.run.DrainMs = time.Hour.Milliseconds()
-		r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
-		r.serve(supervisortest.Command("v2"))
-		for range 50 {
-			r.askWhoItIs()("v2")
-		}
-	})
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	r.run.DrainMs = time.Hour.Milliseconds()
+	r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
+	r.serve(supervisortest.Command("v2"))
+	for range 50 {
+		r.askWhoItIs()("v2")
+	}
 }
 
 func TestAProgramThatInheritsGetsNoClientWhileItsSupervisorIsFrozen(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_INHERIT)
 	r.serve(supervisortest.Command("v1"))
-	r.needGroups()
 	// Its output is not logged while the supervisor is frozen.
 	r.start(script(`echo slow is starting; exec "$@" >../output`, supervisortest.Command("slow", supervisortest.WaitsForFile)))
 	r.awaitLog("slow is starting")
@@ -118,7 +105,6 @@ func TestAProgramThatInheritsGetsNoClientWhileItsSupervisorIsFrozen(t *testing.T
 func TestClientsThatWaitedForAProgramThatInheritsGoToItsSuccessor(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_INHERIT)
 	old := r.serve(supervisortest.Command("v1"))
-	r.needGroups()
 	_ = syscall.Kill(int(old.Pid), syscall.SIGSTOP)
 	supervisortest.Eventually(t, "it hangs", func() bool { return !running(int(old.Pid)) })
 	before := r.askWhoItIs()
@@ -131,60 +117,54 @@ func TestClientsThatWaitedForAProgramThatInheritsGoToItsSuccessor(t *testing.T) 
 }
 
 func TestAProgramThatInheritsIsCheckedBesideItsPredecessor(t *testing.T) {
-	eachKindOfHost(t, func(r *rig) {
-		r.run.DrainMs = time.Hour.Milliseconds()
-		r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
-		if p := r.serve(supervisortest.Command("v2")); p.Unchecked {
-			r.Errorf("the new program is {%v}", p)
-		}
-		r.run.DrainMs, r.run.Health.StartTimeoutMs, r.run.Health.TimeoutMs = 100, 1000, 1000
-		r.awaitFault(r.start(supervisortest.Command("v3", supervisortest.Sick)), api.Program_FAULT_NEVER_READY, "within 1s")
-	})
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	r.run.DrainMs = time.Hour.Milliseconds()
+	r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
+	if p := r.serve(supervisortest.Command("v2")); p.Unchecked {
+		r.Errorf("the new program is {%v}", p)
+	}
+	r.run.DrainMs, r.run.Health.StartTimeoutMs, r.run.Health.TimeoutMs = 100, 1000, 1000
+	r.awaitFault(r.start(supervisortest.Command("v3", supervisortest.Sick)), api.Program_FAULT_NEVER_READY, "within 1s")
 }
 
 func TestAProgramThatShutsItsSocketDownHarmsNoOther(t *testing.T) {
-	eachKindOfHost(t, func(r *rig) {
-		r.run.DrainMs = 6000 // Behind the tcp front, kept-alive clients stay until half way through.
-		p := r.serve(supervisortest.Command("v0", supervisortest.ShutsItsSocket))
-		load := supervisortest.StartLoad(r.address, 4)
-		defer load.Stop(r)
-		for _, name := range []string{"v1", "v2"} {
-			old := p
-			p = r.serve(supervisortest.Command(name, supervisortest.ShutsItsSocket))
-			r.await(old.Id, forgotten)
-			load.Await(r, name)
-		}
-	})
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	r.run.DrainMs = 6000
+	p := r.serve(supervisortest.Command("v0", supervisortest.ShutsItsSocket))
+	load := supervisortest.StartLoad(r.address, 4)
+	defer load.Stop(r)
+	for _, name := range []string{"v1", "v2"} {
+		old := p
+		p = r.serve(supervisortest.Command(name, supervisortest.ShutsItsSocket))
+		r.await(old.Id, forgotten)
+		load.Await(r, name)
+	}
 }
 
 func TestAProgramThatInheritsIsAdoptedWithItsSocket(t *testing.T) {
-	eachKindOfHost(t, func(r *rig) {
-		p := r.serve(supervisortest.Command("v1"))
-		for _, agentToo := range []bool{false, true} {
-			r.startUnswitched(supervisortest.Command("ready"))
-			if agentToo {
-				r.disconnect()
-			}
-			r.killSupervisor()
-			if agentToo {
-				if !strings.Contains(r.log(), "through the tcp front") {
-					r.askWhoItIs()("v1")
-				}
-				r.connect()
-			}
-			p = r.awaitAdoption(p)
-			r.askWhoItIs()("v1")
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	p := r.serve(supervisortest.Command("v1"))
+	for _, agentToo := range []bool{false, true} {
+		r.startUnswitched(supervisortest.Command("ready"))
+		if agentToo {
+			r.disconnect()
 		}
-		r.serve(supervisortest.Command("v2"))
-		r.askWhoItIs()("v2")
-	})
+		r.killSupervisor()
+		if agentToo {
+			r.askWhoItIs()("v1")
+			r.connect()
+		}
+		p = r.awaitAdoption(p)
+		r.askWhoItIs()("v1")
+	}
+	r.serve(supervisortest.Command("v2"))
+	r.askWhoItIs()("v2")
 }
 
 // A client that went to the front's own socket meanwhile would have to be moved, and the kernel now and then resets one.
 func TestAProgramThatInheritsGetsItsClientsAllThroughItsAdoption(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_INHERIT)
 	p := r.serve(supervisortest.Command("v1"))
-	r.needGroups()
 	steps := []string{filepath.Join(r.dir, "before-member"), filepath.Join(r.dir, "after-member")}
 	for _, step := range steps {
 		_ = os.Mkdir(step, 0o700)
@@ -215,7 +195,6 @@ func TestAProgramThatInheritsCanMoveToAnOverlappingAddress(t *testing.T) {
 	narrow := fmt.Sprint("127.0.0.1:", reserved.number)
 	r.address = narrow
 	r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
-	r.needGroups()
 	r.address = fmt.Sprint(":", reserved.number)
 	p := r.startUnswitched(supervisortest.Command("v2"))
 	if !p.Unchecked {
@@ -255,7 +234,6 @@ func TestAServiceKeepsItsClientsWhenItsAddressIsSpeltAnotherWay(t *testing.T) {
 				r.run.Front, r.address = kinds[1], net.JoinHostPort("::ffff:"+host, port)
 				next := r.startUnswitched(supervisortest.Command("v2"))
 				r.awaitLog("v2 is starting")
-				r.needGroups()
 				r.address = address
 				r.expect("/", "v1")
 				r.expect("/", finish(r, old, next))

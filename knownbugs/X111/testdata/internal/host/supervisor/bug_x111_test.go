@@ -12,7 +12,6 @@ func TestBugX111AWiderAddressResetsAClientThatWaitsForAProgramThatInherits(t *te
 	port := supervisortest.Port(t)
 	r.address = "127.0.0.1:" + port
 	old := r.serve(supervisortest.Command("v1"))
-	r.needGroups()
 	r.makeWayBy(longPermit(), old.Id)
 	r.await(old.Id, forgotten)
 	waiting := mustDial(r)

@@ -12,7 +12,6 @@ func TestBugX144ACandidateOnANarrowerAddressKeepsClientsFromAProgramThatInherits
 	port := supervisortest.Port(t)
 	r.address = ":" + port
 	r.serve(supervisortest.Command("v1"))
-	r.needGroups()
 	r.address = "127.0.0.1:" + port
 	id := r.start(supervisortest.Command("v2", supervisortest.NeverReady))
 	r.awaitLog("v2 is starting")

@@ -1,0 +1,140 @@
+package proxy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"net"
+	"net/netip"
+	"syscall"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// Many programs trust whoever connects from loopback. So only a client that came from there is passed on from there. Any other comes
+// from an address of the host that is not loopback: the one that it has reached, if possible.
+
+var (
+	localOrigin = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	// otherOrigin is that of a client from elsewhere which has reached no address that could pass it on, as over IPv6.
+	otherOrigin = netip.IPv4Unspecified()
+
+	// spareSources are for when the host has no IPv4 address but loopback, or has no port left on any. No network uses this range.
+	spareSources = netip.MustParsePrefix("240.70.87.0/24")
+)
+
+// originOf returns the address from which the context's client should reach the program. A health check has no client, and is local.
+func originOf(ctx context.Context) netip.Addr {
+	client, ok := ctx.Value(clientKey{}).(net.Conn)
+	if !ok || ipOf(client.RemoteAddr()).IsLoopback() {
+		return localOrigin
+	}
+	if reached := ipOf(client.LocalAddr()); canPassRemoteClients(reached) {
+		return reached
+	}
+	return otherOrigin
+}
+
+func ipOf(address net.Addr) netip.Addr { return address.(*net.TCPAddr).AddrPort().Addr().Unmap() }
+
+func canPassRemoteClients(ip netip.Addr) bool { return ip.Is4() && !ip.IsLoopback() }
+
+// TCP keep-alive is off, because programs are on this machine and cannot vanish unnoticed.
+var dialer = net.Dialer{KeepAlive: -1}
+
+// connect connects to a program for the context's client. One address of this machine can have only as many connections to the program
+// as there are ephemeral ports, so further ones come from others of the same kind.
+func connect(ctx context.Context, address string) (conn net.Conn, err error) {
+	origin := originOf(ctx)
+	sources := remoteSources(origin)
+	if origin == localOrigin {
+		sources = localSources
+	}
+	for source, lack := range sources {
+		if lack != nil {
+			return nil, lack
+		}
+		if conn, err = connectFrom(ctx, source, address); !errors.Is(err, unix.EADDRNOTAVAIL) {
+			break
+		}
+	}
+	return conn, err
+}
+
+// sourceTo returns the one address from which to connect to another of this host's, for the context's client.
+func sourceTo(ctx context.Context, to netip.Addr) (netip.Addr, error) {
+	origin := originOf(ctx)
+	if origin == localOrigin || !to.IsLoopback() {
+		return to, nil
+	}
+	if to.Is4() {
+		for source, lack := range remoteSources(origin) {
+			return source, lack
+		}
+	}
+	return netip.Addr{}, noSource(unix.EAFNOSUPPORT)
+}
+
+// noSource is a failure to dial, so the client waits and is offered again.
+func noSource(why error) error {
+	return &net.OpError{Op: "dial", Net: "tcp", Err: fmt.Errorf("the host has no address but loopback to pass a client on from: %w", why)}
+}
+
+func localSources(yield func(netip.Addr, error) bool) {
+	for source := localOrigin; source.As4()[3] < math.MaxUint8 && yield(source, nil); {
+		source = source.Next()
+	}
+}
+
+// remoteSources yields the origin, then the host's other addresses, and then the spare ones.
+func remoteSources(origin netip.Addr) iter.Seq2[netip.Addr, error] {
+	return func(yield func(netip.Addr, error) bool) {
+		if origin != otherOrigin && !yield(origin, nil) {
+			return
+		}
+		addresses, listErr := net.InterfaceAddrs()
+		for _, address := range addresses {
+			source := ipOf(&net.TCPAddr{IP: address.(*net.IPNet).IP})
+			if canPassRemoteClients(source) && source != origin && !yield(source, nil) {
+				return
+			}
+		}
+		if err := cmp.Or(listErr, routeSpareSources()); err != nil {
+			yield(netip.Addr{}, noSource(err))
+			return
+		}
+		for source := spareSources.Addr().Next(); spareSources.Contains(source) && yield(source, nil); {
+			source = source.Next()
+		}
+	}
+}
+
+// routeSpareSources makes those addresses this host's own, as the kernel does with 127.0.0.0/8. It takes root, unless it has been done.
+func routeSpareSources() error {
+	const loopbackIndex = 1
+	first := spareSources.Addr().AsSlice()
+	if routes, _ := netlink.RouteGet(first); len(routes) > 0 && routes[0].Type == unix.RTN_LOCAL {
+		return nil
+	}
+	return netlink.RouteReplace(&netlink.Route{
+		Dst:   &net.IPNet{IP: first, Mask: net.CIDRMask(spareSources.Bits(), spareSources.Addr().BitLen())},
+		Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST, LinkIndex: loopbackIndex,
+	})
+}
+
+func connectFrom(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
+	if source == localOrigin {
+		return dialer.DialContext(ctx, "tcp", address)
+	}
+	bound := dialer
+	bound.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
+	bound.Control = func(_, _ string, raw syscall.RawConn) error {
+		// The port is then chosen when the destination is known, so other destinations can use it too.
+		return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
+	}
+	return bound.DialContext(ctx, "tcp", address)
+}
