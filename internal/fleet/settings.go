@@ -101,14 +101,7 @@ var keyOfSetting = map[string]string{"drain_stated": "drain", "signal_main_first
 
 // ChangedSettings returns the keys of the run section that differ, in order. Each variable counts by itself.
 func ChangedSettings(from, to *api.Run) (keys []string) {
-	before, after := DescribeVariables(from), DescribeVariables(to)
-	for _, described := range []map[string]string{before, after} {
-		for key := range described {
-			if before[key] != after[key] {
-				keys = append(keys, key)
-			}
-		}
-	}
+	keys = DifferingKeys(DescribeVariables(from), DescribeVariables(to))
 	// Of two overrides that select a host the later one wins, so their order matters too.
 	if len(keys) == 0 && !proto.Equal(&api.Run{Overrides: from.GetOverrides()}, &api.Run{Overrides: to.GetOverrides()}) {
 		keys = append(keys, "overrides")
@@ -161,7 +154,10 @@ func DescribeVariables(run *api.Run) map[string]string {
 			described["env."+name+where] = fmt.Sprintf("%q", value)
 		}
 		for name, ref := range layer.Secrets {
-			text := fmt.Sprintf("version %d of secret %s", ref.GetVersion(), ref.GetName())
+			text := "secret " + ref.GetName()
+			if ref.GetVersion() > 0 {
+				text = fmt.Sprintf("version %d of %s", ref.Version, text)
+			}
 			if ref.GetAsFile() {
 				text = "a file with " + text
 			}

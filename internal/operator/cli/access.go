@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
@@ -23,11 +22,7 @@ func (a *app) accessCommand() *cobra.Command {
 	var signOut bool
 	apply := a.order("apply FILE", "Replace the fleet's identity providers and grants with those in an access file",
 		func(ctx context.Context, key string, args []string) error {
-			text, err := os.ReadFile(args[0])
-			if err != nil {
-				return err
-			}
-			access, err := servicefile.ParseAccess(args[0], text)
+			access, err := servicefile.ReadAccess(args[0])
 			if err != nil {
 				return err
 			}

@@ -66,42 +66,60 @@ type plan struct {
 func (a *app) planCommand() *cobra.Command {
 	return command("plan FILE [PATH]", "Show what a service file, and the program at PATH, would do",
 		func(ctx context.Context, args []string) error {
-			service, err := servicefile.Read(args[0])
+			services, err := servicefile.ReadAll(args[0])
 			if err != nil {
 				return err
+			} else if len(args) > 1 && len(services) > 1 {
+				return usageError("%s has several services, and a program belongs to one: leave out %s", args[0], args[1])
 			}
 			if err := a.connect(); err != nil {
 				return err
 			}
-			hosts, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: service.Hosts}, 0)
-			if err != nil {
-				return err
-			}
-			current, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service.Name})
-			var past *api.ListRolloutsResponse
-			if err == nil {
-				past, err = a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: service.Name, Limit: planHistory})
-			}
-			if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
-				return err
-			}
-			if err := a.pinSecrets(ctx, service); err != nil {
-				return err
-			}
-			p := makePlan(service, current, hosts.Hosts, past.GetRollouts())
-			if p.hostMove, err = a.hostsMoved(ctx, service); err != nil {
-				return err
-			}
-			p.Warnings = a.limitWarnings(ctx, service.Run.GetLimits(), hosts.Hosts)
-			if len(args) > 1 {
-				source, err := cut(args[1])
+			for i, service := range services {
+				p, err := a.plan(ctx, service)
 				if err != nil {
 					return err
 				}
-				p.BuildBytes = source.Manifest.Size()
+				if len(args) > 1 {
+					source, err := cut(args[1])
+					if err != nil {
+						return err
+					}
+					p.BuildBytes = source.Manifest.Size()
+				}
+				if i > 0 && !a.json {
+					a.printf("")
+				}
+				if err := a.show(p, func() { a.printPlan(p) }); err != nil {
+					return err
+				}
 			}
-			return a.show(p, func() { a.printPlan(p) })
+			return nil
 		})
+}
+
+func (a *app) plan(ctx context.Context, service *api.Service) (*plan, error) {
+	hosts, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: service.Hosts}, 0)
+	if err != nil {
+		return nil, err
+	}
+	current, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service.Name})
+	var past *api.ListRolloutsResponse
+	if err == nil {
+		past, err = a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: service.Name, Limit: planHistory})
+	}
+	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		return nil, err
+	}
+	if err := a.pinSecrets(ctx, service); err != nil {
+		return nil, err
+	}
+	p := makePlan(service, current, hosts.Hosts, past.GetRollouts())
+	if p.hostMove, err = a.hostsMoved(ctx, current, service); err != nil {
+		return nil, err
+	}
+	p.Warnings = a.limitWarnings(ctx, service.Run.GetLimits(), hosts.Hosts)
+	return p, nil
 }
 
 func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.HostStatus, past []*api.Rollout) *plan {
@@ -159,6 +177,9 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 	}
 	p.MayIgnore, p.IgnoreAfterMs = fleet.MayIgnore(next.Policy, p.Hosts), next.Policy.IgnoreSilent.GetAfterMs()
 	p.Waves = waveSizes(&api.Rollout{Policy: next.Policy, HostCount: uint32(p.Hosts)})
+	for i := range p.Waves {
+		p.Waves[i] = min(p.Waves[i], p.Hosts)
+	}
 	p.BakesMs = next.Policy.BakeMs * int64(len(p.Waves))
 	if p.Stages = planStages(next, hosts); p.Stages != nil {
 		p.Waves = nil

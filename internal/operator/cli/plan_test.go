@@ -28,3 +28,11 @@ func TestAPlanNamesTheSectionThatChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanForNoHostsReachesNone(t *testing.T) {
+	service := &api.Service{Name: "web", Policy: fleet.DefaultPolicy()}
+	fleet.FillDefaults(service)
+	if p := makePlan(service, nil, nil, nil); !slices.Equal(p.Waves, []int{0, 0}) {
+		t.Errorf("the waves reach %v hosts", p.Waves)
+	}
+}

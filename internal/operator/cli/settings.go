@@ -5,12 +5,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -114,7 +112,7 @@ func describeRevision(r *api.Release) string {
 	return fmt.Sprintf("revision %d", r.SettingsRevision)
 }
 
-// A settingChange is one difference between two run sections. A side that lacks the key is empty.
+// A settingChange is one difference between two service files or run sections. A side that lacks the key is empty.
 type settingChange struct {
 	Key  string `json:"key"`
 	From string `json:"from"`
@@ -126,52 +124,18 @@ func (c settingChange) String() string {
 }
 
 func diffSettings(from, to *api.Run) (changes []settingChange) {
-	before, after := describeSettings(from), describeSettings(to)
+	before, after := fleet.DescribeSettings(from), fleet.DescribeSettings(to)
 	for _, key := range fleet.ChangedSettings(from, to) {
 		changes = append(changes, settingChange{key, before[key], after[key]})
 	}
 	return changes
 }
 
-// describeSettings returns each setting in words, under the key that fleet.ChangedSettings gives it.
-func describeSettings(run *api.Run) map[string]string {
-	described := fleet.DescribeVariables(run)
-	run.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		described[strings.TrimSuffix(string(field.Name()), "_ms")] = describeField(field, value)
-		return true
-	})
-	return described
-}
-
-func describeField(field protoreflect.FieldDescriptor, value protoreflect.Value) string {
-	var parts []string
-	switch {
-	case field.IsMap():
-		return count(value.Map().Len(), "item")
-	case field.IsList():
-		for i := range value.List().Len() {
-			parts = append(parts, describeValue(field, value.List().Get(i)))
-		}
-		return "[" + strings.Join(parts, ", ") + "]"
+// diffServices lists how two service files differ.
+func diffServices(from, to *api.Service) (changes []settingChange) {
+	before, after := fleet.DescribeService(from), fleet.DescribeService(to)
+	for _, key := range fleet.DifferingKeys(before, after) {
+		changes = append(changes, settingChange{key, before[key], after[key]})
 	}
-	return describeValue(field, value)
-}
-
-func describeValue(field protoreflect.FieldDescriptor, value protoreflect.Value) string {
-	switch {
-	case field.Message() != nil:
-		var parts []string
-		for i, fields := 0, field.Message().Fields(); i < fields.Len(); i++ {
-			if inner := fields.Get(i); value.Message().Has(inner) {
-				parts = append(parts, strings.TrimSuffix(string(inner.Name()), "_ms")+": "+describeField(inner, value.Message().Get(inner)))
-			}
-		}
-		return "{" + strings.Join(parts, ", ") + "}"
-	case field.Enum() != nil && field.Enum().Values().ByNumber(value.Enum()) != nil:
-		_, name, _ := strings.Cut(string(field.Enum().Values().ByNumber(value.Enum()).Name()), "_")
-		return strings.ReplaceAll(strings.ToLower(name), "_", "-")
-	case strings.HasSuffix(string(field.Name()), "_ms"):
-		return fleet.Millis(value.Int()).String()
-	}
-	return value.String()
+	return changes
 }

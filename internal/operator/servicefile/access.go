@@ -7,19 +7,32 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
+// ReadAccess parses the access file at path.
+func ReadAccess(path string) (*api.Access, error) {
+	text, err := load(path)
+	if err != nil {
+		return nil, err
+	}
+	return ParseAccess(path, text)
+}
+
 // ParseAccess reads an access file, which says who may sign in. docs/ACCESS.md is the reference. Each error names its line.
 //
 // A grant that lacks a key is wider than one that has it. So a key with nothing under it is refused, and never taken to be missing.
 func ParseAccess(filename string, text []byte) (*api.Access, error) {
 	r := &reader{lines: map[string]int{}}
 	access := &api.Access{}
-	if documents := r.parse(text); len(documents) > 1 {
-		r.problems = append(r.problems, problem{1, "the file must be one YAML document: remove the line with ---"})
-	} else if len(documents) == 1 {
-		documents[0].fields(fields{
-			"providers": unlessEmpty(sections(&access.Providers, providerFields)),
-			"grants":    unlessEmpty(sections(&access.Grants, grantFields)),
-		})
+	switch documents := r.documents(text); {
+	case len(documents) > 1:
+		r.note(documents[1].line, "the file must be one YAML document: remove the line with --- above this one")
+	case len(documents) == 1:
+		documents[0].fields(accessFields(access))
+	}
+	// A failed template or a cut-off copy looks like this, and would lock everybody out.
+	if len(r.problems) == 0 && r.lines["providers"] == 0 {
+		r.note(1, "the file has no providers, so nobody could sign in: if that is meant, write `providers: []`")
+	} else if len(r.problems) == 0 && len(access.Providers) > 0 && r.lines["grants"] == 0 {
+		r.note(1, "the file has no grants, so nobody could sign in: if that is meant, write `grants: []`")
 	}
 	if len(r.problems) > 0 {
 		return nil, r.errorIn(filename)
@@ -27,7 +40,7 @@ func ParseAccess(filename string, text []byte) (*api.Access, error) {
 
 	note := func(list string, index int, err error) {
 		if err != nil {
-			r.problems = append(r.problems, problem{r.lines[fmt.Sprintf("%s[%d]", list, index)], err.Error()})
+			r.note(r.lines[fmt.Sprintf("%s[%d]", list, index)], "%v", err)
 		}
 	}
 	fleet.FillAccessDefaults(access)
@@ -38,6 +51,13 @@ func ParseAccess(filename string, text []byte) (*api.Access, error) {
 		note("grants", i, fleet.CheckGrant(access, grant))
 	}
 	return access, r.errorIn(filename)
+}
+
+func accessFields(a *api.Access) fields {
+	return fields{
+		"providers": unlessEmpty(sections(&a.Providers, providerFields)),
+		"grants":    unlessEmpty(sections(&a.Grants, grantFields)),
+	}
 }
 
 func providerFields(p *api.Provider) fields {
@@ -73,10 +93,12 @@ func grantFields(g *api.RoleGrant) fields {
 	}
 }
 
-// unlessEmpty is for a list that gives nothing when it is empty.
+// unlessEmpty is for a list that may be empty, if it is written as [].
 func unlessEmpty(read func(value)) func(value) {
 	return func(v value) {
-		if !v.isEmpty() {
+		if v.isNull() {
+			v.complain("has nothing under it, so nobody could sign in: if that is meant, write `%s: []`", v.path)
+		} else if !v.isList() || !v.isEmpty() {
 			read(v)
 		}
 	}

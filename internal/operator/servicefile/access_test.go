@@ -15,7 +15,7 @@ func TestAGrantIsNotWidenedByEmptyingAList(t *testing.T) {
 		"  - groups:\n    claims: {hd: x}\n    role: admin":             "f:4: grants[0].groups has no value",
 		"  - groups: [a]\n    claims:\n    role: admin":                 "f:5: grants[0].claims is empty",
 		"  - {groups: [a], claims: {}, role: admin}":                    "claims is empty",
-		"  - groups: [a]\n    role: deploy\n    services: !payments":    "anchor, alias or tag",
+		"  - groups: [a]\n    role: deploy\n    services: !payments":    "!payments is a YAML tag",
 		"  - {groups: [a], role: admin}\n---\ngrants: []":               "one YAML document",
 	} {
 		if _, err := ParseAccess("f", []byte(oneProvider+grant+"\n")); err == nil || !strings.Contains(err.Error(), want) {
@@ -24,11 +24,25 @@ func TestAGrantIsNotWidenedByEmptyingAList(t *testing.T) {
 	}
 }
 
-func TestAnAccessFileMayGiveNothing(t *testing.T) {
-	for _, text := range []string{"", "# nobody\n", "providers: []\ngrants: []\n", oneProvider} {
+func TestAnAccessFileGivesNothingOnlyIfItSaysSo(t *testing.T) {
+	for _, text := range []string{"providers: []\ngrants: []\n", "providers: []", oneProvider + "  []"} {
 		if access, err := ParseAccess("f", []byte(text)); err != nil || len(access.Grants) > 0 {
 			t.Errorf("%q gives %v, %v", text, access, err)
 		}
+	}
+	cutOff := strings.TrimSuffix(oneProvider, "grants:\n")
+	for _, text := range []string{"", "\n", "# nobody\n", "---\n", "{}", "providers:\ngrants:\n", "grants: []", oneProvider, cutOff} {
+		if _, err := ParseAccess("f", []byte(text)); err == nil || !strings.Contains(err.Error(), "nobody could sign in") {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
+}
+
+func TestAnAccessFileIsReadPastEmptyDocumentsAndThroughAliases(t *testing.T) {
+	const grants = "  - &shop {groups: [a], role: deploy, services: [shop]}\n  - {<<: *shop, groups: [b]}\n---\n"
+	access, err := ParseAccess("f", []byte("---\n# From a template.\n---\n"+oneProvider+grants))
+	if err != nil || len(access.Grants) != 2 || access.Grants[1].Groups[0] != "b" || access.Grants[1].Services[0] != "shop" {
+		t.Errorf("got %v, %v", access, err)
 	}
 }
 

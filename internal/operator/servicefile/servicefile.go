@@ -1,4 +1,4 @@
-// Package servicefile reads the YAML file that describes a service. It reports every mistake at once, each with its
+// Package servicefile reads the YAML file that describes one service or several. It reports every mistake at once, each with its
 // line. docs/SERVICE-FILE.md is the reference.
 //
 // To add a key, add its field to api.Service, and one line to the table of its section in keys.go. A default belongs in
@@ -11,7 +11,6 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,61 +22,73 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-const maxFileBytes = 32 << 10
-
 //go:embed template.yaml
 var template string
 
 // Template is a commented file to start from.
 func Template(service string) string { return strings.ReplaceAll(template, "NAME", service) }
 
-// Read parses the file at path. A repository given as ".", "./x" or "../x" is taken from the file's folder.
-func Read(path string) (*api.Service, error) {
-	f, err := os.Open(path)
+// ReadAll parses the file at path. A repository given as ".", "./x" or "../x" is taken from the file's folder.
+func ReadAll(path string) ([]*api.Service, error) {
+	text, err := load(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%w: check the path, or write a service file with `fleetwave init NAME`", err)
 	} else if err != nil {
 		return nil, err
 	}
-	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, maxFileBytes+1))
-	if err != nil {
-		return nil, err
-	}
-	s, err := Parse(path, text)
-	if first, _, _ := strings.Cut(s.GetSource().GetRepository(), "/"); first == "." || first == ".." {
-		s.Source.Repository, err = filepath.Abs(filepath.Join(filepath.Dir(path), s.Source.Repository))
-	}
-	return s, err
-}
-
-// Parse returns a valid service with its defaults filled in. The filename appears only in errors.
-func Parse(filename string, text []byte) (*api.Service, error) {
-	if len(text) > maxFileBytes {
-		return nil, fmt.Errorf("%s is larger than %d KiB: is it a service file?", filename, maxFileBytes>>10)
-	}
-	r := &reader{lines: map[string]int{}}
-	s := &api.Service{Policy: fleet.DefaultPolicy()}
-	if documents := r.parse(text); len(documents) == 1 {
-		documents[0].fields(serviceFields(s))
-	} else if len(r.problems) == 0 {
-		r.problems = append(r.problems, problem{1, "the file must describe one service: `fleetwave init` writes one to start from"})
-	}
-	// Check the rules only if every value could be read: an unreadable one would be reported a second time, as missing.
-	if len(r.problems) == 0 {
-		fleet.FillDefaults(s)
-		if s.Name == fleet.AgentService {
-			r.problems = append(r.problems, problem{r.lineOfSubject("name "), "name " + s.Name + " is reserved for `fleetwave upgrade`: choose another"})
-		} else if err := fleet.CheckService(s); err != nil {
-			for message := range strings.SplitSeq(err.Error(), "\n") {
-				r.problems = append(r.problems, problem{r.lineOfSubject(message), message})
+	services, err := ParseAll(path, text)
+	for _, s := range services {
+		if first, _, _ := strings.Cut(s.GetSource().GetRepository(), "/"); first == "." || first == ".." {
+			if s.Source.Repository, err = filepath.Abs(filepath.Join(filepath.Dir(path), s.Source.Repository)); err != nil {
+				return nil, err
 			}
 		}
 	}
-	if len(r.problems) == 0 {
-		return s, nil
+	return services, err
+}
+
+// ParseAll returns a file's services, valid and with their defaults filled in. There is at least one. Each is a YAML document, or
+// an item of a document that is a list. The filename appears only in errors.
+func ParseAll(filename string, text []byte) (services []*api.Service, err error) {
+	file := &reader{}
+	lineOf := map[string]int{}
+	for _, document := range file.documents(text) {
+		for _, item := range document.items() {
+			item.reader = &reader{lines: map[string]int{"": item.line}}
+			s := readService(item)
+			if first, repeated := lineOf[s.Name]; repeated && s.Name != "" {
+				item.note(item.lines["name"], "the service %s is also described on line %d: keep one", s.Name, first)
+			}
+			for _, p := range item.problems {
+				file.note(p.line, "%s", p.message)
+			}
+			services, lineOf[s.Name] = append(services, s), item.lines["name"]
+		}
 	}
-	return nil, r.errorIn(filename)
+	if len(services) == 0 && len(file.problems) == 0 {
+		file.note(1, "the file describes no service: `fleetwave init` writes one to start from")
+	}
+	if err := file.errorIn(filename); err != nil {
+		return nil, err
+	}
+	return services, nil
+}
+
+func readService(v value) *api.Service {
+	s := &api.Service{Policy: fleet.DefaultPolicy()}
+	// Check the rules only if every value could be read: an unreadable one would be reported a second time, as missing.
+	if v.fields(serviceFields(s)); len(v.problems) > 0 {
+		return s
+	}
+	fleet.FillDefaults(s)
+	if s.Name == fleet.AgentService {
+		v.note(v.lines["name"], "name %s is reserved for `fleetwave upgrade`: choose another", s.Name)
+	} else if err := fleet.CheckService(s); err != nil {
+		for message := range strings.SplitSeq(err.Error(), "\n") {
+			v.note(v.lineOfSubject(message), "%s", message)
+		}
+	}
+	return s
 }
 
 // ChangedSections returns the top-level keys of the service file under which two services differ.

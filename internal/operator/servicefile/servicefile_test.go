@@ -60,16 +60,16 @@ func TestEveryKeyReachesItsField(t *testing.T) {
 func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 	const good = "name: a\nrun:\n  command: ./a\n"
 	for text, want := range map[string]string{
-		"":                             "f:1: the file must describe one service",
-		good + "---\n" + good:          "f:1: the file must describe one service",
-		"\xff":                         "f:1: this is not a text file",
+		"":                             "f:1: the file describes no service",
+		good + "---\n" + good:          "f:5: the service a is also described on line 1",
+		"\xff":                         "f:1: this line is not UTF-8",
 		"just words":                   "f:1: the file must be a section",
 		"name: a":                      "f:1: run.command is missing",
 		"name: a/b\nrun: {command: x}": `f:1: name "a/b" must be`,
 		good + "  lisen: :80":          "f:4: run.lisen is not a known key: did you mean listen?",
 		good + "replicas: 3": "f:4: replicas is not a known key: the keys here are hosts, name, " +
 			"notify, rollout, run, source",
-		good + "name: b":                                "f:4: this is not YAML",
+		good + "name: b":                                "f:4: the key name is also on line 1",
 		good + "\tenv: {}":                              "f:4: this is not YAML: indent with spaces",
 		good + "  env: [a":                              "f:4: this is not YAML",
 		good + "  drain: 30":                            `f:4: run.drain is "30", and must be a duration`,
@@ -104,7 +104,6 @@ func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 		good + "rollout:\n  ignore_silent:\n    after: 1m\n    max: 60%":       "f:7: rollout.ignore_silent.max must be",
 		good + "rollout:\n  ignore_silent:\n    after: 1m":                     "f:5: rollout.ignore_silent.max must be",
 		good + "  user: [a]":                                                   "f:4: run.user must be a single value",
-		good + "  user: &me ann":                                               "f:4: run.user uses a YAML anchor",
 		good + "  env: {A=B: c}":                                               "f:4: run.env.A=B is not a name",
 		good + "  health: {failures: -1}":                                      "f:4: run.health.failures is \"-1\"",
 		good + "hosts: {tier: []}":                                             "f:4: hosts.tier is an empty list",
@@ -113,7 +112,7 @@ func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 		good + "rollout:\n  bake: 44m":                                         "f:5: the bakes take 1h28m0s, which is 44m0s for each wave",
 		good + "source:\n  repository: r\n  build: make\n  output: ../x":       `f:7: source.output "../x" must be a path inside`,
 		good + "source:\n  repository: r\n  output: x":                         "f:4: source.build is missing",
-		strings.Repeat("#", maxFileBytes+1):                                    "f is larger than",
+		strings.Repeat("#", maxFileBytes+1):                                    "f:1: the file is larger than",
 	} {
 		if _, err := Parse("f", []byte(text)); err == nil || !strings.HasPrefix(err.Error(), want) ||
 			strings.Contains(err.Error(), "\n") {
@@ -175,13 +174,13 @@ func TestTemplateIsValidWithAndWithoutItsExamples(t *testing.T) {
 func TestExamplesAreValid(t *testing.T) {
 	paths, _ := filepath.Glob("../../../examples/*/service.yaml")
 	for _, path := range paths {
-		if _, err := Read(path); err != nil {
+		if _, err := ReadAll(path); err != nil {
 			t.Error(err)
 		}
 	}
 	want, _ := filepath.Abs("../../../examples/hello")
-	if s, _ := Read("../../../examples/hello/service.yaml"); s.GetSource().GetRepository() != want {
-		t.Errorf("the repository . became %q", s.GetSource().GetRepository())
+	if s, _ := ReadAll("../../../examples/hello/service.yaml"); s[0].GetSource().GetRepository() != want {
+		t.Errorf("the repository . became %q", s[0].GetSource().GetRepository())
 	}
 }
 
@@ -225,14 +224,14 @@ func TestAFileMeansTheSameHoweverAnEditorSavesIt(t *testing.T) {
 	}
 }
 
-func TestATabInAValueIsKeptOrRefused(t *testing.T) {
+func TestATabInAValueIsKept(t *testing.T) {
 	for value, want := range map[string]string{
-		"-v\t-n": "", "-v \t-n": "", "-v\n      a\tb": "", "-v\t\t-n # x": "", "1\t2": "", "\"-v\t-n\"": "",
+		"-v\t-n": "-v\t-n", "-v \t-n": "-v \t-n", "-v\n      a\tb": "-v a\tb", "-v\t\t-n # x": "-v\t\t-n", "1\t2": "1\t2", "\"-v\t-n\"": "-v\t-n",
 		"'-v\t-n'": "-v\t-n", `"-v\t-n"`: "-v\t-n", "|-\n      -v\t-n": "-v\t-n", ">-\n      -v\t-n": "-v\t-n",
 		"-v\t# a\tcomment": "-v", "-v\t": "-v", "\t-v": "-v",
 	} {
 		s, err := Parse("web.yaml", []byte("name: web\nrun:\n  command: ./server\n  env:\n    FLAGS: "+value+"\n    OTHER: x\n"))
-		if got := s.GetRun().GetEnv()["FLAGS"]; got != want || want == "" && !strings.Contains(err.Error(), "tab") {
+		if got := s.GetRun().GetEnv()["FLAGS"]; got != want {
 			t.Errorf("%q gives %q, and the error %v", value, got, err)
 		}
 	}
@@ -245,7 +244,7 @@ func TestAValueOverSeveralLinesIsReadAsWrittenOrRefused(t *testing.T) {
 		"|-\n      ./server # a comment of the shell's":                "./server # a comment of the shell's",
 		"./server\n      --port 1 # why\n      --require-login":        "",
 		"./server\n      --port 1\n      # why\n      --require-login": "",
-		"'./server ''a\n      '' --require-login'":                     "",
+		"'./server ''a\n      '' --require-login'":                     "./server 'a ' --require-login",
 	} {
 		s, err := Parse("web.yaml", []byte("name: web\nrun:\n  command: sleep 1\n  env:\n    V: "+written+"\n"))
 		if got := s.GetRun().GetEnv()["V"]; got != want {

@@ -12,13 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
-	"github.com/goccy/go-yaml"
-	"github.com/goccy/go-yaml/ast"
-	"github.com/goccy/go-yaml/lexer"
-	"github.com/goccy/go-yaml/parser"
-	"github.com/goccy/go-yaml/token"
+	"go.yaml.in/yaml/v4"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -30,54 +25,17 @@ type problem struct {
 
 // A reader gathers a file's problems, and remembers the line of each key.
 type reader struct {
-	lines    map[string]int // by the key's full path, such as run.health.http
+	lines    map[string]int // by the key's full path, such as run.health.http; under "" is the first line
 	problems []problem
 }
 
-// parse returns the file's documents, of which there may be none.
-func (r *reader) parse(text []byte) (documents []value) {
-	fail := func(line int, format string, args ...any) {
-		r.problems = append(r.problems, problem{line, fmt.Sprintf(format, args...)})
-	}
-	if !utf8.Valid(text) {
-		fail(1, "this is not a text file")
-		return nil
-	}
-	// The library takes a byte order mark for a part of the first key, and misreads a value that goes on after a CR.
-	text = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.TrimPrefix(string(text), "\ufeff")))
-	if line := lineWithLostTab(string(text)); line > 0 {
-		fail(line, `a value has a tab: write it as \t in double quotes, or use spaces`)
-		return nil
-	}
-	file, err := parser.ParseBytes(text, 0)
-	if syntax, isSyntax := errors.AsType[yaml.Error](err); isSyntax && syntax.GetToken() != nil {
-		why := syntax.GetMessage()
-		if strings.Contains(why, "\t") {
-			why = "indent with spaces, not tabs"
-		}
-		fail(syntax.GetToken().Position.Line, "this is not YAML: %s", why)
-	} else if err != nil {
-		fail(1, "this is not YAML: %v", err)
-	} else {
-		for _, document := range file.Docs {
-			if document.Body != nil {
-				documents = append(documents, value{reader: r, node: document.Body, line: 1})
-			}
-		}
-	}
-	return documents
-}
+// maxProblems is the most that are reported. One mistake under an anchor could otherwise fill many screens.
+const maxProblems = 50
 
-// lineWithLostTab returns the line of a value with a tab that the library would misread, or zero. It drops one that is not quoted, and
-// loses its place after one in double quotes.
-func lineWithLostTab(text string) int {
-	for _, t := range lexer.Tokenize(text) {
-		tabs := strings.Count(strings.TrimSpace(t.Origin), "\t")
-		if t.Type == token.DoubleQuoteType && tabs > 0 || t.Type != token.SingleQuoteType && t.Type != token.InvalidType && tabs > strings.Count(t.Value, "\t") {
-			return t.Position.Line
-		}
+func (r *reader) note(line int, format string, args ...any) {
+	if p := (problem{line, fmt.Sprintf(format, args...)}); len(r.problems) < maxProblems && !slices.Contains(r.problems, p) {
+		r.problems = append(r.problems, p)
 	}
-	return 0
 }
 
 // errorIn returns the problems in the order of their lines, or nil if there are none.
@@ -103,13 +61,13 @@ func (r *reader) lineOfSubject(message string) int {
 			}
 		}
 	}
-	return 1
+	return r.lines[""]
 }
 
 // A value is one node of the file. If it is read as the wrong type, it records a problem and returns the zero value.
 type value struct {
 	*reader
-	node ast.Node
+	node *yaml.Node
 	path string
 	line int
 }
@@ -120,35 +78,26 @@ func (v value) complain(format string, args ...any) {
 	if v.path == "" {
 		subject = "the file "
 	}
-	if n := len(v.problems); n == 0 || !strings.HasPrefix(v.problems[n-1].message, subject) {
-		v.problems = append(v.problems, problem{v.line, subject + fmt.Sprintf(format, args...)})
-	}
-}
-
-func (v value) mismatch(want string) {
-	switch v.node.(type) {
-	case *ast.AnchorNode, *ast.AliasNode, *ast.TagNode:
-		v.complain("uses a YAML anchor, alias or tag: write the value out, in quotes if it starts with & * or !")
-	default:
-		v.complain("must be %s", want)
+	if n := len(v.problems); n == 0 || v.problems[n-1].line != v.line || !strings.HasPrefix(v.problems[n-1].message, subject) {
+		v.note(v.line, "%s%s", subject, fmt.Sprintf(format, args...))
 	}
 }
 
 func (v value) entries() iter.Seq2[string, value] {
 	return func(yield func(string, value) bool) {
-		switch node := v.node.(type) {
-		case *ast.NullNode:
-		case *ast.MappingNode:
-			for _, pair := range node.Values {
-				key := pair.Key.GetToken()
-				entry := value{v.reader, pair.Value, strings.TrimPrefix(v.path+"."+key.Value, "."), key.Position.Line}
-				v.lines[entry.path] = entry.line
-				if !yield(key.Value, entry) {
-					return
-				}
+		if !v.isSection() {
+			if !v.isNull() {
+				v.complain("must be a section, with a `key: value` on each line")
 			}
-		default:
-			v.mismatch("a section, with a `key: value` on each line")
+			return
+		}
+		for pair := range slices.Chunk(v.node.Content, 2) {
+			key := pair[0]
+			entry := value{v.reader, pair[1], strings.TrimPrefix(v.path+"."+key.Value, "."), key.Line}
+			v.lines[entry.path] = entry.line
+			if !yield(key.Value, entry) {
+				return
+			}
 		}
 	}
 }
@@ -161,6 +110,8 @@ func (v value) fields(known fields) {
 	for key, entry := range v.entries() {
 		if read := known[key]; read != nil {
 			read(entry)
+		} else if v.path == "" && strings.HasPrefix(key, "x-") {
+			continue // This is a place for anchors.
 		} else if i := slices.IndexFunc(names, func(name string) bool { return editDistance(name, key) <= 2 }); i >= 0 {
 			entry.complain("is not a known key: did you mean %s?", names[i])
 		} else {
@@ -169,62 +120,41 @@ func (v value) fields(known fields) {
 	}
 }
 
-func (v value) isList() bool { return v.node != nil && v.node.Type() == ast.SequenceType }
+func (v value) isList() bool { return v.node.Kind == yaml.SequenceNode }
 
-func (v value) isSection() bool { return v.node != nil && v.node.Type() == ast.MappingType }
+func (v value) isSection() bool { return v.node.Kind == yaml.MappingNode }
+
+func (v value) isNull() bool { return v.node.ShortTag() == "!!null" }
 
 // isEmpty reports whether a key has no value, or a list or a section with nothing in it.
 func (v value) isEmpty() bool {
-	switch node := v.node.(type) {
-	case *ast.SequenceNode:
-		return len(node.Values) == 0
-	case *ast.MappingNode:
-		return len(node.Values) == 0
-	}
-	return v.node.Type() == ast.NullType
+	return v.isNull() || v.node.Kind != yaml.ScalarNode && len(v.node.Content) == 0
 }
 
 // items returns the elements of a list. A single value counts as a list of one.
 func (v value) items() []value {
-	list, ok := v.node.(*ast.SequenceNode)
-	if !ok {
+	if !v.isList() {
 		return []value{v}
 	}
-	if len(list.Values) == 0 {
+	if v.isEmpty() {
 		v.complain("is an empty list: give it a value, or leave it out")
 	}
 	var items []value
-	for _, node := range list.Values {
-		items = append(items, value{v.reader, node, v.path, node.GetToken().Position.Line})
+	for _, node := range v.node.Content {
+		items = append(items, value{v.reader, node, v.path, node.Line})
 	}
 	return items
 }
 
-// The library misreads two things in a value of several lines. It takes a comment after a line that begins with a dash for a part of the
-// value, and a shell would then skip the lines after it. And it drops the space after a quotation mark that begins a line.
-var (
-	comment        = regexp.MustCompile(`\s#`)
-	quoteOpensLine = regexp.MustCompile(`\S\s*\n\s*('')+[ \t]`)
-)
-
 // text returns a scalar exactly as it was written, so that 1.10 and 007 do not become numbers on the way.
 func (v value) text() string {
-	switch node := v.node.(type) {
-	case *ast.StringNode:
-		if t := node.GetToken(); t.Type == token.StringType && comment.MatchString(node.Value) {
-			v.complain("has a comment inside it: move the comment above the key, or quote the value")
-		} else if t.Type == token.SingleQuoteType && quoteOpensLine.MatchString(t.Origin) {
-			v.complain("has a line that begins with a quotation mark and a space: join it to the line before")
-		}
-		return node.Value
-	case *ast.LiteralNode:
-		return node.Value.Value
-	case *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode, *ast.InfinityNode, *ast.NanNode:
-		return node.GetToken().Value
-	case *ast.NullNode:
+	switch {
+	case v.isNull():
 		v.complain("has no value: give it one, or leave it out")
+	case v.node.Kind != yaml.ScalarNode:
+		v.complain("must be a single value")
 	default:
-		v.mismatch("a single value")
+		return v.node.Value
 	}
 	return ""
 }
@@ -238,6 +168,9 @@ func (v value) texts() (texts []string) {
 
 func (v value) oneOf(choices ...string) string {
 	text := v.text()
+	if v.node.ShortTag() == "!!bool" { // YAML also has True and TRUE.
+		text = strings.ToLower(text)
+	}
 	if !slices.Contains(choices, text) {
 		v.complain("is %q, and must be one of %s", text, strings.Join(choices, ", "))
 	}

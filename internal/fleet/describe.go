@@ -1,0 +1,96 @@
+package fleet
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// DescribeService returns what a service's file says, in words, under keys such as rollout.bake and run.env.DB. It has neither the
+// logins in URLs nor the versions of secrets.
+func DescribeService(s *api.Service) map[string]string {
+	s = proto.CloneOf(SpecWithoutLogins(s))
+	for _, ref := range SecretRefs(s.Run) {
+		ref.Version, ref.Id = 0, ""
+	}
+	sections := map[string]map[string]string{"source.": describeFields(s.Source), "run.": DescribeSettings(s.Run), "rollout.": describeFields(s.Policy)}
+	hosts := DescribeSelector(s.Hosts)
+	s.Source, s.Run, s.Policy, s.Hosts = nil, nil, nil, nil
+	described := describeFields(s)
+	if hosts != "" {
+		described["hosts"] = hosts
+	}
+	for section, settings := range sections {
+		for key, text := range settings {
+			described[section+key] = text
+		}
+	}
+	return described
+}
+
+// DescribeSettings returns each setting of a run section in words, under the key that ChangedSettings gives it.
+func DescribeSettings(run *api.Run) map[string]string {
+	described := describeFields(run)
+	for _, variables := range []string{"env", "secrets", "overrides"} {
+		delete(described, variables)
+	}
+	maps.Copy(described, DescribeVariables(run))
+	return described
+}
+
+// DifferingKeys returns the keys under which two descriptions differ, in order.
+func DifferingKeys(before, after map[string]string) []string {
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(before)), maps.Keys(after))
+	slices.Sort(keys)
+	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return before[key] == after[key] })
+}
+
+func describeFields(m proto.Message) map[string]string {
+	described := map[string]string{}
+	for field, value := range m.ProtoReflect().Range {
+		described[strings.TrimSuffix(string(field.Name()), "_ms")] = describeField(field, value)
+	}
+	return described
+}
+
+func describeField(field protoreflect.FieldDescriptor, value protoreflect.Value) string {
+	var parts []string
+	switch {
+	case field.IsMap():
+		for key, entry := range value.Map().Range {
+			parts = append(parts, key.String()+": "+describeValue(field.MapValue(), entry))
+		}
+		slices.Sort(parts)
+		return "{" + strings.Join(parts, ", ") + "}"
+	case field.IsList():
+		for i := range value.List().Len() {
+			parts = append(parts, describeValue(field, value.List().Get(i)))
+		}
+		return "[" + strings.Join(parts, ", ") + "]"
+	}
+	return describeValue(field, value)
+}
+
+func describeValue(field protoreflect.FieldDescriptor, value protoreflect.Value) string {
+	switch {
+	case field.Message() != nil:
+		var parts []string
+		for i, fields := 0, field.Message().Fields(); i < fields.Len(); i++ {
+			if inner := fields.Get(i); value.Message().Has(inner) {
+				parts = append(parts, strings.TrimSuffix(string(inner.Name()), "_ms")+": "+describeField(inner, value.Message().Get(inner)))
+			}
+		}
+		return "{" + strings.Join(parts, ", ") + "}"
+	case field.Enum() != nil && field.Enum().Values().ByNumber(value.Enum()) != nil:
+		_, name, _ := strings.Cut(string(field.Enum().Values().ByNumber(value.Enum()).Name()), "_")
+		return strings.ReplaceAll(strings.ToLower(name), "_", "-")
+	case strings.HasSuffix(string(field.Name()), "_ms"):
+		return Millis(value.Int()).String()
+	}
+	return value.String()
+}

@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/operator/servicefile"
+)
+
+// An application is one service of a file, and what applying it will do.
+type application struct {
+	service *api.Service
+	changes []settingChange
+	move    hostMove
+}
+
+func (a *app) applyCommand() *cobra.Command {
+	var retry, hold, allowStop bool
+	c := a.order("apply FILE", "Create or change the services in a file", func(ctx context.Context, key string, args []string) error {
+		services, err := servicefile.ReadAll(args[0])
+		if err != nil {
+			return err
+		}
+		// Each service is an order of its own. So all that can be checked is checked before the first is given.
+		applications := make([]application, len(services))
+		for i, service := range services {
+			if applications[i], err = a.prepare(ctx, service, allowStop); err != nil {
+				return refusedError(err)
+			}
+		}
+		for i, next := range applications {
+			request := &api.ApplyServiceRequest{Key: key, Service: next.service, Retry: retry, RollOut: !hold}
+			if len(services) > 1 {
+				request.Key += "/" + next.service.Name
+			}
+			applied, err := a.client.ApplyService(ctx, request)
+			if err != nil && len(services) > 1 {
+				a.notef("Stopped at %s, after applying %d of the file's %d services.", next.service.Name, i, len(services))
+			}
+			if err != nil {
+				return orderError(err, key)
+			}
+			if err := a.show(applied, func() { a.printApplied(ctx, args[0], next, applied, retry) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	holdFlag(c, &hold)
+	c.Flags().BoolVar(&retry, "retry", false, "lift every bar that was set under other settings than the file's")
+	c.Flags().BoolVar(&allowStop, "allow-stop", false, "apply a hosts section that stops the service on most of its hosts")
+	return c
+}
+
+func (a *app) prepare(ctx context.Context, service *api.Service, allowStop bool) (application, error) {
+	next := application{service: service}
+	current, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service.Name})
+	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodePermissionDenied { // The order will say why not.
+		return next, nil
+	} else if err != nil {
+		return next, err
+	}
+	next.changes = diffServices(current.Service, service)
+	if next.move, err = a.hostsMoved(ctx, current, service); err == nil && next.move.stopsMost() && !allowStop {
+		err = fmt.Errorf("%s: with this hosts section, %s. If that is meant, add --allow-stop", service.Name, next.move)
+	}
+	return next, err
+}
+
+func (a *app) printApplied(ctx context.Context, path string, done application, applied *api.ApplyServiceResponse, retry bool) {
+	service, changes, move := done.service, done.changes, done.move
+	a.printf("Applied %s, for %s.", service.Name, count(applied.HostCount, "host"))
+	for _, change := range changes {
+		a.printf("  %s", change)
+	}
+	if move.Leaving+move.Joining > 0 {
+		a.printf("Now %s.", move)
+	} else if applied.HostCount == 0 {
+		a.printf("No host matches yet: compare its hosts section with `fleetwave hosts`.")
+	}
+	if namesOnly(service) {
+		a.printf("It has no canaries, so %s.", namedNotReverted)
+	}
+	if applied.NeedsRollout {
+		if applied.PendingSettings == nil || applied.PendingSettings.WithdrawnWith == "" {
+			a.printf("The run section has changed.")
+		}
+		a.printOutlook(service.Name, applied.PendingSettings)
+		if applied.SettingsWithdrawnWith != "" {
+			a.printf("The settings that were applied last were withdrawn with rollout %s: "+
+				"make sure that this file does not bring their fault back.", applied.SettingsWithdrawnWith)
+		}
+	}
+	switch builds := applied.BarredBuilds; {
+	case len(builds) > 0 && retry:
+		a.printf("Lifted the bars that were set under other settings, on %s:", count(len(builds), "build"))
+		a.printBuilds(builds)
+		a.printHowToRetry(a.fetchService(ctx, service.Name))
+	case len(builds) > 0:
+		a.printf("Under the settings that these replace, Fleetwave or an operator barred %s:", count(len(builds), "build"))
+		a.printBuilds(builds)
+		a.printf("If the settings were at fault, run `fleetwave apply %s --retry` to lift all of these bars, "+
+			"or `fleetwave unbar` to lift one.", path)
+	case retry:
+		a.printf("No build is barred under other settings than these, so no bar was lifted.")
+	}
+}
+
+// A hostMove is what a new hosts section does to a service that is running.
+type hostMove struct {
+	Leaving int `json:"hosts_leaving,omitempty"`
+	Joining int `json:"hosts_joining,omitempty"`
+	before  int
+}
+
+func (m hostMove) stopsMost() bool { return 2*m.Leaving > m.before }
+
+func (m hostMove) String() string {
+	return fmt.Sprintf("%d of its %s will stop the service at once, and %d will start it", m.Leaving, count(m.before, "host"), m.Joining)
+}
+
+func (a *app) hostsMoved(ctx context.Context, current *api.GetServiceResponse, next *api.Service) (move hostMove, err error) {
+	runsNowhere := current.GetGoal().GetStable() == nil && current.GetActiveRollout() == ""
+	if runsNowhere || proto.Equal(current.Service.Hosts, next.Hosts) {
+		return move, nil
+	}
+	all, err := a.allHosts(ctx, &api.ListHostsRequest{}, 0)
+	for _, h := range all.GetHosts() {
+		runs, willRun := fleet.Selects(current.Service.Hosts, h.Node), fleet.Selects(next.Hosts, h.Node)
+		if runs {
+			move.before++
+		}
+		if runs && !willRun {
+			move.Leaving++
+		} else if willRun && !runs {
+			move.Joining++
+		}
+	}
+	return move, err
+}
+
+const namedNotReverted = "a commit that fails on hosts is named as the likely culprit, but is not reverted"
+
+// namesOnly reports whether a service asks for reverts, but lacks the canaries on which a program's trial is held.
+func namesOnly(service *api.Service) bool {
+	return fleet.RevertsCulprits(service.Source) && service.Policy.GetCanary() == nil
+}
+
+// maxBuildsShown bounds the list that apply prints. With --json the list is complete.
+const maxBuildsShown = 20
+
+func (a *app) printBuilds(oldestFirst []string) {
+	hidden := max(0, len(oldestFirst)-maxBuildsShown)
+	for _, build := range slices.Backward(oldestFirst[hidden:]) {
+		a.printf("  %s", short(build))
+	}
+	if hidden > 0 {
+		a.printf("  and %d older ones", hidden)
+	}
+}
