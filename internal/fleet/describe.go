@@ -1,7 +1,10 @@
 package fleet
 
 import (
+	"fmt"
+	"hash/crc32"
 	"maps"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -14,7 +17,12 @@ import (
 // DescribeService returns what a service's file says, in words, under keys such as rollout.bake and run.env.DB. It has neither the
 // logins in URLs nor the versions of secrets.
 func DescribeService(s *api.Service) map[string]string {
-	s = proto.CloneOf(SpecWithoutLogins(s))
+	s = SpecWithoutLogins(s)
+	for i, receiver := range s.Notify { // A webhook's path is often its password.
+		if u, err := url.Parse(receiver); err == nil {
+			s.Notify[i] = fmt.Sprintf("%s (%04x)", u.Host, uint16(crc32.ChecksumIEEE([]byte(receiver))))
+		}
+	}
 	for _, ref := range SecretRefs(s.Run) {
 		ref.Version, ref.Id = 0, ""
 	}

@@ -41,6 +41,8 @@ var folderName = regexp.MustCompile(`^\w[\w.-]{0,127}$`)
 // defaultRevertsPerHour is about three times what a branch needs that gets 600 commits an hour, 1.5% of them bad.
 const defaultRevertsPerHour = 30
 
+const defaultBake = 10 * time.Second
+
 // TimeAllowed is how long a rollout may run before the leader gives up. The rest of the deadline is slack, for permits
 // to run out and for an election or two.
 func TimeAllowed(p *api.Policy) time.Duration {
@@ -48,10 +50,19 @@ func TimeAllowed(p *api.Policy) time.Duration {
 	return deadline - min(max(deadline/10, 5*time.Second), time.Minute)
 }
 
-// DefaultPolicy has the waves and the bake of a service that states neither. They keep a program that dies soon after its start
-// from most hosts.
-func DefaultPolicy() *api.Policy {
-	return &api.Policy{WavesPercent: []float64{10, 100}, BakeMs: 10_000}
+// FillWaves gives a policy the waves and the bake that it does not state: [10, 100] and defaultBake, which keep a program that dies
+// soon after its start from most hosts. They give way to what is stated, so that they never cost a rollout its deadline.
+func FillWaves(p *api.Policy, bakeStated bool) {
+	orDefault(&p.DeadlineMs, MaxDeadline.Milliseconds())
+	forBakes := TimeAllowed(p) / 2
+	if len(p.WavesPercent) == 0 && 2*Millis(p.BakeMs) > forBakes {
+		p.WavesPercent = []float64{100}
+	} else if len(p.WavesPercent) == 0 {
+		p.WavesPercent = []float64{10, 100}
+	}
+	if !bakeStated {
+		p.BakeMs = max(0, min(defaultBake, forBakes/time.Duration(len(p.WavesPercent)))).Milliseconds()
+	}
 }
 
 // FillDefaults completes a service in place.

@@ -30,7 +30,7 @@ func TestAPlanNamesTheSectionThatChanges(t *testing.T) {
 }
 
 func TestAPlanForNoHostsReachesNone(t *testing.T) {
-	service := &api.Service{Name: "web", Policy: fleet.DefaultPolicy()}
+	service := &api.Service{Name: "web", Policy: &api.Policy{WavesPercent: []float64{10, 100}}}
 	fleet.FillDefaults(service)
 	if p := makePlan(service, nil, nil, nil); !slices.Equal(p.Waves, []int{0, 0}) {
 		t.Errorf("the waves reach %v hosts", p.Waves)

@@ -141,7 +141,6 @@ func healthFields(h *api.Health) fields {
 func rolloutFields(p *api.Policy) fields {
 	return fields{
 		"waves": func(v value) {
-			p.WavesPercent = nil
 			for _, item := range v.items() {
 				p.WavesPercent = append(p.WavesPercent, item.percent())
 			}

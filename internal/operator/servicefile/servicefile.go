@@ -75,11 +75,12 @@ func ParseAll(filename string, text []byte) (services []*api.Service, err error)
 }
 
 func readService(v value) *api.Service {
-	s := &api.Service{Policy: fleet.DefaultPolicy()}
+	s := &api.Service{Policy: &api.Policy{}}
 	// Check the rules only if every value could be read: an unreadable one would be reported a second time, as missing.
 	if v.fields(serviceFields(s)); len(v.problems) > 0 {
 		return s
 	}
+	fleet.FillWaves(s.Policy, v.lines["rollout.bake"] > 0)
 	fleet.FillDefaults(s)
 	if s.Name == fleet.AgentService {
 		v.note(v.lines["name"], "name %s is reserved for `fleetwave upgrade`: choose another", s.Name)

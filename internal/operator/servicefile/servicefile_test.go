@@ -109,7 +109,7 @@ func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 		good + "hosts: {tier: []}":                                             "f:4: hosts.tier is an empty list",
 		good + "rollout:\n  waves:\n  - 1\n  - x":                              `f:7: rollout.waves has "x"`,
 		good + "rollout:\n  waves: [50]":                                       "f:5: rollout.waves must end in 100",
-		good + "rollout:\n  bake: 44m":                                         "f:5: the bakes take 1h28m0s, which is 44m0s for each wave",
+		good + "rollout:\n  bake: 44m":                                         "f:5: the bakes take 44m0s",
 		good + "source:\n  repository: r\n  build: make\n  output: ../x":       `f:7: source.output "../x" must be a path inside`,
 		good + "source:\n  repository: r\n  output: x":                         "f:4: source.build is missing",
 		strings.Repeat("#", maxFileBytes+1):                                    "f:1: the file is larger than",
@@ -267,10 +267,12 @@ func TestWavesAndABakeAreTheDefaults(t *testing.T) {
 	}
 	waves, bake := template.Policy.WavesPercent, template.Policy.BakeMs
 	for rollout, want := range map[string]*api.Policy{
-		"":                        {WavesPercent: waves, BakeMs: bake},
-		"rollout: {deadline: 5m}": {WavesPercent: waves, BakeMs: bake},
-		"rollout: {waves: [100]}": {WavesPercent: []float64{100}, BakeMs: bake},
-		"rollout: {bake: 0s}":     {WavesPercent: waves},
+		"":                         {WavesPercent: waves, BakeMs: bake},
+		"rollout: {deadline: 5m}":  {WavesPercent: waves, BakeMs: bake},
+		"rollout: {waves: [100]}":  {WavesPercent: []float64{100}, BakeMs: bake},
+		"rollout: {deadline: 25s}": {WavesPercent: waves, BakeMs: 5000},
+		"rollout: {bake: 20m}":     {WavesPercent: []float64{100}, BakeMs: 1_200_000},
+		"rollout: {bake: 0s}":      {WavesPercent: waves},
 	} {
 		s, err := Parse("f", []byte("name: a\nrun: {command: ./a}\n"+rollout))
 		if err != nil {
