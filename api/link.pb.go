@@ -72,34 +72,37 @@ const (
 	Fact_KIND_PROCESSOR          Fact_Kind = 30
 	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
 	Fact_KIND_SUPERVISOR_VERSION Fact_Kind = 32
+	// Only relays say this: several agents use this host's identity at once. The subject is its name, a colon, and their machines.
+	Fact_KIND_CLONED Fact_Kind = 600
 )
 
 // Enum value maps for Fact_Kind.
 var (
 	Fact_Kind_name = map[int32]string{
-		0:  "KIND_UNSPECIFIED",
-		1:  "KIND_HOLDS",
-		2:  "KIND_SERVES",
-		3:  "KIND_HEALTHY",
-		4:  "KIND_STARTED",
-		5:  "KIND_FAILED",
-		6:  "KIND_GAVE_UP",
-		7:  "KIND_KEEPS_FAILING",
-		8:  "KIND_FAILURES",
-		9:  "KIND_FALLBACK_STARTS",
-		10: "KIND_FALLBACK_FAILS",
-		11: "KIND_BLOCKED",
-		12: "KIND_CANNOT_TELL",
-		13: "KIND_FAILED_TWICE",
-		14: "KIND_ON_PROBATION",
-		15: "KIND_WELL_WITHOUT_TRAFFIC",
-		16: "KIND_FAILS_ALONE",
-		17: "KIND_WENT_DOWN_TWICE",
-		18: "KIND_PREPARING",
-		19: "KIND_LEFT_BEHIND",
-		30: "KIND_PROCESSOR",
-		31: "KIND_AGENT_VERSION",
-		32: "KIND_SUPERVISOR_VERSION",
+		0:   "KIND_UNSPECIFIED",
+		1:   "KIND_HOLDS",
+		2:   "KIND_SERVES",
+		3:   "KIND_HEALTHY",
+		4:   "KIND_STARTED",
+		5:   "KIND_FAILED",
+		6:   "KIND_GAVE_UP",
+		7:   "KIND_KEEPS_FAILING",
+		8:   "KIND_FAILURES",
+		9:   "KIND_FALLBACK_STARTS",
+		10:  "KIND_FALLBACK_FAILS",
+		11:  "KIND_BLOCKED",
+		12:  "KIND_CANNOT_TELL",
+		13:  "KIND_FAILED_TWICE",
+		14:  "KIND_ON_PROBATION",
+		15:  "KIND_WELL_WITHOUT_TRAFFIC",
+		16:  "KIND_FAILS_ALONE",
+		17:  "KIND_WENT_DOWN_TWICE",
+		18:  "KIND_PREPARING",
+		19:  "KIND_LEFT_BEHIND",
+		30:  "KIND_PROCESSOR",
+		31:  "KIND_AGENT_VERSION",
+		32:  "KIND_SUPERVISOR_VERSION",
+		600: "KIND_CLONED",
 	}
 	Fact_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":          0,
@@ -125,6 +128,7 @@ var (
 		"KIND_PROCESSOR":            30,
 		"KIND_AGENT_VERSION":        31,
 		"KIND_SUPERVISOR_VERSION":   32,
+		"KIND_CLONED":               600,
 	}
 )
 
@@ -422,7 +426,10 @@ type Report struct {
 	Number   uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Services []*ServiceReport       `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty"`
 	// The facts about the host itself: its processor and its versions.
-	Facts         []*Fact `protobuf:"bytes,3,rep,name=facts,proto3" json:"facts,omitempty"`
+	Facts []*Fact `protobuf:"bytes,3,rep,name=facts,proto3" json:"facts,omitempty"`
+	// A random number that the agent draws when it starts, and its machine's name. They tell apart agents that share an identity.
+	Run           uint64 `protobuf:"fixed64,600,opt,name=run,proto3" json:"run,omitempty"`
+	Machine       string `protobuf:"bytes,601,opt,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +483,20 @@ func (x *Report) GetFacts() []*Fact {
 		return x.Facts
 	}
 	return nil
+}
+
+func (x *Report) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Report) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
 }
 
 type ServiceReport struct {
@@ -2198,21 +2219,23 @@ const file_link_proto_rawDesc = "" +
 	"leaderless\x18\x06 \x01(\bR\n" +
 	"leaderless\x12\x15\n" +
 	"\x06fan_in\x18\a \x01(\rR\x05fanIn\x12\x15\n" +
-	"\x05renew\x18\xa0\x01 \x01(\bR\x05renew\"\x83\x01\n" +
+	"\x05renew\x18\xa0\x01 \x01(\bR\x05renew\"\xb1\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x127\n" +
 	"\bservices\x18\x02 \x03(\v2\x1b.fleetwave.v1.ServiceReportR\bservices\x12(\n" +
-	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\"\xad\x01\n" +
+	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x11\n" +
+	"\x03run\x18\xd8\x04 \x01(\x06R\x03run\x12\x19\n" +
+	"\amachine\x18\xd9\x04 \x01(\tR\amachine\"\xad\x01\n" +
 	"\rServiceReport\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xe0\x04\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xf2\x04\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xfa\x03\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\x8c\x04\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2238,7 +2261,8 @@ const file_link_proto_rawDesc = "" +
 	"\x10KIND_LEFT_BEHIND\x10\x13\x12\x12\n" +
 	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
 	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
-	"\x17KIND_SUPERVISOR_VERSION\x10 \"\x8a\x01\n" +
+	"\x17KIND_SUPERVISOR_VERSION\x10 \x12\x10\n" +
+	"\vKIND_CLONED\x10\xd8\x04\"\x8a\x01\n" +
 	"\x03Ask\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x128\n" +
 	"\n" +

@@ -22,6 +22,9 @@ func (building) ObserveCommits(ctx context.Context, req *api.ObserveCommitsReque
 }
 
 func (building) FinishCommit(ctx context.Context, req *api.FinishCommitRequest) (*api.Done, error) {
+	if err := termOf(ctx).checkBuilder(ctx); err != nil {
+		return nil, err // Its first claim may have come before it showed its version.
+	}
 	return done(ctx, &api.Command{Service: req.Service, Kind: &api.Command_FinishCommit{FinishCommit: req}})
 }
 
@@ -29,11 +32,15 @@ func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*
 	t, claim := termOf(ctx), &api.ClaimCommitResponse{}
 	waiting, cancel := context.WithTimeout(ctx, claimWait)
 	defer cancel()
+	var tooOld error
 	noteBranches := sync.OnceFunc(func() {
 		t.leader.NoteBranches(t.machine.now(), caller(ctx).Name, req)
 		t.buildersLack[caller(ctx).Name] = fleet.Line(req.Lacks, fleet.MaxTroubleBytes)
 	})
 	err := t.await(waiting, func() bool {
+		if tooOld = t.checkBuilder(ctx); tooOld != nil {
+			return true
+		}
 		noteBranches()
 		svc, commit := t.leader.Claim(t.machine.now(), caller(ctx).Name)
 		if commit != nil {
@@ -44,7 +51,7 @@ func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return nil, refusal(err)
 	}
-	return claim, nil
+	return claim, tooOld
 }
 
 func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*api.ExtendClaimResponse, error) {
@@ -64,14 +71,15 @@ func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*
 
 func (building) ClaimRevert(ctx context.Context, req *api.ClaimRevertRequest) (*api.RevertJob, error) {
 	t := termOf(ctx)
+	if err := t.checkVersion(caller(ctx), req.Branches == nil); err != nil {
+		return nil, err
+	}
 	waiting, cancel := context.WithTimeout(ctx, claimWait)
 	defer cancel()
 	var job *api.RevertJob
 	noteBranches := sync.OnceFunc(func() { t.leader.NoteBranches(t.machine.now(), caller(ctx).Name, req.Branches) })
 	err := t.await(waiting, func() bool {
-		if req.Branches != nil {
-			noteBranches()
-		}
+		noteBranches()
 		job = t.leader.ClaimRevert(t.machine.now(), caller(ctx).Name)
 		if job != nil {
 			job.Later = commitsAfter(t, job)

@@ -57,6 +57,7 @@ type controller struct {
 	idTokens  oidc.Verifier
 	raft      *consensus.Node
 	linked    linked
+	oldNodes  oldNodes
 	handovers handovers
 	// overruling is held from writing the record of an overrule or a restore until the act has succeeded or the record
 	// has been removed, so that no record of a failed act is sent to the leader.

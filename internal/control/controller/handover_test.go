@@ -27,7 +27,7 @@ func keepLink(ctx context.Context, relay *identity.Identity, to *api.Node) {
 			for conn.Receive(new(api.FromLeader), 1<<20) == nil {
 			}
 		}()
-		for m := (&api.ToLeader{Greeting: &api.Greeting{}}); conn.Send(m) == nil && wait.Sleep(ctx, fleet.HeartbeatEvery); {
+		for m := (&api.ToLeader{Greeting: &api.Greeting{MemberList: relay.SignedMemberList()}}); conn.Send(m) == nil && wait.Sleep(ctx, fleet.HeartbeatEvery); {
 			m = new(api.ToLeader)
 		}
 		conn.Close()

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -31,7 +32,7 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 		Name: c.Identity.Node().Name, IsLeader: t != nil, Leader: status.Leader, Term: status.Term,
 		AppliedIndex: status.Applied, WaitingBecause: status.Waiting, UnsecuredBecause: status.NotDurable,
 		WallUnixMs: clock.Wall().UnixMilli(), Servers: c.Identity.MemberList().GetServers(), Voters: status.Voters,
-		Version: c.Version, RefusedMarks: status.RefusedMarks,
+		Version: c.Version, RefusedMarks: status.RefusedMarks, TooOld: c.oldNodes.names(),
 	}
 	c.machine.Lock()
 	defer c.machine.Unlock()
@@ -45,6 +46,11 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 		d.Linked, d.PresentHostCount = t.driver.Linked(), uint32(t.leader.Present().GetCardinality())
 		d.AgentVersions = t.leader.CountHosts(api.Fact_KIND_AGENT_VERSION)
 		d.SupervisorVersions = t.leader.CountHosts(api.Fact_KIND_SUPERVISOR_VERSION)
+		d.ClonedHosts = map[string]string{}
+		for finding := range t.leader.CountHosts(api.Fact_KIND_CLONED) {
+			host, machines, _ := strings.Cut(finding, ": ")
+			d.ClonedHosts[host] = machines
+		}
 		d.BuildersLack = map[string]string{}
 		for name, lack := range t.buildersLack {
 			if lack != "" && !t.state.Revoked(t.state.Node(name).GetPublicKey()) {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"runtime"
 	"sync/atomic"
@@ -99,10 +100,11 @@ func (h Host) Run(ctx context.Context) error {
 	}
 	l := &loop{Host: h, ctx: ctx, inbox: make(chan func(), inboxSize)}
 	l.secrets = newSecretStore(ctx, h.Identity, h.SecretsDir, func() { l.post(func() { l.driver.BuildsChanged() }) })
+	machine, _ := os.Hostname() // It is only for people to read.
 	l.driver = hostdriver.New(hostdriver.Config{
 		Env: l, Identity: h.Identity, Builds: h.Payload, Secrets: l.secrets, Renew: l.renew, Log: h.Log,
 		Entropy: cryptorand.Reader, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Processor: runtime.GOARCH, Version: h.Version,
+		Processor: runtime.GOARCH, Version: h.Version, Run: rand.Uint64(), Machine: machine,
 	}, memories)
 	h.Metrics.AddRole(l.measure)
 

@@ -103,6 +103,9 @@ type Config struct {
 	Tracer  Tracer // may be nil
 	// Processor and Version are reported, if they are set.
 	Processor, Version string
+	// Run and Machine are for api.Report.
+	Run     uint64
+	Machine string
 }
 
 // An Agent is one run of a host's agent, from its start to its exit.

@@ -46,7 +46,7 @@ func (a *Agent) report(now time.Duration) (wake time.Duration) {
 	default:
 		r.number++
 		r.last, r.sentAt = services, now
-		report := &api.Report{Number: r.number, Facts: a.hostFacts()}
+		report := &api.Report{Number: r.number, Facts: a.hostFacts(), Run: a.Run, Machine: a.Machine}
 		for _, service := range services {
 			report.Services = append(report.Services, a.withFlows(service))
 		}

@@ -297,7 +297,10 @@ func TestAStolenRelayCannotHaveManyMessagesDecodedAtOnce(t *testing.T) {
 	f := newTarget(t)
 	f.Halt(f.Of(relay)[0])
 	thief, leader, before := f.steal(relay), f.leader(), f.residentBytes()
-	lie := must(wire.Frame(&api.ToLeader{Summary: &api.Summary{Aggregates: slices.Repeat([]*api.Aggregate{{}}, 250_000)}}))(t)
+	lie := must(wire.Frame(&api.ToLeader{
+		Greeting: &api.Greeting{MemberList: thief.SignedMemberList()},
+		Summary:  &api.Summary{Aggregates: slices.Repeat([]*api.Aggregate{{}}, 250_000)},
+	}))(t)
 	for range 300 {
 		conn := must(wire.Dial(t.Context(), thief, leader, wire.LeaderLink))(t)
 		defer conn.Close()

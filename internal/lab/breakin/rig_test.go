@@ -104,7 +104,7 @@ func (f *target) linkToLeader(id *identity.Identity) (conn *wire.Conn, first *ap
 	f.eventually("a leader", func() bool {
 		for _, n := range f.Of(controller) {
 			conn, first = must(wire.Dial(f.t.Context(), id, n, wire.LeaderLink))(f.t), new(api.FromLeader)
-			conn.Send(&api.ToLeader{Greeting: &api.Greeting{}})
+			conn.Send(&api.ToLeader{Greeting: &api.Greeting{MemberList: id.SignedMemberList()}})
 			if conn.Receive(first, fleet.MaxLeaderLinkBytes) == nil && first.Term != 0 {
 				return true
 			}

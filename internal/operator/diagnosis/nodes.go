@@ -99,7 +99,7 @@ func (s *Survey) problems() []Problem {
 	if s.Leader == nil {
 		return []Problem{s.noLeader()}
 	}
-	return slices.Concat(s.controllerProblems(), s.sizeProblems(), s.storeProblems(), s.markProblems(), s.relayProblems())
+	return slices.Concat(s.controllerProblems(), s.sizeProblems(), s.memberProblems(), s.storeProblems(), s.markProblems(), s.relayProblems())
 }
 
 // votes returns how many controllers vote now, how many could, and how many make a majority.
@@ -223,7 +223,7 @@ func (s *Survey) relayProblems() []Problem {
 func (s *Survey) serversDown(role api.Role, tooFew bool, outlook string) []Problem {
 	var down []string
 	for _, n := range s.Leader.Servers {
-		if n.Role == role && !slices.Contains(s.Leader.Linked, n.Name) {
+		if n.Role == role && !slices.Contains(s.Leader.Linked, n.Name) && !slices.Contains(s.Leader.TooOld, n.Name) {
 			down = append(down, n.Name)
 		}
 	}

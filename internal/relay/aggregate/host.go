@@ -18,6 +18,7 @@ type Host struct {
 	gone  bool      // the connection has been removed
 	woken bool      // it has been listed for Woken, and ToHost has not yet returned nil
 
+	tooOld     bool // its agent is of a version that is no longer served
 	newest     *api.Report
 	report     *api.Report // the report that is counted: newest, or nil once that has expired
 	reportedAt time.Duration
@@ -132,6 +133,9 @@ func (r *Relay) FromHost(now time.Duration, h *Host, m *api.HostToRelay) error {
 	if err := r.takeReport(now, h, m); err != nil {
 		return err
 	}
+	if h.tooOld {
+		m.Traffic = nil
+	}
 	if err := r.takeTraffic(now, h, m.Traffic); err != nil {
 		return err
 	}
@@ -155,6 +159,11 @@ func (r *Relay) takeReport(now time.Duration, h *Host, m *api.HostToRelay) error
 		if err := checkReport(m.Report); err != nil {
 			return err
 		}
+		if h.newest == nil {
+			h.tooOld = isFromOldAgent(m.Report)
+			r.noteRun(now, h, m.Report)
+		}
+		h.strikeUnserved(m.Report)
 		if m.Report.Number > h.newest.GetNumber() || h.newest.GetNumber() == 0 {
 			h.newest, h.reportedAt = m.Report, now
 		}

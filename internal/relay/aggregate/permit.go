@@ -14,10 +14,11 @@ import (
 const maxAsks = 256
 
 type ask struct {
-	host  *Host
-	ends  time.Duration // when any permit that answers it would have run out
-	nonce []byte
-	wants []*api.Activation // those that a goal here could allow
+	host    *Host
+	service string
+	ends    time.Duration // when any permit that answers it would have run out
+	nonce   []byte
+	wants   []*api.Activation // those that a goal here could allow
 }
 
 // A batch is the asks that one grant will answer.
@@ -37,7 +38,7 @@ func (r *Relay) takeAsk(now time.Duration, h *Host, m *api.Ask) error {
 	if h.asks >= maxAsks {
 		return nil
 	}
-	a := ask{host: h, ends: now + fleet.LifeOf(m.Activation), nonce: m.Nonce}
+	a := ask{host: h, service: m.Activation.GetService(), ends: now + fleet.LifeOf(m.Activation), nonce: m.Nonce}
 	// Only what a goal names is passed on, so that a hostile host cannot inflate the batch that it shares with others.
 	for _, want := range []*api.Activation{m.Activation, m.StandIn} {
 		if s := r.serviceNamed[want.GetService()]; s != nil && slices.Contains(s.scopes, fleet.ScopeOf(want)) {
@@ -140,6 +141,10 @@ func (r *Relay) issuePermits() {
 			return false
 		}
 		for i, a := range b.asks {
+			if !a.host.isServed(a.service) { // An ask can come before the report that gives the agent's version.
+				a.host.asks--
+				continue
+			}
 			a.host.permits = append(a.host.permits, &api.Permit{Grant: b.signed, Nonce: a.nonce, Path: b.tree.Path(i)})
 			r.wake(a.host)
 		}

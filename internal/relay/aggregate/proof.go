@@ -71,6 +71,9 @@ func (r *Relay) takeProof(h *Host, m *api.Proof) error {
 		if !bytes.Equal(c.message.Nonce, m.Nonce) || !c.owed.CheckedRemove(h.node.Number) {
 			continue
 		}
+		if !h.isServed(c.message.Service) {
+			m.Mac = nil
+		}
 		l := c.leader
 		i := slices.IndexFunc(l.proofs, func(b *api.ProofBatch) bool { return bytes.Equal(b.Nonce, m.Nonce) })
 		if i < 0 {

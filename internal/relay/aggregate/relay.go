@@ -44,6 +44,8 @@ type Relay struct {
 	present   *roaring.Bitmap // connected, with a fresh report
 	woken     []*Host
 	hostFacts sum // what the present hosts say about themselves
+	// runs has every host that has reported here, by number, and cloned those of them whose identity is used more than once.
+	runs, cloned map[uint32]*runs
 
 	leaders []*Leader
 	term    uint64 // the highest term of any leader so far
@@ -78,6 +80,8 @@ func New(open Opener) *Relay {
 		fleet:        directory{absent: roaring.New()},
 		hosts:        map[uint32]*Host{},
 		hostFacts:    newSum(),
+		runs:         map[uint32]*runs{},
+		cloned:       map[uint32]*runs{},
 		connected:    roaring.New(),
 		present:      roaring.New(),
 	}
@@ -91,6 +95,7 @@ func (r *Relay) Expire(now time.Duration) {
 		}
 	}
 	r.expireAsks(now)
+	r.expireClones(now)
 	r.challenges = slices.DeleteFunc(r.challenges, func(c *challenge) bool { return c.expired(now) })
 }
 

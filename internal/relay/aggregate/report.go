@@ -40,7 +40,7 @@ func checkReport(report *api.Report) error {
 				s.Service, len(s.Facts), len(s.Flows), maxFacts, maxFlows)
 		}
 		for _, f := range s.Facts {
-			if _, known := api.Fact_Kind_name[int32(f.Kind)]; !known {
+			if _, known := api.Fact_Kind_name[int32(f.Kind)]; !known || f.Kind == api.Fact_KIND_CLONED {
 				f.Kind = api.Fact_KIND_UNSPECIFIED // from a newer agent, or from a hostile one that invents kinds
 			}
 			if f.Kind != api.Fact_KIND_FAILURES {
@@ -70,11 +70,7 @@ func (r *Relay) count(h *Host, report *api.Report) {
 			l.presentChanged, l.change = true, urgent
 		}
 	}
-	if r.hostFacts.replace(h.node, &api.ServiceReport{Facts: h.report.GetFacts()}, &api.ServiceReport{Facts: report.GetFacts()}) != none {
-		for _, l := range r.leaders {
-			l.factsChanged, l.change = true, max(l.change, routine)
-		}
-	}
+	r.replaceHostFacts(h.node, &api.ServiceReport{Facts: h.report.GetFacts()}, &api.ServiceReport{Facts: report.GetFacts()})
 	h.report = report
 
 	said := report.GetServices()
@@ -94,6 +90,14 @@ func (r *Relay) count(h *Host, report *api.Report) {
 			}
 		}
 		p.reported = next
+	}
+}
+
+func (r *Relay) replaceHostFacts(host *api.Node, old, next *api.ServiceReport) {
+	if r.hostFacts.replace(host, old, next) != none {
+		for _, l := range r.leaders {
+			l.factsChanged, l.change = true, max(l.change, routine)
+		}
 	}
 }
 
