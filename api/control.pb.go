@@ -3926,7 +3926,11 @@ type DescribeResponse struct {
 	// Set by the leader only: for each store that answers, and cannot save the log's mark, its reason.
 	RefusedMarks map[string]string `protobuf:"bytes,41,rep,name=refused_marks,json=refusedMarks,proto3" json:"refused_marks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Set by the leader only: by name, what builders lack for keeping services' builds apart.
-	BuildersLack  map[string]string `protobuf:"bytes,50,rep,name=builders_lack,json=buildersLack,proto3" json:"builders_lack,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	BuildersLack map[string]string `protobuf:"bytes,50,rep,name=builders_lack,json=buildersLack,proto3" json:"builders_lack,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The relays, stores and builders that this controller has lately refused for their version.
+	TooOld []string `protobuf:"bytes,600,rep,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
+	// Set by the leader only: for each host whose identity several agents use at once, their machines.
+	ClonedHosts   map[string]string `protobuf:"bytes,601,rep,name=cloned_hosts,json=clonedHosts,proto3" json:"cloned_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4097,6 +4101,20 @@ func (x *DescribeResponse) GetRefusedMarks() map[string]string {
 func (x *DescribeResponse) GetBuildersLack() map[string]string {
 	if x != nil {
 		return x.BuildersLack
+	}
+	return nil
+}
+
+func (x *DescribeResponse) GetTooOld() []string {
+	if x != nil {
+		return x.TooOld
+	}
+	return nil
+}
+
+func (x *DescribeResponse) GetClonedHosts() map[string]string {
+	if x != nil {
+		return x.ClonedHosts
 	}
 	return nil
 }
@@ -7120,7 +7138,8 @@ const file_control_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04what\x18\x03 \x01(\tR\x04what\"\x11\n" +
-	"\x0fDescribeRequest\"\x96\t\n" +
+	"\x0fDescribeRequest\"\xc5\n" +
+	"\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
@@ -7145,7 +7164,9 @@ const file_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18( \x01(\x04R\n" +
 	"stateBytes\x12U\n" +
 	"\rrefused_marks\x18) \x03(\v20.fleetwave.v1.DescribeResponse.RefusedMarksEntryR\frefusedMarks\x12U\n" +
-	"\rbuilders_lack\x182 \x03(\v20.fleetwave.v1.DescribeResponse.BuildersLackEntryR\fbuildersLack\x1a@\n" +
+	"\rbuilders_lack\x182 \x03(\v20.fleetwave.v1.DescribeResponse.BuildersLackEntryR\fbuildersLack\x12\x18\n" +
+	"\atoo_old\x18\xd8\x04 \x03(\tR\x06tooOld\x12S\n" +
+	"\fcloned_hosts\x18\xd9\x04 \x03(\v2/.fleetwave.v1.DescribeResponse.ClonedHostsEntryR\vclonedHosts\x1a@\n" +
 	"\x12AgentVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aE\n" +
@@ -7156,6 +7177,9 @@ const file_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
 	"\x11BuildersLackEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
+	"\x10ClonedHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +
 	"\x0fOverruleRequest\x12\x16\n" +
@@ -7479,7 +7503,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -7580,233 +7604,235 @@ var file_control_proto_goTypes = []any{
 	nil,                                 // 96: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
 	nil,                                 // 97: fleetwave.v1.DescribeResponse.RefusedMarksEntry
 	nil,                                 // 98: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 99: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 100: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 101: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 102: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 103: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 104: fleetwave.v1.Stamp
-	(*Selector)(nil),                    // 105: fleetwave.v1.Selector
-	(*Release)(nil),                     // 106: fleetwave.v1.Release
-	(*Stage)(nil),                       // 107: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 108: fleetwave.v1.Signed
-	(*Node)(nil),                        // 109: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 110: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 111: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 112: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 113: fleetwave.v1.Role
-	(*Limits)(nil),                      // 114: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 115: fleetwave.v1.Incident
-	(*Proposal)(nil),                    // 116: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 117: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 118: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 119: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 120: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 121: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 122: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 123: fleetwave.v1.ListProvidersResponse
+	nil,                                 // 99: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 100: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 101: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 102: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 103: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 104: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 105: fleetwave.v1.Stamp
+	(*Selector)(nil),                    // 106: fleetwave.v1.Selector
+	(*Release)(nil),                     // 107: fleetwave.v1.Release
+	(*Stage)(nil),                       // 108: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 109: fleetwave.v1.Signed
+	(*Node)(nil),                        // 110: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 111: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 112: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 113: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 114: fleetwave.v1.Role
+	(*Limits)(nil),                      // 115: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 116: fleetwave.v1.Incident
+	(*Proposal)(nil),                    // 117: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 118: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 119: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 120: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 121: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 122: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 123: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 124: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	103, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	104, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	104, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	105, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
 	93,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	103, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	104, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	69,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	105, // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	106, // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	106, // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	106, // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	107, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	106, // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	107, // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	107, // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	107, // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	108, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	16,  // 16: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	108, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	109, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	110, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	109, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	110, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	111, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 20: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	111, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	112, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	35,  // 22: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	111, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	112, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	36,  // 24: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	111, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	112, // 26: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	105, // 27: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	112, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	113, // 26: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	106, // 27: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	45,  // 28: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	109, // 29: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	110, // 29: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	46,  // 30: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 31: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
 	94,  // 32: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	113, // 33: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	105, // 34: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	114, // 35: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	114, // 33: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	106, // 34: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	115, // 35: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	54,  // 36: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	104, // 37: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	109, // 38: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	105, // 37: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	110, // 38: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
 	95,  // 39: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
 	96,  // 40: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
 	97,  // 41: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
 	98,  // 42: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	2,   // 43: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	109, // 44: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	66,  // 45: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	104, // 46: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	110, // 47: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	73,  // 48: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	74,  // 49: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	76,  // 50: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	19,  // 51: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	72,  // 52: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	71,  // 53: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	111, // 54: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	111, // 55: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	115, // 56: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	69,  // 57: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	67,  // 58: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	68,  // 59: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	68,  // 60: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	68,  // 61: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	70,  // 62: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	104, // 63: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	112, // 64: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	73,  // 65: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	76,  // 66: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	75,  // 67: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	73,  // 68: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	109, // 69: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	108, // 70: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	111, // 71: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	99,  // 72: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	100, // 73: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	101, // 74: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	102, // 75: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	103, // 76: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	111, // 77: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	86,  // 78: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	86,  // 79: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	83,  // 80: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	103, // 81: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	86,  // 82: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	116, // 83: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	116, // 84: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	84,  // 85: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	84,  // 86: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 87: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 88: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 89: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 90: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 91: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 92: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 93: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 94: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 95: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 96: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 97: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 98: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 99: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 100: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 101: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 102: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 103: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 104: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 105: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	39,  // 106: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	41,  // 107: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	38,  // 108: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	37,  // 109: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	43,  // 110: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	47,  // 111: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	49,  // 112: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	48,  // 113: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	117, // 114: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	118, // 115: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	51,  // 116: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	52,  // 117: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	58,  // 118: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	60,  // 119: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	59,  // 120: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	59,  // 121: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	55,  // 122: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	57,  // 123: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	61,  // 124: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	63,  // 125: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	64,  // 126: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	64,  // 127: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	77,  // 128: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	119, // 129: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	120, // 130: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	78,  // 131: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	81,  // 132: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 133: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	80,  // 134: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	82,  // 135: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	83,  // 136: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	90,  // 137: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	92,  // 138: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	87,  // 139: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	89,  // 140: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 141: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 142: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 143: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 144: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 145: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 146: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 147: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 148: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 149: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 150: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	121, // 151: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	110, // 152: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	110, // 153: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 154: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	110, // 155: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 156: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	110, // 157: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	110, // 158: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 159: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	40,  // 160: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	42,  // 161: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 162: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 163: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	44,  // 164: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	109, // 165: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	50,  // 166: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 167: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 168: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	122, // 169: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 170: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	53,  // 171: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 172: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	61,  // 173: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 174: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 175: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	56,  // 176: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 177: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	62,  // 178: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 179: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	65,  // 180: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	65,  // 181: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	79,  // 182: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	123, // 183: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	79,  // 184: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	79,  // 185: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	108, // 186: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 187: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 188: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 189: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	85,  // 190: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	91,  // 191: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 192: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	88,  // 193: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 194: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	141, // [141:195] is the sub-list for method output_type
-	87,  // [87:141] is the sub-list for method input_type
-	87,  // [87:87] is the sub-list for extension type_name
-	87,  // [87:87] is the sub-list for extension extendee
-	0,   // [0:87] is the sub-list for field type_name
+	99,  // 43: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	2,   // 44: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	110, // 45: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	66,  // 46: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	105, // 47: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	111, // 48: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	73,  // 49: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	74,  // 50: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	76,  // 51: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	19,  // 52: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	72,  // 53: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	71,  // 54: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	112, // 55: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	112, // 56: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	116, // 57: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	69,  // 58: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	67,  // 59: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	68,  // 60: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	68,  // 61: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	68,  // 62: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	70,  // 63: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	105, // 64: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	113, // 65: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	73,  // 66: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	76,  // 67: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	75,  // 68: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	73,  // 69: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	110, // 70: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	109, // 71: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	112, // 72: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	100, // 73: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	101, // 74: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	102, // 75: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	103, // 76: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	104, // 77: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	112, // 78: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	86,  // 79: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	86,  // 80: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	83,  // 81: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	104, // 82: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	86,  // 83: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	117, // 84: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	117, // 85: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	84,  // 86: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	84,  // 87: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 88: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 89: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 90: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 91: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 92: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 93: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 94: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 95: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 96: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 97: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 98: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 99: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 100: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 101: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 102: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 103: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 104: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 105: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 106: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	39,  // 107: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	41,  // 108: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	38,  // 109: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	37,  // 110: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	43,  // 111: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	47,  // 112: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	49,  // 113: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	48,  // 114: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	118, // 115: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	119, // 116: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	51,  // 117: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	52,  // 118: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	58,  // 119: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	60,  // 120: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	59,  // 121: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	59,  // 122: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	55,  // 123: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	57,  // 124: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	61,  // 125: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	63,  // 126: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	64,  // 127: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	64,  // 128: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	77,  // 129: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	120, // 130: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	121, // 131: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	78,  // 132: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	81,  // 133: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 134: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	80,  // 135: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	82,  // 136: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	83,  // 137: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	90,  // 138: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	92,  // 139: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	87,  // 140: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	89,  // 141: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 142: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 143: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 144: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 145: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 146: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 147: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 148: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 149: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 150: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 151: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	122, // 152: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	111, // 153: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	111, // 154: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 155: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	111, // 156: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 157: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	111, // 158: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	111, // 159: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 160: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	40,  // 161: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	42,  // 162: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 163: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 164: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	44,  // 165: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	110, // 166: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	50,  // 167: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 168: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 169: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	123, // 170: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 171: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	53,  // 172: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 173: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	61,  // 174: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 175: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 176: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	56,  // 177: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 178: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	62,  // 179: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 180: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	65,  // 181: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	65,  // 182: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	79,  // 183: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	124, // 184: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	79,  // 185: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	79,  // 186: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	109, // 187: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 188: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 189: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 190: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	85,  // 191: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	91,  // 192: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 193: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	88,  // 194: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 195: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	142, // [142:196] is the sub-list for method output_type
+	88,  // [88:142] is the sub-list for method input_type
+	88,  // [88:88] is the sub-list for extension type_name
+	88,  // [88:88] is the sub-list for extension extendee
+	0,   // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -7823,7 +7849,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   100,
+			NumMessages:   101,
 			NumExtensions: 0,
 			NumServices:   4,
 		},
