@@ -2,7 +2,7 @@ export CGO_ENABLED ?= 0
 # With one set of flags for the package, the tests and the programs that tests build, everything is compiled only once.
 export GOFLAGS := $(shell go env GOFLAGS) -trimpath
 
-.PHONY: build deb release freeze freeze-api freeze-data breaking demo test test-gitea test-all race check known-bugs planted lint generate clean
+.PHONY: build deb release freeze freeze-api freeze-data breaking demo test test-gitea test-all race check known-bugs planted lint generate docs clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -98,6 +98,10 @@ generate:
 		--plugin=protoc-gen-connect-go="$$(go tool -n protoc-gen-connect-go)" --connect-go_out=api \
 		--connect-go_opt=paths=source_relative,simple \
 		api/*.proto
+
+# Generates docs/REFERENCE.md from the keys' comments, the commands and the metrics.
+docs:
+	go test -count=1 ./internal -run TestTheReferenceIsCurrent -rewrite
 
 clean:
 	rm -rf bin out

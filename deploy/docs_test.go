@@ -81,24 +81,11 @@ func TestTheAPIExamplesAndTheCIRecipe(t *testing.T) {
 		test $code = 4`, fleet.Program, append(env, "RECIPE="+recipe)...)
 }
 
-func TestEveryAlertHasItsPageAndEveryMetricItsLine(t *testing.T) {
+func TestEveryAlertHasItsPage(t *testing.T) {
 	runbook := strings.ToLower(read(t, "../docs/RUNBOOK.md"))
 	for _, link := range regexp.MustCompile(`RUNBOOK.md#(\S+)`).FindAllStringSubmatch(read(t, "alerts.yml"), -1) {
 		if !strings.Contains(runbook, "## "+strings.ReplaceAll(link[1], "-", " ")+"\n") {
 			t.Errorf("there is no %s", link[0])
-		}
-	}
-	sources, _ := filepath.Glob("../internal/*/metrics.go")
-	nested, _ := filepath.Glob("../internal/*/*/metrics.go")
-	if sources = append(sources, nested...); len(sources) < 6 {
-		t.Fatalf("found only %v, where each of the five roles and the command line has a metrics.go", sources)
-	}
-	for _, source := range sources {
-		metric := regexp.MustCompile(`(?:\.Gauge\(|\.Counter\(|metrics\.Prefix \+ )"(\w+)"`)
-		for _, call := range metric.FindAllStringSubmatch(read(t, source), -1) {
-			if !strings.Contains(runbook, "`"+call[1]) {
-				t.Errorf("the runbook does not explain the metric %s", call[1])
-			}
 		}
 	}
 }

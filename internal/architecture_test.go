@@ -91,21 +91,22 @@ func TestClocksAreReadOnlyWhereTheyMayBe(t *testing.T) {
 }
 
 func TestEveryPackageSaysWhatItIsForAndIsOnTheMap(t *testing.T) {
-	document, err := os.ReadFile("../docs/ARCHITECTURE.md")
-	if err != nil {
-		t.Fatal(err)
-	}
+	document, labDocument := readFile(t, "docs/ARCHITECTURE.md"), readFile(t, "internal/lab/README.md")
 	for name, p := range packages(t) {
 		if p.Doc == "" {
 			t.Errorf("%s does not open with what it is for", name)
 		}
-		if !strings.HasSuffix(name, "test") && !strings.Contains(string(document), "`"+filepath.Base(name)+"`") {
-			t.Errorf("docs/ARCHITECTURE.md does not mention %s", name)
+		page, text := "docs/ARCHITECTURE.md", document
+		if inLab(name) {
+			page, text = "internal/lab/README.md", labDocument
+		}
+		if !strings.HasSuffix(name, "test") && !strings.Contains(text, "`"+filepath.Base(name)+"`") {
+			t.Errorf("%s does not mention %s", page, name)
 		}
 	}
-	for _, named := range regexp.MustCompile("`([a-z]+/[a-z]+\\.go)`").FindAllSubmatch(document, -1) {
-		nested, _ := filepath.Glob("*/" + string(named[1]))
-		if _, err := os.Stat(string(named[1])); err != nil && len(nested) == 0 {
+	for _, named := range regexp.MustCompile("`([a-z]+/[a-z]+\\.go)`").FindAllStringSubmatch(document, -1) {
+		nested, _ := filepath.Glob("*/" + named[1])
+		if _, err := os.Stat(named[1]); err != nil && len(nested) == 0 {
 			t.Errorf("docs/ARCHITECTURE.md names %s, which is not there", named[1])
 		}
 	}

@@ -36,7 +36,8 @@ func glob(t *testing.T, patterns ...string) (names []string) {
 
 // documents lists the pages that describe the present code. The journal is not among them, since it may cite code that has gone.
 func documents(t *testing.T) []string {
-	return glob(t, "README.md", "CONTRIBUTING.md", "examples/README.md", "docs/*.md")
+	return glob(t, "README.md", "CONTRIBUTING.md", "examples/README.md", "docs/*.md",
+		"internal/lab/*.md", "internal/lab/breakin/README.md", "scenarios/README.md")
 }
 
 // captures returns the first group of every match.
@@ -63,8 +64,11 @@ func sourcePaths(t *testing.T) (names []string) {
 }
 
 func TestLinksInDocumentsLeadSomewhere(t *testing.T) {
+	markdown := glob(t, "CHANGELOG.md", "check/README.md", "journal/*.md", "journal/bugs/*.md", "knownbugs/README.md")
+	bugs, _ := fs.Glob(repository, "knownbugs/*/README.md")
+	markdown = append(markdown, bugs...)
 	punctuation := regexp.MustCompile(`[^a-z0-9 _-]`)
-	for _, document := range append(documents(t), glob(t, "CHANGELOG.md", "journal/*.md")...) {
+	for _, document := range append(documents(t), markdown...) {
 		for _, link := range captures(`\]\(([^):]+)\)`, readFile(t, document)) {
 			file, anchor, _ := strings.Cut(link, "#")
 			target := document
@@ -131,15 +135,15 @@ func TestDocumentsCiteOnlyTestsThatExist(t *testing.T) {
 // In a promise's list of tests, a bare name is a fault scenario, a script or a planted bug.
 func TestGuaranteesCiteOnlyScenariosThatExist(t *testing.T) {
 	bugs := readFile(t, "internal/lab/mutation/bugs.go")
-	lists := captures(`(?m)^- \*\*Tested by\*\*(.*(?:\n  .*)*)`, readFile(t, "docs/GUARANTEES.md"))
+	lists := captures(`(?m)^- \*\*Tested by\*\*(.*(?:\n  .*)*)`, readFile(t, "internal/lab/TESTS.md"))
 	if len(lists) < 11 {
-		t.Fatalf("docs/GUARANTEES.md has %d lists of tests, for eleven promises", len(lists))
+		t.Fatalf("internal/lab/TESTS.md has %d lists of tests, for eleven promises", len(lists))
 	}
 	for _, cited := range captures(`\x60([a-z0-9*-]+)\x60`, strings.Join(lists, "\n")) {
 		scenarios, _ := fs.Glob(repository, "scenarios/faults/"+cited+".yaml")
 		scripts, _ := fs.Glob(repository, "cmd/fleetwave/testdata/"+cited+".txtar")
 		if len(scenarios) == 0 && len(scripts) == 0 && !strings.Contains(bugs, `"`+cited+`"`) {
-			t.Errorf("docs/GUARANTEES.md cites %s, which is no scenario, script or planted bug", cited)
+			t.Errorf("internal/lab/TESTS.md cites %s, which is no scenario, script or planted bug", cited)
 		}
 	}
 }

@@ -3,12 +3,12 @@
 Why things are as they are. Each entry is one decision: the problem, the options, their figures, and the wrong guesses.
 Read [the architecture](../docs/ARCHITECTURE.md) first. An entry's figures and the names in its code are those of the
 day on which it was written; [restructuring](restructuring.md) lists the names that have changed. The
-[glossary](../docs/GLOSSARY.md) has the product's terms. Some entries name a commit that is not in the history, such as fcd27638.
+[glossary](../docs/ARCHITECTURE.md#terms) has the product's terms. Some entries name a commit that is not in the history, such as fcd27638.
 Those were steps between a12d05ce and 82284fac, which holds them all.
 
 "The design" is the plan that was made before any code, and P1 to P11 are [the promises](../docs/GUARANTEES.md). Times
 are often given as a multiple of the *floor*, the least time that the links allow. *Copies* are the bytes that crossed a
-link, divided by the size of the build. [SCENARIOS.md](../docs/SCENARIOS.md) defines these and the other result fields,
+link, divided by the size of the build. [The scenarios' page](../scenarios/README.md) defines these and the other result fields,
 such as `staged_s`. Corvane is the imaginary company for which Fleetwave is sized, with 120,000 hosts, 5,000 commits a
 day and a 10 GB program.
 
@@ -17,6 +17,9 @@ day and a 10 GB program.
 | | |
 |---|---|
 | [restructuring](restructuring.md) | Grouping the packages, using the field's words, and deleting what did not pay for itself. |
+| [the-manual](the-manual.md) | Cutting the documents to a short manual, and generating its reference from the code. |
+| [rules-in-0.2.0](rules-in-0.2.0.md) | The full text of the rules of blame, bars, stages and recovery, as they stood at that version. |
+| [fixes-in-0.2.0](fixes-in-0.2.0.md) | Every fix of that version, and what it cost. |
 | [shapes](shapes.md) | A tree, a release, a selector and a reason: the shapes that several features share. |
 
 ## Deciding
@@ -137,6 +140,8 @@ day and a 10 GB program.
 | [simulator](simulator.md) | 120,000 hosts in virtual time: what is left out, and the check that this does not flatter. |
 | [one-simulator](one-simulator.md) | One driver for each role, shared by the product and by the one world that `sim` and `explore` run. |
 | [baseline](baseline.md) | The first whole version, against which later ones are timed. |
+| [peers](peers.md) | Fleetwave beside Dragonfly, Kraken, Nomad and four delta tools. |
+| [measurements-at-0.2.0](measurements-at-0.2.0.md) | The figures as they stood at that version, with their commits and targets. |
 | [performance-history](performance-history.md) | Earlier measurements of speed, with every run and caveat. |
 | [scale-history](scale-history.md) | Earlier measurements of large fleets: real, simulated and on separate machines. |
 | [rivals](rivals.md) | Tuning libtorrent, so that the comparison is fair. |

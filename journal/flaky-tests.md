@@ -47,7 +47,7 @@ Each row is a test that failed on a busy machine, or that could be made to fail 
 - **gunicorn's `--graceful-timeout 3` (7432d730): as strict.** No assertion or limit has changed. A stop signal that never came would still leave the old program running for all of the test's 30 s, and a request
   that the front had not let finish now has less time, not more. The fault is gunicorn's, but Fleetwave sets it off. With gunicorn alone, a signal to all of its processes got a worker killed by a signal in 465 of 520 stops,
   and a signal to the master alone in none of 520. The master logs that inside its handler of SIGCHLD, before it forgets the worker, which fits the account above. But the long wait itself came in none of those stops.
-  To signal every process is [documented](../docs/SERVICE-FILE.md#how-a-program-is-contained), and is systemd's default too, and `drain` bounds the wait. So no promise is broken. There is no setting to signal only the first process.
+  To signal every process is [documented](rules-in-0.2.0.md#how-a-program-is-contained), and is systemd's default too, and `drain` bounds the wait. So no promise is broken. There is no setting to signal only the first process.
 - **The stuck host that catches up (539bc1a5) was not quite as strict, and has been tightened.** Both versions were run against relays with a planted fault. Both catch one that blocks on the stuck host, and one that queues every goal for it.
   But only the old one caught a relay that waits a second for the stuck host at each goal, since the hang-up after 24 s had also bounded the whole delay. The test now sends each goal through a second relay too, which has no stuck host.
   The first may take twice as long, plus 12 s. That catches all three, and a wait of 0.7 s, as the old test does. It passed 20 runs, 20 with the race detector, and four of those at once on one core.

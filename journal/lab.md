@@ -1,7 +1,7 @@
 # The lab
 
 The problem: every figure and most checks rest on the lab, so it must not flatter, must leave nothing behind, and must
-see the fleet from outside. [docs/LAB.md](../docs/LAB.md) says how it works. This says why.
+see the fleet from outside. [docs/LAB.md](../internal/lab/README.md) says how it works. This says why.
 
 ## Choices
 

@@ -9,7 +9,7 @@
   the launcher gave it to the program's user.
 
 Two rules were missing. Nothing that others rely on may go to whoever asks first, and root may follow no link that a build has made.
-Going through their other cases gave the lists in [SECURITY.md](../docs/SECURITY.md#what-a-program-can-reach), and more attacks that
+Going through their other cases gave the lists in [the manual](../internal/lab/breakin/README.md#what-a-program-can-reach), and more attacks that
 worked: reading another service's build, taking the agent's port while it restarts, taking a `listen` address while its supervisor is down, taking a port that a program has
 closed, a link from one mount into another, a link left on the path of a mount, and a working folder behind a folder of root's.
 

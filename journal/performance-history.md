@@ -1,16 +1,16 @@
 # Performance, as measured before the restructuring
 
 This is the full record of the measurements that were made before the [restructuring](restructuring.md). "Now" and "this
-version" mean the commits that it names. [PERFORMANCE.md](../docs/PERFORMANCE.md) has the latest figure of each kind.
+version" mean the commits that it names. [The measurements](measurements-at-0.2.0.md) has the latest figure of each kind.
 
 With TLS and verification on, a new build reaches 144 hosts in nine regions in 1.18 times the floor, the least time that
 the links allow. libtorrent takes 1.73 on the same network, and 1.56 to 1.67 in a better-tuned early experiment. After a
 small change, 1.6% of the bytes move. Every target below is met by the median, but two are missed by the worst run, and
 the aim of 1.10 times the floor is missed.
 
-Figures are from **real** processes on shaped links in [the lab](../docs/LAB.md). Unless marked otherwise, each is the median of
+Figures are from **real** processes on shaped links in [the lab](../internal/lab/README.md). Unless marked otherwise, each is the median of
 three runs on a virtual machine of 32 cores that ran nothing else, with the worst in brackets.
-[SCENARIOS.md](../docs/SCENARIOS.md) defines the fields, and [SCALE.md](scale-history.md) has the runs on separate machines.
+[The scenarios' page](../scenarios/README.md) defines the fields, and [SCALE.md](scale-history.md) has the runs on separate machines.
 
     make build
     sudo bin/fleetwave-lab run scenarios/NAME.yaml --out out/NAME --data /dev/shm
@@ -79,7 +79,7 @@ profile, about 40% of an agent's CPU went on waking and parking threads, and 9% 
 The baseline varies widely: its best run took 1.26 x floor. In its worst, the virtual cores often had to wait
 for real ones. It has no deltas, so relink takes it 22.4 s (23.3) and 1.01 copies a host.
 
-![Hosts finished over time](../docs/finished.svg)
+![Hosts finished over time](finished.svg)
 
 `fleetwave-lab plot` drew the three runs of each, from the times of every sixth host and the last. Each step is drawn
 when the last of its hosts finished.

@@ -41,7 +41,7 @@ its idle timer again, and the timer holds all of its buffers for two minutes.
 **The fix.** Servers have no idle timeout. Quotas bound the idle connections, and pings end the dead ones. A shorter timeout would only
 have divided the figure, which grows with the rate of reconnection.
 
-**The other doors.** Asking what else a stranger can make a server hold gave [the list in SECURITY.md](../docs/SECURITY.md#what-a-stranger-can-make-a-server-hold).
+**The other doors.** Asking what else a stranger can make a server hold gave [the list in SECURITY.md](../internal/lab/breakin/README.md#what-a-stranger-can-make-a-server-hold).
 An unfinished handshake could hold 256 KiB of certificate, a follower passed unfinished calls on to the leader, and the ports for metrics and
 the dashboard had no bound at all. Strangers now share 384 places of one call each.
 

@@ -1,4 +1,4 @@
-// Command fleetwave-lab puts Fleetwave through scenarios, and measures it from outside. See docs/LAB.md.
+// Command fleetwave-lab puts Fleetwave through scenarios, and measures it from outside. See internal/lab/README.md.
 package main
 
 import (

@@ -16,7 +16,7 @@ import (
 func upgradeCommand() *cobra.Command {
 	c := &cobra.Command{
 		Use: "upgrade FILE STEP... --out DIR", Short: "Roll out sound and faulty agents to a scenario's fleet; run it in the repository",
-		Long: "The steps are " + strings.Join(upgrade.Steps, ", ") + ". See docs/LAB.md.", Args: cobra.MinimumNArgs(2),
+		Long: "The steps are " + strings.Join(upgrade.Steps, ", ") + ". See internal/lab/README.md.", Args: cobra.MinimumNArgs(2),
 	}
 	flags := addBedFlags(c)
 	var options upgrade.Options

@@ -16,7 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// This file has the maintenance tasks of docs/CONTROLLERS.md.
+// This file has the maintenance tasks of the controllers in docs/PRODUCTION.md.
 
 // overruleFor is how long the overrule task keeps the stores and a minority of the controllers down.
 const overruleFor = 12 * time.Second

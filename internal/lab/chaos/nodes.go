@@ -15,7 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// This file has the maintenance tasks of docs/RUNBOOK.md.
+// This file has the maintenance tasks of docs/PRODUCTION.md.
 
 const (
 	day = 24 * time.Hour

@@ -28,7 +28,7 @@ func Of(v float64) Number {
 // Seconds returns a time as a figure.
 func Seconds(d time.Duration) Number { return Of(d.Round(time.Millisecond).Seconds()) }
 
-// A Result is a whole run. docs/LAB.md defines each field.
+// A Result is a whole run. internal/lab/README.md defines each field.
 type Result struct {
 	Scenario string `json:"scenario"`
 	// Mode is "real" or "sim".

@@ -1,7 +1,7 @@
 // Package sim plays a scenario in virtual time: it is `fleetwave-lab sim`.
 //
 // The fleet is package world's. This package adds package swarmsim's model of links and disks, on which the product's own
-// swarm moves the builds, and plays the scenario's steps and faults. docs/SCALE.md lists what that leaves out.
+// swarm moves the builds, and plays the scenario's steps and faults. internal/lab/README.md lists what that leaves out.
 //
 // Each region has a clock of its own, and in a large run so has each rack and each relay. They run in parallel, a window
 // of time at a time. Between two windows the director runs alone: it plays the steps, causes the faults and tends the

@@ -1,5 +1,5 @@
 // Package cli is the fleetwave command: the operator's subcommands, and those that start each role.
-// docs/CLI.md is the reference.
+// docs/REFERENCE.md is the reference.
 //
 // Answers go to stdout, and progress and errors to stderr. With --json, stdout has one JSON object on each line.
 package cli
@@ -21,7 +21,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
-// Exit codes. Scripts rely on them, and docs/CLI.md says what each means.
+// Exit codes. Scripts rely on them, and docs/API.md says what each means.
 const (
 	ExitSucceeded  = 0
 	ExitFailed     = 1
@@ -86,6 +86,9 @@ func (e *exitError) Error() string { return fmt.Sprintf("exit code %d: %v", e.co
 func usageError(format string, args ...any) error {
 	return &exitError{ExitUsage, fmt.Errorf(format, args...)}
 }
+
+// Commands returns the tree of commands, from which their reference is generated.
+func Commands() *cobra.Command { return new(app).root() }
 
 func (a *app) root() *cobra.Command {
 	cobra.EnableCommandSorting = false

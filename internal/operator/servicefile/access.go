@@ -16,7 +16,7 @@ func ReadAccess(path string) (*api.Access, error) {
 	return ParseAccess(path, text)
 }
 
-// ParseAccess reads an access file, which says who may sign in. docs/ACCESS.md is the reference. Each error names its line.
+// ParseAccess reads an access file, which says who may sign in. docs/REFERENCE.md is the reference. Each error names its line.
 //
 // A grant that lacks a key is wider than one that has it. So a key with nothing under it is refused, and never taken to be missing.
 func ParseAccess(filename string, text []byte) (*api.Access, error) {
@@ -55,32 +55,49 @@ func ParseAccess(filename string, text []byte) (*api.Access, error) {
 
 func accessFields(a *api.Access) fields {
 	return fields{
+		// A list of OpenID Connect providers.
 		"providers": unlessEmpty(sections(&a.Providers, providerFields)),
-		"grants":    unlessEmpty(sections(&a.Grants, grantFields)),
+		// A list of rules that give roles. Leaving a key out widens a grant, so an empty key is refused.
+		"grants": unlessEmpty(sections(&a.Grants, grantFields)),
 	}
 }
 
 func providerFields(p *api.Provider) fields {
 	return fields{
-		"name":         text(&p.Name),
-		"issuer":       text(&p.Issuer),
-		"client_id":    text(&p.ClientId),
-		"audience":     text(&p.Audience),
-		"scopes":       func(v value) { p.Scopes = v.texts() },
-		"user_claim":   text(&p.UserClaim),
+		// What grants call it.
+		"name": text(&p.Name),
+		// Its URL, exactly as in its tokens. The controllers must reach it.
+		"issuer": text(&p.Issuer),
+		// The client with which people sign in.
+		"client_id": text(&p.ClientId),
+		// What a token's `aud` must name. Default: `client_id`.
+		"audience": text(&p.Audience),
+		// Some providers need `groups` too. Default: `[openid, email, profile]`.
+		"scopes": func(v value) { p.Scopes = v.texts() },
+		// The claim that names the caller. `email` counts only with `email_verified`. Default: `email`, or `sub` without a `client_id`.
+		"user_claim": text(&p.UserClaim),
+		// The claim that lists the caller's groups. Default: `groups`.
 		"groups_claim": text(&p.GroupsClaim),
-		"session":      positiveMillis(&p.SessionMs),
-		"ca":           text(&p.Ca),
+		// How long a sign-in lasts; `24h` at most. Default: `10h`, or `1h` without a `client_id`.
+		"session": positiveMillis(&p.SessionMs),
+		// The root certificates of its server, in PEM. Default: the system's.
+		"ca": text(&p.Ca),
 	}
 }
 
 func grantFields(g *api.RoleGrant) fields {
 	return fields{
+		// Whose tokens it applies to. Default: the only one.
 		"provider": text(&g.Provider),
-		"users":    func(v value) { g.Users = v.texts() },
-		"groups":   func(v value) { g.Groups = v.texts() },
+		// The caller must be one of these, or in one of `groups`.
+		"users": func(v value) { g.Users = v.texts() },
+		// See `users`.
+		"groups": func(v value) { g.Groups = v.texts() },
+		// The services that the role is for. Default: all.
 		"services": func(v value) { g.Services = v.texts() },
-		"role":     func(v value) { g.Role, _ = fleet.ParseRole(v.text()) }, // CheckGrant reports a wrong one.
+		// `view`, `deploy` or `admin`. A caller has the highest that any grant gives.
+		"role": func(v value) { g.Role, _ = fleet.ParseRole(v.text()) }, // CheckGrant reports a wrong one.
+		// The token must have all of these, with exactly these values.
 		"claims": func(v value) {
 			if v.isEmpty() {
 				v.complain("is empty: name a claim, or leave it out")

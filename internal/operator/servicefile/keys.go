@@ -10,44 +10,68 @@ import (
 )
 
 // Each function below is the table of one section: it maps the section's keys to readers that fill in the message.
+// The comment above a key, which may end in "Default: ...", is its entry in docs/REFERENCE.md. `make docs` copies it there.
 
 func serviceFields(s *api.Service) fields {
 	return fields{
-		"name":    text(&s.Name),
-		"source":  section(&s.Source, sourceFields),
-		"run":     section(&s.Run, func(r *api.Run) fields { return runFields(r, &s.StartFirstStated) }),
-		"hosts":   func(v value) { s.Hosts = selector(v) },
-		"notify":  func(v value) { s.Notify = v.texts() },
+		// Required. Up to 128 letters, digits and `. _ @ -`.
+		"name": text(&s.Name),
+		// Where builds come from. Leave it out if you only use `ship`.
+		"source": section(&s.Source, sourceFields),
+		// How a host runs a build. A change here rolls out by itself.
+		"run": section(&s.Run, func(r *api.Run) fields { return runFields(r, &s.StartFirstStated) }),
+		// Labels, each with a value or a list. A host must match all. `name`, `region` and `rack` count too. Default: all hosts.
+		"hosts": func(v value) { s.Hosts = selector(v) },
+		// Up to 8 URLs that get signed webhooks.
+		"notify": func(v value) { s.Notify = v.texts() },
+		// How a new release reaches the hosts.
 		"rollout": func(v value) { v.fields(rolloutFields(s.Policy)) },
-		"stages":  sections(&s.Stages, stageFields),
+		// From 2 to 16 parts of the fleet, which get each release in turn.
+		"stages": sections(&s.Stages, stageFields),
 	}
 }
 
 func sourceFields(s *api.Source) fields {
 	return fields{
+		// Anything that git on the builders can fetch. A relative path starts at the file's folder.
 		"repository": text(&s.Repository),
-		"branch":     text(&s.Branch),
-		"build":      text(&s.BuildCommand),
-		"output":     text(&s.Output),
-		"verify":     text(&s.VerifyCommand),
-		"timeout":    positiveMillis(&s.BuildTimeoutMs),
-		"poll":       positiveMillis(&s.PollMs),
-		"paths":      func(v value) { s.Paths = v.texts() },
+		// Every commit on its first-parent line ships. Default: `main`.
+		"branch": text(&s.Branch),
+		// Run by `sh -e` in a new checkout. Leave it out, with `output`, if your own CI builds.
+		"build": text(&s.BuildCommand),
+		// The file or folder that the build leaves. A symlink or the whole checkout is uploaded without deltas.
+		"output": text(&s.Output),
+		// Run once the output is hashed, such as `sha256sum -c out.sums`. After a failure the commit is built once more.
+		"verify": text(&s.VerifyCommand),
+		// A longer build has failed. Default: `20m`.
+		"timeout": positiveMillis(&s.BuildTimeoutMs),
+		// How often builders look for commits. Default: `1s`.
+		"poll": positiveMillis(&s.PollMs),
+		// Everything that the build reads, with `*`, `**`, and `!` to exclude. Other commits are `ignored`, and nothing else is reverted. Default: all.
+		"paths": func(v value) { s.Paths = v.texts() },
+		// For a bad commit: `wait` for a person, `revert` it, or `propose` the revert in a pull request. Default: `wait`.
 		"on_culprit": func(v value) {
 			name := v.oneOf("wait", "revert", "propose")
 			s.OnCulprit = api.Source_OnCulprit(api.Source_OnCulprit_value["ON_CULPRIT_"+strings.ToUpper(name)])
 		},
+		// Further culprits wait for a person. Default: `30`.
 		"max_reverts_per_hour": func(v value) { s.MaxRevertsPerHour = v.count() },
-		"push_credential":      text(&s.PushCredential),
-		"forge":                section(&s.Forge, forgeFields),
+		// The absolute path, on the builders, of a file with `USER:TOKEN`, a token or an SSH key. Default: as for fetching.
+		"push_credential": text(&s.PushCredential),
+		// Gives each commit a status in GitHub, GitLab or Gitea.
+		"forge": section(&s.Forge, forgeFields),
 	}
 }
 
 func forgeFields(f *api.Forge) fields {
 	return fields{
-		"kind":    func(v value) { f.Kind = v.oneOf("github", "gitlab", "gitea") },
-		"url":     text(&f.Url),
+		// `github`, `gitlab` or `gitea`. Default: from the site's name.
+		"kind": func(v value) { f.Kind = v.oneOf("github", "gitlab", "gitea") },
+		// The site, over HTTPS. Every controller must reach it. Default: from `repository`.
+		"url": text(&f.Url),
+		// Such as `corvane/search`. Default: from `repository`.
 		"project": text(&f.Project),
+		// `{secret: NAME}`. Only the leader uses it.
 		"token": func(v value) {
 			if v.isSection() {
 				v.fields(fields{"secret": text(&f.TokenSecret)})
@@ -55,23 +79,33 @@ func forgeFields(f *api.Forge) fields {
 				v.complain("must be {secret: NAME}, and not the token itself")
 			}
 		},
-		"dashboard":      text(&f.Dashboard),
-		"auto_merge":     func(v value) { f.AutoMerge = v.oneOf("merge", "squash", "rebase") },
+		// The shared dashboard, to which statuses link.
+		"dashboard": text(&f.Dashboard),
+		// `merge`, `squash` or `rebase` a proposed revert once its checks pass. Default: a person merges.
+		"auto_merge": func(v value) { f.AutoMerge = v.oneOf("merge", "squash", "rebase") },
+		// Shared by services with the same token, of which the lowest counts. Default: `3000`.
 		"calls_per_hour": func(v value) { f.CallsPerHour = v.count() },
 	}
 }
 
 func runFields(r *api.Run, startFirstStated *bool) fields {
 	return fields{
-		"command":   command(&r.Command),
-		"env":       func(v value) { r.Env, r.Secrets = environment(v) },
+		// Required, except in a container. A list of arguments, or a line. A line that needs a shell should begin with `exec`.
+		"command": command(&r.Command),
+		// Variables: a value, which every node can read, `{secret: NAME}` or `{secret_file: NAME}`.
+		"env": func(v value) { r.Env, r.Secrets = environment(v) },
+		// A list of variables that differ on some hosts. The last match wins.
 		"overrides": sections(&r.Overrides, overrideFields),
-		"listen":    text(&r.Listen),
+		// Where clients connect, as `":8080"`. It stays open through every switch.
+		"listen": text(&r.Listen),
+		// `http`, `tcp`, `kernel`, `inherit` or `none`. Default: `http` with a `health.http`, `tcp` with only a `listen`.
 		"front": func(v value) {
 			name := v.oneOf("http", "tcp", "kernel", "inherit", "none")
 			r.Front = api.Run_Front(api.Run_Front_value["FRONT_"+strings.ToUpper(name)])
 		},
+		// `v1` or `v2`. The `tcp` front then sends each client's address in a PROXY header.
 		"proxy_protocol": func(v value) { r.ProxyProtocol = map[string]uint32{"v1": 1, "v2": 2}[v.oneOf("v1", "v2")] },
+		// `stop-first` for a program that must not run twice. With `data` or a `:rw` mount it must be stated. Default: `start-first`.
 		"replace": func(v value) {
 			if v.oneOf("start-first", "stop-first") == "stop-first" {
 				r.Replace = api.Run_REPLACE_STOP_FIRST
@@ -79,21 +113,31 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 				*startFirstStated = true
 			}
 		},
-		"user":  text(&r.User),
+		// The user to run as, under a root agent. Default: one of its own.
+		"user": text(&r.User),
+		// How long a program has to finish before it is killed. Default: `30s`.
 		"drain": func(v value) { r.DrainMs, r.DrainStated = v.millis(1), true },
+		// Or `SIGINT`, `SIGQUIT`, `SIGHUP`, `SIGUSR1`, `SIGUSR2`, `SIGWINCH`, `SIGKILL`. Default: `SIGTERM`.
 		"stop_signal": func(v value) {
 			r.StopSignal = v.oneOf("SIGTERM", "SIGINT", "SIGQUIT", "SIGHUP", "SIGUSR1", "SIGUSR2", "SIGWINCH", "SIGKILL")
 		},
+		// When the program is ready and healthy. Default: while it lives and accepts connections.
 		"health": section(&r.Health, healthFields),
+		// With `container`, each build is an image. Default: `process`.
 		"runtime": func(v value) {
 			if v.oneOf("process", "container") == "container" {
 				r.Runtime = api.Run_RUNTIME_CONTAINER
 			}
 		},
+		// Paths of the host that a container sees, read-only unless `:rw` follows.
 		"mounts": func(v value) { r.Mounts = v.texts() },
+		// For each program, with all its processes. They need a root agent and cgroups.
 		"limits": section(&r.Limits, limitFields),
-		"data":   text(&r.Data),
-		"port":   func(v value) { r.Port = v.count() },
+		// A name or an absolute path for a folder that outlives builds, given in `$DATA`.
+		"data": text(&r.Data),
+		// Fixes `$PORT`, and needs `stop-first`. Default: a free one.
+		"port": func(v value) { r.Port = v.count() },
+		// Further TCP ports by name, each given in `$PORT_NAME`. All move in one switch.
 		"ports": func(v value) {
 			r.Ports = map[string]*api.Port{}
 			for name, entry := range v.entries() {
@@ -106,53 +150,77 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 
 func portFields(p *api.Port) fields {
 	return fields{
+		// Where clients connect. It needs `run.listen`.
 		"listen": text(&p.Listen),
-		"port":   func(v value) { p.Port = v.count() },
-		"front":  func(v value) { p.Http = v.oneOf("tcp", "http") == "http" },
+		// Fixes the port, and needs `stop-first`. Default: a free one.
+		"port": func(v value) { p.Port = v.count() },
+		// `tcp` or `http`. Default: `tcp`.
+		"front": func(v value) { p.Http = v.oneOf("tcp", "http") == "http" },
 	}
 }
 
 func limitFields(r *api.Resources) fields {
 	return fields{
-		"memory":    func(v value) { r.MemoryBytes = v.bytes() },
-		"cpu":       func(v value) { r.CpuMillis = v.millicores() },
+		// Such as `2GB`; at least `32MiB`. There is no swap.
+		"memory": func(v value) { r.MemoryBytes = v.bytes() },
+		// In cores; at least `0.05`.
+		"cpu": func(v value) { r.CpuMillis = v.millicores() },
+		// Processes and threads; at least `32`.
 		"processes": func(v value) { r.Processes = v.count() },
 	}
 }
 
 func overrideFields(o *api.Override) fields {
 	return fields{
+		// Labels, as in `hosts`.
 		"hosts": func(v value) { o.Hosts = selector(v) },
-		"env":   func(v value) { o.Env, o.Secrets = environment(v) },
+		// Variables that replace those of `run.env`.
+		"env": func(v value) { o.Env, o.Secrets = environment(v) },
 	}
 }
 
 func healthFields(h *api.Health) fields {
 	return fields{
-		"http":          text(&h.HttpPath),
-		"command":       command(&h.Command),
-		"interval":      positiveMillis(&h.IntervalMs),
-		"timeout":       positiveMillis(&h.TimeoutMs),
-		"failures":      func(v value) { h.Failures = v.count() },
+		// A path to GET.
+		"http": text(&h.HttpPath),
+		// A command that must exit with 0.
+		"command": command(&h.Command),
+		// The time between checks. Default: `500ms`.
+		"interval": positiveMillis(&h.IntervalMs),
+		// How long one check may take. Default: `2s`.
+		"timeout": positiveMillis(&h.TimeoutMs),
+		// This many in a row make a ready program unhealthy. Default: `3`.
+		"failures": func(v value) { h.Failures = v.count() },
+		// How long a new program has to pass its first check. Default: `60s`.
 		"start_timeout": positiveMillis(&h.StartTimeoutMs),
 	}
 }
 
 func rolloutFields(p *api.Policy) fields {
 	return fields{
+		// Up to 20 cumulative percentages of the hosts, rising to 100. Default: `[10, 100]`.
 		"waves": func(v value) {
 			for _, item := range v.items() {
 				p.WavesPercent = append(p.WavesPercent, item.percent())
 			}
 		},
-		"bake":              func(v value) { p.BakeMs = v.millis(0) },
-		"deadline":          positiveMillis(&p.DeadlineMs),
+		// How long each wave, the last included, must stay healthy. Default: `10s`.
+		"bake": func(v value) { p.BakeMs = v.millis(0) },
+		// The rollout has ended by then. From 10 s to 45 minutes. Default: `45m`.
+		"deadline": positiveMillis(&p.DeadlineMs),
+		// When every reachable host must be back. 10 minutes at most. Default: `10m`.
 		"rollback_deadline": positiveMillis(&p.RollbackDeadlineMs),
-		"traffic":           func(v value) { p.Traffic = trafficPolicy(v) },
-		"compare":           sections(&p.Comparisons, comparisonFields),
-		"canary":            section(&p.Canary, canaryFields),
-		"every":             func(v value) { p.EveryMs = v.millis(0) },
-		"ignore_silent":     section(&p.IgnoreSilent, ignoreSilentFields),
+		// Judges a build by its requests: a mode, or a section. It needs the `http` front.
+		"traffic": func(v value) { p.Traffic = trafficPolicy(v) },
+		// A list of comparisons of the new hosts with the old.
+		"compare": sections(&p.Comparisons, comparisonFields),
+		// Hosts outside the count that try each commit first.
+		"canary": section(&p.Canary, canaryFields),
+		// The least time between rollouts of commits. `ship` ignores it. Default: `0s`.
+		"every": func(v value) { p.EveryMs = v.millis(0) },
+		// Takes hosts that have long been silent out of the count.
+		"ignore_silent": section(&p.IgnoreSilent, ignoreSilentFields),
+		// The most hosts that switch at once: a number, a share such as `10%`, or a section.
 		"max_unavailable": func(v value) {
 			if v.isSection() {
 				v.fields(maxUnavailableFields(p))
@@ -165,21 +233,27 @@ func rolloutFields(p *api.Policy) fields {
 
 func maxUnavailableFields(p *api.Policy) fields {
 	return fields{
-		"total":    func(v value) { p.MaxUnavailable = v.amount() },
+		// A number or a share of the service's hosts.
+		"total": func(v value) { p.MaxUnavailable = v.amount() },
+		// The same for each rack.
 		"per_rack": func(v value) { p.MaxUnavailablePerRack = v.amount() },
 	}
 }
 
 func ignoreSilentFields(rule *api.IgnoreSilent) fields {
 	return fields{
+		// How long a host must have been silent; at least 10 s.
 		"after": positiveMillis(&rule.AfterMs),
-		"max":   func(v value) { rule.Max = v.amount() },
+		// A number or a share, and never more than half.
+		"max": func(v value) { rule.Max = v.amount() },
 	}
 }
 
 func canaryFields(c *api.Canaries) fields {
 	return fields{
-		"hosts":      func(v value) { c.Hosts = selector(v) },
+		// Labels that choose among the service's hosts.
+		"hosts": func(v value) { c.Hosts = selector(v) },
+		// How many run one build together. Default: `2`.
 		"group_size": func(v value) { c.GroupSize = v.count() },
 	}
 }
@@ -189,7 +263,12 @@ func trafficPolicy(v value) *api.TrafficPolicy {
 	p := &api.TrafficPolicy{}
 	mode := func(v value) { p.ObserveOnly = v.oneOf("judge", "observe") == "observe" }
 	if v.isSection() {
-		v.fields(fields{"mode": mode, "warm_up": positiveMillis(&p.WarmUpMs)})
+		v.fields(fields{
+			// With `observe`, verdicts are only shown. Default: `judge`.
+			"mode": mode,
+			// How long after a switch requests are left out. Default: a fifth of `bake`, from 1 to 60 s.
+			"warm_up": positiveMillis(&p.WarmUpMs),
+		})
 	} else {
 		mode(v)
 	}
@@ -198,14 +277,23 @@ func trafficPolicy(v value) *api.TrafficPolicy {
 
 func comparisonFields(c *api.Comparison) fields {
 	return fields{
-		"name":       text(&c.Name),
+		// Its name in the rollout's record.
+		"name": text(&c.Name),
+		// The server to query.
 		"prometheus": text(&c.Prometheus),
-		"query":      text(&c.Query),
-		"max":        func(v value) { c.Max = new(v.number()) },
-		"max_ratio":  func(v value) { c.MaxRatio = new(v.number()) },
-		"tolerance":  func(v value) { c.Tolerance = v.number() },
-		"command":    command(&c.Command),
-		"interval":   positiveMillis(&c.IntervalMs),
+		// Gives one number, of which lower is better. `$build`, `$hosts` (a pattern for up to 200 names) and `$window` are filled in.
+		"query": text(&c.Query),
+		// The new value is bad above this.
+		"max": func(v value) { c.Max = new(v.number()) },
+		// The new value is bad above this times the old, plus `tolerance`.
+		"max_ratio": func(v value) { c.MaxRatio = new(v.number()) },
+		// See `max_ratio`.
+		"tolerance": func(v value) { c.Tolerance = v.number() },
+		// Instead of a query. It reads both builds and their hosts as JSON, and has 30 s to exit with 0 (good) or 1 (bad).
+		"command": command(&c.Command),
+		// The time between comparisons. Default: a quarter of the bake, from 1 to 30 s.
+		"interval": positiveMillis(&c.IntervalMs),
+		// With `pass`, a wave moves on without data, unless the last was bad. Default: `wait`.
 		"if_missing": func(v value) { c.PassIfMissing = v.oneOf("wait", "pass") == "pass" },
 	}
 }

@@ -1,5 +1,5 @@
 // Package servicefile reads the YAML file that describes one service or several. It reports every mistake at once, each with its
-// line. docs/SERVICE-FILE.md is the reference.
+// line. docs/REFERENCE.md is the reference.
 //
 // To add a key, add its field to api.Service, and one line to the table of its section in keys.go. A default belongs in
 // fleet.FillDefaults and a rule in fleet.CheckService, because the controllers apply both to services that arrive through

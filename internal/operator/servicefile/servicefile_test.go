@@ -1,7 +1,6 @@
 package servicefile
 
 import (
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -181,20 +180,6 @@ func TestExamplesAreValid(t *testing.T) {
 	want, _ := filepath.Abs("../../../examples/hello")
 	if s, _ := ReadAll("../../../examples/hello/service.yaml"); s[0].GetSource().GetRepository() != want {
 		t.Errorf("the repository . became %q", s[0].GetSource().GetRepository())
-	}
-}
-
-func TestReferenceNamesEveryKey(t *testing.T) {
-	reference, _ := os.ReadFile("../../../docs/SERVICE-FILE.md")
-	tables, _ := os.ReadFile("keys.go")
-	keys := regexp.MustCompile(`(?m)^\t\t"(\w+)":`).FindAllStringSubmatch(string(tables), -1)
-	if len(keys) < 40 {
-		t.Fatalf("found only %d keys in keys.go", len(keys))
-	}
-	for _, key := range keys {
-		if !strings.Contains(string(reference), "`"+key[1]+"`") {
-			t.Errorf("docs/SERVICE-FILE.md does not mention %s", key[1])
-		}
 	}
 }
 

@@ -10,16 +10,22 @@ import (
 
 func stageFields(s *api.RolloutStage) fields {
 	return fields{
-		"name":     text(&s.Name),
-		"hosts":    func(v value) { s.Hosts = selector(v) },
-		"soak":     func(v value) { s.SoakMs = v.millis(0) },
+		// The stage's name.
+		"name": text(&s.Name),
+		// Labels. A host belongs to the first stage that selects it, or else to the last.
+		"hosts": func(v value) { s.Hosts = selector(v) },
+		// The least time since the success in the stage before, up to `720h`.
+		"soak": func(v value) { s.SoakMs = v.millis(0) },
+		// Whether a deployer must run `approve`. Default: `false`.
 		"approval": func(v value) { s.Approval = v.oneOf("true", "false") == "true" },
-		"window":   section(&s.Window, windowFields),
+		// When a rollout may start, by the leader's wall clock.
+		"window": section(&s.Window, windowFields),
 	}
 }
 
 func windowFields(w *api.Window) fields {
 	return fields{
+		// A list, from `mon` to `sun`. Default: all.
 		"days": func(v value) {
 			var names []string
 			for day := range uint32(7) {
@@ -29,8 +35,11 @@ func windowFields(w *api.Window) fields {
 				w.Days = append(w.Days, uint32(slices.Index(names, item.oneOf(names...))))
 			}
 		},
+		// When it opens. Default: `00:00`.
 		"from": timeOfDay(&w.FromMinute),
-		"to":   timeOfDay(&w.ToMinute),
+		// It closes at the next such time. Default: `00:00`.
+		"to": timeOfDay(&w.ToMinute),
+		// Such as `Europe/Paris`. Default: `UTC`.
 		"zone": func(v value) {
 			w.Zone = v.text()
 			if _, err := time.LoadLocation(w.Zone); err != nil || w.Zone == "Local" {

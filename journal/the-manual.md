@@ -1,0 +1,26 @@
+# A short manual
+
+## The problem
+
+At 6f79f99f the README, the changelog, the page for contributors and sixteen pages under `docs/` had 78,000 words. Three quarters of the README was a table of 54 rare bugs.
+The keys of the service file lay among 4,000 words on blame, and the same limit was often given on three pages. The pages on speed had more earlier runs than present ones.
+
+## What was chosen
+
+Thirteen pages and about 19,000 words, each page for one kind of reader. Nothing was simply deleted:
+
+| What | Where it went | Why |
+|---|---|---|
+| Keys, commands and metrics | `docs/REFERENCE.md`, generated | The old tests only looked for a name somewhere on a page. They missed the keys of stages and of the access file, and two metrics outside `metrics.go`. |
+| Open bugs | One folder each under `knownbugs/` | Closing one took three edits, two of them in files that everybody shares. |
+| The lab, its scenarios, each promise's tests, and the tables of attacks | Beside their code, about 11,000 words | Only those who change Fleetwave read them. They are still held to the code by the documents' tests. They were moved, and not shortened. |
+| Thresholds of blame, bars and recovery | [rules-in-0.2.0](rules-in-0.2.0.md) | A user cannot act on them, and a rule that needs a contract should be made simpler. |
+| Earlier runs, and the list of fixes | [measurements-at-0.2.0](measurements-at-0.2.0.md), [fixes-in-0.2.0](fixes-in-0.2.0.md) | They are history. |
+
+## Where a key's description lives
+
+- **A table of descriptions in a file of its own** would leave the parser alone, but is a second list to keep in step. A section that several keys share, such as a selector, would need a row for each use.
+- **A field of each key's entry** would put the text in the binary, and double the length of every line of the parser's tables.
+- **A comment above the key** was chosen. The generator reads the source, so a key without one fails a test. The price is that it relies on the tables being literals of the type `fields`.
+
+The reference names each command's flags, and leaves their help to `--help`. With that help it would be longer than any other two pages.
