@@ -91,5 +91,5 @@ func (m *mirror) revertMessage(ctx context.Context, job *api.RevertJob, undone [
 	}
 	fmt.Fprintf(&text, "\nTheir authors must land these again:\n%s", &landAgain)
 	fmt.Fprintf(&text, "\nFleetwave-Service: %s\nFleetwave-Culprit: %s\n", job.Service.Name, culprit)
-	return text.String(), nil
+	return fleet.WithoutSkipMarks(text.String()), nil
 }

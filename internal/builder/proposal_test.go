@@ -216,3 +216,14 @@ func TestSomebodysRevertIsTheProposalOnlyIfFleetwaveWouldHaveMadeIt(t *testing.T
 		})
 	}
 }
+
+func TestARevertDoesNotTellTheForgeToSkipItsChecks(t *testing.T) {
+	w := newRevertWorld(t)
+	culprit := w.change("b.txt", "bad [skip ci]")
+	dependent := w.change("b.txt", "worse [ci skip]")
+	w.revert(culprit)
+	w.expectBranch("sound", culprit, dependent)
+	if message := w.git("log", "-1", "--format=%B"); strings.Contains(message, "[") || !strings.Contains(message, "worse (ci skip)") {
+		t.Errorf("the message is:\n%s", message)
+	}
+}

@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// defaultCallsPerHour leaves two fifths of GitHub's 5,000 to whatever else uses the same account.
 	defaultCallsPerHour = 3000
-	minCallsPerHour     = 120
+	// gitHubCallsPerHour keeps under the 500 calls that may create content on GitHub's own sites, with a minute's worth saved up.
+	gitHubCallsPerHour = 480
+	minCallsPerHour    = 120
 
 	// MaxRevertMessageBytes limits what a pull request quotes of its revert.
 	MaxRevertMessageBytes = 20_000
@@ -24,6 +25,7 @@ const (
 var (
 	// sshAddress matches both ssh://git@host:22/path and git@host:path.
 	sshAddress  = regexp.MustCompile(`^(?:ssh://(?:[^@/]+@)?([^:/]+)(?::\d+)?/|(?:[^@/]+@)?([^:/]+):)([^/].*)$`)
+	skipMark    = regexp.MustCompile(`(?i)\[((?:skip|no)[ _-]\w+|\w+[ _-]skip)\]`)
 	projectPath = regexp.MustCompile(`^\w[\w.-]*(/\.?[\w-][\w.-]*)+$`)
 )
 
@@ -33,6 +35,17 @@ func RevertsCulprits(src *api.Source) bool { return src.GetOnCulprit() != api.So
 // ProposalTitle is how the title of the pull request that reverts a culprit begins. A squash may keep nothing else of the
 // revert's message.
 func ProposalTitle(culprit string) string { return "Revert " + Short(culprit) + ": " }
+
+// WithoutSkipMarks disarms marks such as [skip ci] in text that a revert quotes. A forge would start no checks for that revert, and it
+// could then be neither merged nor built.
+func WithoutSkipMarks(text string) string {
+	return strings.ReplaceAll(skipMark.ReplaceAllString(text, "($1)"), "***NO_CI***", "(NO_CI)")
+}
+
+// IsHostedGitHub reports whether GitHub itself runs a site.
+func IsHostedGitHub(site string) bool {
+	return site == "https://github.com" || strings.HasSuffix(site, ".ghe.com")
+}
 
 // fillForge works out from the repository's address whatever the forge's section leaves out.
 func fillForge(src *api.Source) {
@@ -48,6 +61,9 @@ func fillForge(src *api.Source) {
 	}
 	forge.Url = strings.TrimRight(forge.Url, "/")
 	orDefault(&forge.Url, site)
+	if IsHostedGitHub(forge.Url) {
+		orDefault(&forge.CallsPerHour, gitHubCallsPerHour)
+	}
 	orDefault(&forge.CallsPerHour, defaultCallsPerHour)
 	u, err := url.Parse(forge.Url)
 	if err != nil {

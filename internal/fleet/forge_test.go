@@ -35,3 +35,17 @@ func TestAForgeIsWorkedOutFromItsRepository(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDefaultBudgetKeepsUnderGitHubsLimitOnCreatingContent(t *testing.T) {
+	src := &api.Source{Repository: "git@github.com:corvane/search", Forge: &api.Forge{}}
+	if fillForge(src); src.Forge.CallsPerHour+src.Forge.CallsPerHour/60 > 500 {
+		t.Errorf("it allows %d calls an hour", src.Forge.CallsPerHour)
+	}
+}
+
+func TestOnlyMarksThatSkipChecksAreDisarmed(t *testing.T) {
+	got := WithoutSkipMarks("[skip ci] [CI Skip] [no ci] [skip actions] [actions skip] [skip-ci] ***NO_CI*** [web] [skipper]")
+	if want := "(skip ci) (CI Skip) (no ci) (skip actions) (actions skip) (skip-ci) (NO_CI) [web] [skipper]"; got != want {
+		t.Errorf("got %q", got)
+	}
+}

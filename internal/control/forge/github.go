@@ -9,6 +9,7 @@ import (
 	"github.com/google/go-github/v93/github"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 type gitHub struct {
@@ -21,7 +22,7 @@ type gitHub struct {
 func newGitHub(src *api.Source, web *http.Client) (client, error) {
 	site := src.Forge.Url
 	rest, graphQL := site+"/api/v3/", site+"/api/graphql" // These are GitHub Enterprise Server's.
-	if site == "https://github.com" || strings.HasSuffix(site, ".ghe.com") {
+	if fleet.IsHostedGitHub(site) {
 		rest = strings.Replace(site, "://", "://api.", 1) + "/"
 		graphQL = rest + "graphql"
 	}
@@ -47,8 +48,18 @@ func unlessEmpty(text string) *string {
 }
 
 func (g gitHub) findPullRequest(ctx context.Context, branch string) (*pullRequest, error) {
-	found, _, err := g.api.PullRequests.List(ctx, g.owner, g.repo,
-		&github.PullRequestListOptions{State: "all", Head: g.owner + ":" + branch, Base: g.src.Branch})
+	list := func(owner string) ([]*github.PullRequest, *github.Response, error) {
+		return g.api.PullRequests.List(ctx, g.owner, g.repo,
+			&github.PullRequestListOptions{State: "all", Head: owner + ":" + branch, Base: g.src.Branch})
+	}
+	found, response, err := list(g.owner)
+	if err == nil && !strings.HasSuffix(response.Request.URL.Path, g.src.Forge.Project+"/pulls") {
+		// The call was redirected, so the repository may have another owner now.
+		var moved *github.Repository
+		if moved, _, err = g.api.Repositories.Get(ctx, g.owner, g.repo); err == nil {
+			found, _, err = list(moved.GetOwner().GetLogin())
+		}
+	}
 	if err != nil || len(found) == 0 {
 		return nil, err
 	}

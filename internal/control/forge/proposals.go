@@ -51,7 +51,7 @@ func (r *Reporter) lookAtProposals(svc *api.ServiceRecord) {
 			p = &proposal{service: svc.Spec.Name}
 			if i := slices.IndexFunc(svc.Commits, func(c *api.Commit) bool { return c.Seq == record.CulpritSeq }); i >= 0 {
 				p.culprit = svc.Commits[i].Id
-				p.title = fleet.Line(fleet.ProposalTitle(p.culprit)+svc.Commits[i].Subject, maxTitleBytes)
+				p.title = fleet.Line(fleet.ProposalTitle(p.culprit)+fleet.WithoutSkipMarks(svc.Commits[i].Subject), maxTitleBytes)
 			}
 		}
 		if p.GetCommit() != record.Commit || p.GetObsoleteBecause() != record.ObsoleteBecause || p.frozen != frozen {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -103,7 +104,11 @@ func (r *retry) due() bool { return !time.Now().Before(r.notBefore) }
 
 // NewReporter makes no call.
 func NewReporter(leader Leader, cfg Config) (*Reporter, error) {
-	t := &transport{next: cfg.Transport, token: strings.TrimSpace(cfg.Token), budget: cfg.Budget}
+	site, err := url.Parse(cfg.Source.Forge.Url)
+	if err != nil {
+		return nil, err
+	}
+	t := &transport{next: cfg.Transport, token: strings.TrimSpace(cfg.Token), folder: site.Path + "/", budget: cfg.Budget}
 	c, err := newClient(cfg.Source, &http.Client{Transport: t})
 	return &Reporter{Config: cfg, leader: leader, client: c, transport: t, proposals: map[string]*proposal{}}, err
 }

@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
+	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -21,6 +24,7 @@ const (
 	callTimeout     = 20 * time.Second
 	maxAnswerBytes  = 4 << 20
 	maxMessageBytes = 200
+	maxRedirects    = 3
 	// limitedPause is the wait after an answer that limits the rate and does not say for how long. GitHub asks for a minute.
 	limitedPause = time.Minute
 	maxPause     = time.Hour
@@ -48,6 +52,8 @@ type callError struct {
 	result  Result
 	code    int // the HTTP status, or zero
 	message string
+	// movedTo is set for a redirect.
+	movedTo *url.URL
 }
 
 func (e *callError) Error() string { return e.message }
@@ -69,20 +75,51 @@ func resultOf(err error) Result {
 }
 
 // A transport lies under each forge's own client, and does what is the same for all of them. It alone has the token. It charges
-// every call to the budget, and turns every answer but a success into a *callError. That includes a redirect, so the token never
-// follows one.
+// every call to the budget, and turns every answer but a success into a *callError. It follows a redirect, as for a repository
+// that has been renamed, only within the forge, so that the token goes nowhere else.
 type transport struct {
-	next   http.RoundTripper
-	token  string
+	next  http.RoundTripper
+	token string
+	// folder is the path under which the forge is served, with a slash at its end.
+	folder string
 	budget *Budget
 	calls  [Results]atomic.Uint64
 }
 
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	t.budget.spend()
-	response, err := t.call(request)
-	t.calls[resultOf(err)].Add(1)
-	return response, err
+	for redirects := 0; ; redirects++ {
+		t.budget.spend()
+		response, err := t.call(request)
+		if next := t.follow(request, err); next != nil && redirects < maxRedirects {
+			request = next
+			continue
+		}
+		t.calls[resultOf(err)].Add(1)
+		return response, err
+	}
+}
+
+// follow returns the request to make after a redirect within the forge, and otherwise nil. It keeps the method, whatever the status.
+func (t *transport) follow(request *http.Request, err error) *http.Request {
+	failure, ok := errors.AsType[*callError](err)
+	if !ok || failure.movedTo == nil {
+		return nil
+	}
+	to := failure.movedTo
+	if to.Scheme != request.URL.Scheme || to.Host != request.URL.Host || !strings.HasPrefix(path.Clean(to.Path), t.folder) {
+		return nil
+	}
+	next := request.Clone(request.Context())
+	next.URL = to
+	if request.GetBody != nil {
+		next.Body, err = request.GetBody()
+		if err != nil {
+			return nil
+		}
+	} else if request.Body != nil && request.Body != http.NoBody {
+		return nil
+	}
+	return next
 }
 
 func (t *transport) call(request *http.Request) (*http.Response, error) {
@@ -103,13 +140,16 @@ func (t *transport) call(request *http.Request) (*http.Response, error) {
 	code, pause := response.StatusCode, pauseAskedFor(response, body)
 	t.budget.pause(pause)
 	if code/100 == 2 {
-		response.Body = io.NopCloser(bytes.NewReader(body))
+		response.Body, response.Request = io.NopCloser(bytes.NewReader(body)), request
 		return response, nil
 	}
 	failure := &callError{result: Refused, code: code, message: fmt.Sprintf("it answered %d %s", code, http.StatusText(code))}
-	var answer struct{ Message json.RawMessage } // GitLab's is not always a string.
-	if json.Unmarshal(body, &answer) == nil && answer.Message != nil {
-		failure.message += ": " + t.quote(string(answer.Message))
+	if cause := causeIn(body); cause != "" {
+		failure.message += ": " + t.quote(cause)
+	}
+	if location := response.Header.Get("Location"); location != "" && slices.Contains(movedCodes, code) {
+		failure.movedTo, _ = request.URL.Parse(location)
+		failure.message += ". If the repository has been moved or renamed, correct source.repository and source.forge"
 	}
 	switch {
 	case code >= 500 || code == http.StatusRequestTimeout:
@@ -118,6 +158,30 @@ func (t *transport) call(request *http.Request) (*http.Response, error) {
 		failure.result = Limited
 	}
 	return nil, failure
+}
+
+// movedCodes leaves out 302 and 303, with which sites send people to their pages for signing in.
+var movedCodes = []int{http.StatusMovedPermanently, http.StatusTemporaryRedirect, http.StatusPermanentRedirect}
+
+// causeIn returns what the body of a failure says about it.
+func causeIn(body []byte) string {
+	// GitLab's message is not always a string, and is sometimes called error. GitHub lists the particulars under errors.
+	var answer struct {
+		Message, Error json.RawMessage
+		Errors         []json.RawMessage
+	}
+	_ = json.Unmarshal(body, &answer) // A part that cannot be read stays empty.
+	var parts []string
+	for _, part := range append([]json.RawMessage{answer.Message, answer.Error}, answer.Errors...) {
+		var particular struct{ Message json.RawMessage }
+		if json.Unmarshal(part, &particular) == nil && particular.Message != nil {
+			part = particular.Message
+		}
+		if len(part) > 0 {
+			parts = append(parts, string(part))
+		}
+	}
+	return strings.Join(parts, ": ")
 }
 
 // quote makes what a server has said fit for any viewer to read.
