@@ -2,9 +2,11 @@ package analysis
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"regexp"
 	"strings"
 	"time"
@@ -17,34 +19,50 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// errAsking marks a query that failed, as opposed to one whose answer holds no number.
+// maxAnswerBytes is far more than one number takes. A query that matches millions of series must not fill the leader's memory.
+const maxAnswerBytes = 1 << 20
+
+// errAsking marks a query that failed, wholly or in part, as opposed to one whose answer holds no number.
 var errAsking = errors.New("asking Prometheus")
 
+// askPrometheus finds a comparison good only on whole answers that are finite numbers.
 func askPrometheus(ctx context.Context, q *rollout.Analysis) rollout.Finding {
 	value, err := query(ctx, q, q.New)
+	hasOld := q.Old.Build != "" && len(q.Old.Hosts) > 0
 	switch {
 	case err != nil:
 		return missing(errors.Is(err, errAsking), "no data for the new hosts: %v", err)
 	case q.Max != nil && value > *q.Max:
 		return found(rollout.Bad, "%.4g on the new hosts, which is above the limit of %.4g", value, *q.Max)
 	case q.MaxRatio == nil:
-		return found(rollout.Good, "%.4g on the new hosts", value)
-	case q.Old.Build == "" || len(q.Old.Hosts) == 0:
-		return found(rollout.Good, "%.4g on the new hosts, and there are no old ones", value)
+		return passIfFinite(value, "")
+	case !hasOld:
+		return passIfFinite(value, ", and there are no old ones")
 	}
 
 	old, err := query(ctx, q, q.Old)
+	if err == nil && math.IsInf(old, 0) {
+		err = fmt.Errorf("the query gives %g", old)
+	}
 	if err != nil {
 		return missing(errors.Is(err, errAsking), "%.4g on the new hosts, but no data for the old: %v", value, err)
 	}
 	if limit := old**q.MaxRatio + q.Tolerance; value > limit {
 		return found(rollout.Bad, "%.4g on the new hosts against %.4g on the old, which allows %.4g", value, old, limit)
 	}
-	return found(rollout.Good, "%.4g on the new hosts against %.4g on the old", value, old)
+	return passIfFinite(value, fmt.Sprintf(" against %.4g on the old", old))
 }
 
+func passIfFinite(value float64, more string) rollout.Finding {
+	if math.IsInf(value, 0) {
+		return missing(false, "no data for the new hosts: the query gives %g", value)
+	}
+	return found(rollout.Good, "%.4g on the new hosts%s", value, more)
+}
+
+// query never returns NaN.
 func query(ctx context.Context, q *rollout.Analysis, of rollout.Cohort) (float64, error) {
-	client, err := prometheus.NewClient(prometheus.Config{Address: q.Prometheus})
+	client, err := prometheus.NewClient(prometheus.Config{Address: q.Prometheus, RoundTripper: transport{}})
 	if err != nil {
 		return 0, err
 	}
@@ -53,11 +71,22 @@ func query(ctx context.Context, q *rollout.Analysis, of rollout.Cohort) (float64
 	if of.AsOfUnixMs != 0 {
 		asOf = time.UnixMilli(of.AsOfUnixMs)
 	}
-	answer, _, _, err := v1.NewAPI(client).Query(ctx, fillIn(q, of), asOf)
-	if err != nil {
+	answer, warnings, _, err := v1.NewAPI(wholeAnswers{client}).Query(ctx, fillIn(q, of), asOf)
+	if _, tooLong := errors.AsType[*http.MaxBytesError](err); tooLong {
+		return 0, errors.New("the query matches thousands of series, and must give one")
+	} else if err != nil {
 		return 0, fmt.Errorf("%w: %w", errAsking, fleet.WithoutURL(err))
 	}
+	for _, warning := range warnings {
+		// Some versions put mere advice among the warnings.
+		if !strings.HasPrefix(warning, "PromQL info:") {
+			return 0, fmt.Errorf("%w: it warns that %s", errAsking, warning)
+		}
+	}
+	return numberIn(answer)
+}
 
+func numberIn(answer model.Value) (float64, error) {
 	var value model.SampleValue
 	switch answer := answer.(type) {
 	case *model.Scalar:
@@ -65,6 +94,8 @@ func query(ctx context.Context, q *rollout.Analysis, of rollout.Cohort) (float64
 	case model.Vector:
 		if len(answer) != 1 {
 			return 0, fmt.Errorf("the query matches %d series, and must give one", len(answer))
+		} else if answer[0].Histogram != nil {
+			return 0, errors.New("the query gives a histogram, and must give a number: use histogram_quantile or histogram_count")
 		}
 		value = answer[0].Value
 	default:
@@ -76,6 +107,42 @@ func query(ctx context.Context, q *rollout.Analysis, of rollout.Cohort) (float64
 	return float64(value), nil
 }
 
+// transport bounds the answers.
+type transport struct{}
+
+func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := prometheus.DefaultRoundTripper.RoundTrip(request)
+	if err == nil {
+		response.Body = http.MaxBytesReader(nil, response.Body, maxAnswerBytes)
+	}
+	return response, err
+}
+
+// wholeAnswers refuses the answers that the library would take for a number, although they hold only a part of one, or none.
+type wholeAnswers struct{ prometheus.Client }
+
+func (c wholeAnswers) Do(ctx context.Context, request *http.Request) (*http.Response, []byte, error) {
+	response, body, err := c.Client.Do(ctx, request)
+	var answer struct {
+		IsPartial bool // VictoriaMetrics says this in place of a warning.
+		Data      struct {
+			ResultType string
+			Result     []struct{ Value, Histogram json.RawMessage }
+		}
+	}
+	_ = json.Unmarshal(body, &answer) // The library reports what it cannot read.
+	switch result := answer.Data.Result; {
+	case err != nil:
+	case answer.IsPartial || response.StatusCode == http.StatusPartialContent:
+		err = errors.New("it says that its answer is partial")
+	case answer.Data.ResultType == "vector" && len(result) == 1 && !isSet(result[0].Value) && !isSet(result[0].Histogram):
+		err = errors.New("its answer has a series without a value")
+	}
+	return response, body, err
+}
+
+func isSet(field json.RawMessage) bool { return len(field) > 0 && string(field) != "null" }
+
 // fillIn replaces $build, $hosts and $window in the query. $hosts becomes a regular expression, escaped for use between
 // double quotes.
 func fillIn(q *rollout.Analysis, of rollout.Cohort) string {
@@ -83,7 +150,7 @@ func fillIn(q *rollout.Analysis, of rollout.Cohort) string {
 	for i, name := range of.Hosts {
 		hosts[i] = strings.ReplaceAll(regexp.QuoteMeta(name), `\`, `\\`)
 	}
-	return strings.NewReplacer(
-		"$build", of.Build, "$hosts", strings.Join(hosts, "|"), "$window", fmt.Sprintf("%ds", max(1, q.Window/time.Second)),
-	).Replace(q.Query)
+	return fleet.FillInQuery(q.Query, map[string]string{
+		"build": of.Build, "hosts": strings.Join(hosts, "|"), "window": fmt.Sprintf("%ds", max(1, q.Window/time.Second)),
+	})
 }
