@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,12 @@ import (
 
 // DefaultDrain is run.drain where the file leaves it out.
 const DefaultDrain = 30 * time.Second
+
+// The default of run.max_draining, and the most that it may be.
+const defaultMaxDraining, mostDraining = 3, 15
+
+// MaxDraining returns how many old programs may be draining on a host at once. The default is not filled in, since it is newer than some releases.
+func MaxDraining(run *api.Run) int { return int(cmp.Or(run.GetMaxDraining(), defaultMaxDraining)) }
 
 // KeepsData reports whether a program's settings give it files of the host to write to.
 func KeepsData(run *api.Run) bool {

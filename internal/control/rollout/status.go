@@ -143,6 +143,7 @@ func (s statusReader) health(svc *state.Service) *api.ServiceHealth {
 		Hosts: uint32(count(counted)), Healthy: uint32(count(healthy)),
 		Down: some(down), FallenBack: some(fallenBack), Silent: some(roaring.AndNot(counted, s.reports.Present())),
 	}
+	health.OldPrograms = s.oldPrograms(svc)
 	health.Error = cmp.Or(s.firstError(svc.Name(), down), s.firstError(svc.Name(), fallenBack))
 	return health
 }
@@ -271,6 +272,7 @@ func (s statusReader) HostStatus(host *api.Node, services []*state.Service) *api
 		hs := &api.HostService{
 			Service: svc.Name(), GoalBuild: goal.GetBuild(), Trouble: s.reports.hostError(svc.Name(), host.Number),
 			Failures:    s.reports.failuresOn(host.Number, svc.Name(), goal.GetRollout()),
+			Killed:      reported(api.Fact_KIND_KILLED, ""),
 			OverdueFrom: s.service(svc.Name()).rollbacks.overdueFrom(svc, host.Number),
 		}
 		for _, release := range append([]*api.Release{svc.Latest().GetRelease(), goal}, svc.Good()...) {

@@ -12,6 +12,7 @@ import (
 func (m *Machine) advance() {
 	m.choose()
 	m.stopUnwanted()
+	m.killOverdue()
 	if m.want == nil {
 		m.shutDown()
 		return

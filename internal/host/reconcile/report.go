@@ -53,6 +53,7 @@ func (m *Machine) Report() *api.ServiceReport {
 	addFact(m.failsAlone(), api.Fact_KIND_FAILS_ALONE, m.crowding.inVain)
 	addFact(m.leftBehind != nil, api.Fact_KIND_LEFT_BEHIND, m.leftBehind.GetId())
 	addFact(m.blocked(), api.Fact_KIND_BLOCKED, "")
+	report.Facts = append(report.Facts, m.oldProgramFacts()...)
 	report.Trouble = fleet.Clip(m.trouble(), fleet.MaxTroubleBytes)
 	return report
 }
@@ -100,6 +101,8 @@ func (m *Machine) trouble() string {
 		return "the supervisor is newer than this agent: upgrade the agent"
 	case m.supervisor.GetUnresponsive():
 		return "the supervisor does not answer; unless it wakes, it will be killed and replaced"
+	case m.overdueTrouble() != "":
+		return m.overdueTrouble()
 	case release == nil:
 		return ""
 	case runs(serving, release) && serving.Healthy && serving.WhyUnchecked != "":

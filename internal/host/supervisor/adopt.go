@@ -22,8 +22,9 @@ import (
 )
 
 // The serving program outlives its supervisor, and the next one adopts it. That starts nothing and moves no traffic, so it needs no
-// permit. One rule makes it safe: a program is in the record, and free of its tether, only while it has the traffic. Every other
-// program dies with the supervisor. The agent keeps copies of the fronts' sockets meanwhile, so new clients wait in the backlog.
+// permit. One rule makes it safe: only the program that has the traffic is recorded as serving. One that has data and has been told to stop is
+// recorded too, and the next supervisor goes on with its drain. Every other program stays tethered, and dies with the supervisor. The agent
+// keeps copies of the fronts' sockets meanwhile, so new clients wait in the backlog.
 
 // save brings the record up to date. The caller holds mu.
 func (s *supervisor) save() { s.saveWith(s.serving) }
@@ -37,19 +38,36 @@ func (s *supervisor) saveWith(serving *program) {
 	for address, front := range s.fronts {
 		r.Fronts = append(r.Fronts, frontRecord{Address: address, Resolved: front.Addr.String(), Named: front.Named(), Socket: front.SocketName()})
 	}
+	var running []*program
+	for _, p := range s.programs {
+		if p.status.Pid != 0 {
+			running = append(running, p)
+		}
+	}
 	if serving != nil {
 		r.Serving = serving.record()
-		serving.process.tether.hold(false) // This comes first, so that the record never names a program that would die.
+	}
+	for _, p := range running {
+		stopping := p != serving && p.isStopping() && (fleet.KeepsData(p.run) || s.handsOverAll)
+		if stopping {
+			r.Stopping = append(r.Stopping, p.record())
+		}
+		if p.outlivesSupervisor = p == serving || stopping; p.outlivesSupervisor {
+			p.process.tether.hold(false) // This comes first, so that the record never names a program that would die.
+		}
 	}
 	err := r.write(s.runDir)
 	if err != nil {
 		s.dropRecord()
 	}
-	for _, p := range s.programs {
-		if p.status.Pid != 0 {
-			p.process.tether.hold(p != serving || err != nil)
-		}
+	for _, p := range running {
+		p.process.tether.hold(!p.outlivesSupervisor || err != nil)
 	}
+}
+
+// isStopping reports whether a program that lacks the traffic has run, and has been told to stop or is just about to be.
+func (p *program) isStopping() bool {
+	return !p.status.Preparing && (p.draining() || p.status.Phase == api.Program_PHASE_SERVING)
 }
 
 // dropRecord leaves a successor nothing to adopt.
@@ -78,9 +96,9 @@ func (p *program) record() *programRecord {
 	return r
 }
 
-// adopt takes over the fronts and the program of a predecessor, if there was one. It is given the sockets that the agent has kept, and
-// returns the folder of secret files that is still in use.
-func (s *supervisor) adopt(sockets []*os.File) (secretsDir string, err error) {
+// adopt takes over the fronts and the programs of a predecessor, if there was one. It is given the sockets that the agent has kept, and
+// returns the folders of secret files that are still in use.
+func (s *supervisor) adopt(sockets []*os.File) (secretsDirs []string, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := readRecord(s.runDir)
@@ -89,7 +107,13 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDir string, err error) {
 		// The program may have died only after the agent had spared its processes.
 		ctx, cancel := context.WithTimeout(context.Background(), fleet.SupervisorKillAfter/2)
 		defer cancel()
-		_ = contain.SweepExcept(ctx, s.dir, r.Owner, nil)
+		_ = contain.SweepExcept(ctx, s.dir, r.Owner, r.spared(s.dir)...)
+	}
+	for _, stopping := range r.stillStopping(s.dir) {
+		if err := s.adoptStopping(stopping); err != nil {
+			return nil, fmt.Errorf("adopting a program that is draining: %w", err)
+		}
+		secretsDirs = append(secretsDirs, stopping.Template.SecretsDir)
 	}
 	s.filtersPorts = r.FiltersPorts
 	for _, front := range r.Fronts {
@@ -100,11 +124,11 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDir string, err error) {
 	}
 	if survivor == nil {
 		s.save()
-		return "", nil
+		return secretsDirs, nil
 	}
 	p, err := s.adoptProgram(r.Serving)
 	if err != nil {
-		return "", fmt.Errorf("adopting the serving program: %w", err) // The agent then stops it.
+		return nil, fmt.Errorf("adopting the serving program: %w", err) // The agent then stops it.
 	}
 	p.status.Phase, p.status.AdoptedNs, p.skipped = api.Program_PHASE_SERVING, int64(s.now()), true
 	p.setUnchecked(errors.New("its supervisor has only just been replaced"))
@@ -129,7 +153,24 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDir string, err error) {
 		s.logf(p, "goes on as process %d under a new supervisor", p.process.pid)
 		s.follow(p, func(context.Context) error { return nil })
 	}()
-	return p.template.SecretsDir, nil
+	return append(secretsDirs, p.template.SecretsDir), nil
+}
+
+// adoptStopping goes on with a program's drain. Its clients have gone with the predecessor. The caller holds mu.
+func (s *supervisor) adoptStopping(r *programRecord) error {
+	p, err := s.adoptProcess(r)
+	if err != nil {
+		return err
+	}
+	_ = p.process.resume(p.template, s.log) // It is being stopped in any case.
+	p.status.Phase, p.status.Healthy = api.Program_PHASE_DRAINING, false
+	p.retire()
+	s.programs = append(s.programs, p)
+	go func() {
+		defer s.end(p)
+		s.drain(p)
+	}()
+	return nil
 }
 
 // adoptFront takes a front's socket from the agent, or else opens the address again. The serving program may be listening there too.
@@ -157,16 +198,17 @@ func (s *supervisor) adoptFront(r frontRecord, besideProgram bool) {
 	}
 }
 
-func (s *supervisor) adoptProgram(r *programRecord) (_ *program, err error) {
+// adoptProcess returns a recorded program with its process, but without ports or output.
+func (s *supervisor) adoptProcess(r *programRecord) (_ *program, err error) {
 	order := new(api.StartProgram)
 	if err := proto.Unmarshal(r.Order, order); err != nil {
 		return nil, err
 	}
 	p := newProgram(order, s.now())
-	if err := errors.Join(proto.Unmarshal(r.Status, p.status), s.openFronts(p)); err != nil {
+	if err := proto.Unmarshal(r.Status, p.status); err != nil {
 		return nil, err
 	}
-	p.template, p.meter = r.Template, s.meters.of(order.GetRelease())
+	p.template = r.Template
 	p.template.filledIn = r.FilledIn
 	if c := p.template.Container; c != nil {
 		c.config.WorkingDir, c.config.StopSignal, c.user = r.Image.WorkingDir, r.Image.StopSignal, r.Image.User
@@ -175,9 +217,19 @@ func (s *supervisor) adoptProgram(r *programRecord) (_ *program, err error) {
 		p.template.secrets.Add(string(secret.Value))
 	}
 	p.process = &process{pid: r.Container.PID, outputName: r.Output, output: tail.Buffer{MaxBytes: tailBytes}, err: errUnknownEnding}
-	if p.process.container, p.process.limiter, p.process.exited, err = contain.Adopt(s.containers, r.Container); err != nil {
+	p.process.container, p.process.limiter, p.process.exited, err = contain.Adopt(s.containers, r.Container)
+	return p, err
+}
+
+func (s *supervisor) adoptProgram(r *programRecord) (*program, error) {
+	p, err := s.adoptProcess(r)
+	if err != nil {
 		return nil, err
 	}
+	if err := s.openFronts(p); err != nil {
+		return nil, err
+	}
+	p.meter = s.meters.of(p.order.GetRelease())
 	if err := p.process.resume(p.template, s.log); err != nil {
 		s.recordFault(p, api.Program_FAULT_HOST, fmt.Sprint("has an output that its new supervisor cannot read: ", err))
 	}
@@ -228,14 +280,28 @@ func (p *process) reopenOutput() (*os.File, error) {
 	return nil, nil
 }
 
-// drain signals a program that has no supervisor, and gives it time to exit.
-func (r *programRecord) drain(ctx context.Context) {
-	container := r.Container.Container()
-	contain.Signal(container, r.StopSignal)
-	drain, cancel := withRunningTimeout(ctx, fleet.Millis(r.DrainMs))
-	defer cancel()
-	for len(container.Processes()) > 0 && wait.Sleep(drain, emptyPoll) {
+// drain stops a program that has no supervisor, and reports whether it has exited. It is otherwise to be killed, unless the context has ended.
+func (r *programRecord) drain(ctx context.Context) (exited bool) {
+	order, status := new(api.StartProgram), new(api.Program)
+	_, _ = proto.Unmarshal(r.Order, order), proto.Unmarshal(r.Status, status)
+	run, container := order.GetRelease().GetRun(), r.Container.Container()
+	if !r.Container.Alive() && !fleet.KeepsData(run) {
+		return true
 	}
+	if !status.Signalled {
+		contain.Signal(container, r.StopSignal)
+	}
+	if fleet.MayKill(run) {
+		var cancel context.CancelFunc
+		ctx, cancel = withRunningTimeout(ctx, fleet.Millis(r.DrainMs))
+		defer cancel()
+	}
+	for !contain.IsEmpty(container) {
+		if !wait.Sleep(ctx, emptyPoll) {
+			return false
+		}
+	}
+	return true
 }
 
 // restoreRunFolder makes the run folder again if it has been removed, as systemd does to a user's files in /dev/shm at a logout.
@@ -288,5 +354,5 @@ func (s *supervisor) replacePrograms() {
 
 // isStateful reports whether the program's settings show that it keeps something which it may have to save.
 func (p *program) isStateful() bool {
-	return p.run.GetData() != "" || p.run.GetReplace() == api.Run_REPLACE_STOP_FIRST
+	return fleet.KeepsData(p.run) || p.run.GetReplace() == api.Run_REPLACE_STOP_FIRST
 }

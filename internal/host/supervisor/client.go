@@ -81,7 +81,7 @@ func (c *Client) run(ctx context.Context) {
 	}
 }
 
-// replace starts a successor at once if a supervisor that was killed has left a serving program, or sockets with clients. It returns when
+// replace starts a successor at once if a supervisor that was killed has left programs, or sockets with clients. It returns when
 // the connection to that ends, and reports whether there was one.
 //
 // Whatever killed the supervisor, such as a lack of threads, may also keep the next from starting. The program then goes on for as long as it
@@ -91,16 +91,18 @@ func (c *Client) replace(ctx context.Context) bool {
 		tooLong := tries > 1 && time.Since(began) > fleet.SupervisorKillAfter
 		runDir := runDirOf(c.dir)
 		left := readRecord(runDir)
-		survivor := left.survivor(c.dir)
-		if survivor == nil && (tries > 0 || len(left.Fronts) == 0 || len(c.kept.fds) == 0) || tooLong {
+		spared := left.spared(c.dir)
+		holdsClients := tries == 0 && len(left.Fronts) > 0 && len(c.kept.fds) > 0
+		if tooLong || (len(spared) == 0 && !holdsClients) {
 			return false
-		} else if survivor == nil {
-			stopLeftProgram(ctx, runDir) // Its folder has been replaced.
+		}
+		if stopLeftPrograms(ctx, c.dir, left, spared) != nil { // Their folder may have been replaced.
+			break
 		}
 		sweeping, cancel := context.WithTimeout(ctx, sweepWait)
-		err := contain.SweepExcept(sweeping, c.dir, left.Owner, survivor)
+		err := contain.SweepExcept(sweeping, c.dir, left.Owner, spared...)
 		cancel()
-		if err != nil && survivor == nil || ctx.Err() != nil {
+		if (err != nil && len(spared) == 0) || ctx.Err() != nil {
 			break
 		}
 		if conn, err := c.spawn(); err == nil && c.exchange(ctx, conn, nil) {
@@ -161,25 +163,42 @@ func (c *Client) answerWhileAbsent(ctx context.Context) {
 // one draining program that stands for them, so that the agent does not take them to be gone.
 func (c *Client) sweep(ctx context.Context) []*api.Program {
 	c.kept.replace(nil)
-	stopLeftProgram(ctx, runDirOf(c.dir))
+	if err := stopLeftPrograms(ctx, c.dir, readRecord(runDirOf(c.dir)), nil); err != nil {
+		return standInFor(err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, sweepWait)
 	defer cancel()
 	if err := sweepLeft(ctx, c.dir, runDirOf(c.dir)); errors.Is(err, context.DeadlineExceeded) {
-		return []*api.Program{{Release: &api.Release{}, Phase: api.Program_PHASE_DRAINING, Why: err.Error()}}
+		return standInFor(err)
 	}
 	return nil
 }
 
-// stopLeftProgram drains the program that a dead supervisor was serving, if that is alive.
-func stopLeftProgram(ctx context.Context, runDir string) {
-	if serving := readRecord(runDir).Serving; serving != nil && serving.Container.Alive() {
-		serving.drain(ctx)
+func standInFor(whyLeft error) []*api.Program {
+	return []*api.Program{{Release: &api.Release{}, Phase: api.Program_PHASE_DRAINING, Why: whyLeft.Error()}}
+}
+
+// stopLeftPrograms drains the programs in a dead supervisor's record, but for those that are spared. It fails if the context ends
+// first, and nothing may then be killed.
+func stopLeftPrograms(ctx context.Context, dir string, left *record, spared []*contain.Description) error {
+	var draining sync.WaitGroup
+	for _, p := range append(slices.Clone(left.Stopping), left.Serving) {
+		if p == nil || slices.Contains(spared, p.Container) {
+			continue
+		}
+		draining.Go(func() {
+			if !p.drain(ctx) && ctx.Err() == nil {
+				writeKill(dir)
+			}
+		})
 	}
+	draining.Wait()
+	return ctx.Err()
 }
 
 // sweepLeft kills all that a dead supervisor has left, and then deletes its record.
 func sweepLeft(ctx context.Context, dir, runDir string) error {
-	err := contain.SweepExcept(ctx, dir, readRecord(runDir).Owner, nil)
+	err := contain.SweepExcept(ctx, dir, readRecord(runDir).Owner)
 	if err == nil && runDir != "" {
 		_ = os.Remove(filepath.Join(runDir, recordName))
 	}
@@ -431,7 +450,9 @@ func Stop(ctx context.Context, dir string) error {
 		conn, err := dial(dir)
 		if errors.Is(err, errNoSupervisor) {
 			runDir := runDirOf(dir)
-			stopLeftProgram(ctx, runDir)
+			if err := stopLeftPrograms(ctx, dir, readRecord(runDir), nil); err != nil {
+				return fmt.Errorf("the programs in %s have not stopped: %w", dir, err)
+			}
 			if err = sweepLeft(ctx, dir, runDir); err == nil {
 				_ = os.RemoveAll(runDir)
 			}

@@ -1,6 +1,10 @@
 package supervisor
 
 import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -8,7 +12,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 // These are for a program that inherits its socket.
@@ -19,13 +26,21 @@ const (
 	maxIdleWait = 2 * time.Second
 )
 
-// drain lets a program finish its work before it is killed. It first waits for the program's clients to leave, for up to
-// half of the time, because an unmodified program may drop them when it is signalled. The program gets the rest of the
-// time to exit. That is measured from the signal, so that a slow first half on a starved host cannot use it up.
+// hurriedExit is how long a program without data has to exit, once later ones have taken its place among those that may be draining.
+const hurriedExit = 5 * time.Second
+
+// drain lets a program finish its work. It first waits for the program's clients to leave, for up to half of the time, because an
+// unmodified program may drop them when it is signalled. The program gets the rest of the time to exit. That is measured from the
+// signal, so that a slow first half on a starved host cannot use it up. If drain returns and there are processes left, they are to be killed.
 func (s *supervisor) drain(p *program) {
 	if p.process.started.Err() == nil {
 		return // It is still the starter.
 	}
+	var signalled bool // by an earlier supervisor
+	s.update(func() {
+		signalled = p.status.Signalled
+		p.status.DrainBeganNs = cmp.Or(p.status.DrainBeganNs, int64(s.now()))
+	})
 	limit := p.drainLimit()
 	began := time.Now()
 	if p.member != nil {
@@ -38,10 +53,91 @@ func (s *supervisor) drain(p *program) {
 
 	ctx, cancel := withRunningTimeout(p.grace, limit-min(time.Since(began), limit/2))
 	defer cancel()
-	p.process.signal(ctx, p.stopSignal())
-	if !p.process.awaitGone(ctx) && p.inherits() {
+	s.signalToStop(ctx, p, signalled)
+	if p.process.awaitGone(ctx) {
+		return
+	}
+	if !fleet.MayKill(p.run) {
+		s.logf(p, "has not exited after %v, and is waited for: it has data, and run.drain is not stated", limit)
+		s.update(func() { p.status.Overdue = true })
+		p.process.awaitGone(p.grace)
+	} else if p.inherits() {
 		p.awaitClients(maxIdleWait, p.member != nil)
 	}
+	if !contain.IsEmpty(p.process.container) {
+		s.noteKill(p, cmp.Or(context.Cause(p.grace), fmt.Errorf("it had not exited by the end of run.drain, which is %v", limit)))
+	}
+}
+
+// signalToStop sends the stop signal to all of the program's processes or, with stop_signal_to: main, to the command's own. The others then get
+// it when that one has exited. No signal is repeated, since many programs take a second one as an order to exit without saving.
+func (s *supervisor) signalToStop(ctx context.Context, p *program, alreadySent bool) {
+	if main := p.mainProcess(); main != 0 && p.run.GetSignalMainFirst() {
+		if !alreadySent {
+			_ = syscall.Kill(main, p.stopSignal())
+		}
+		go func() {
+			if wait.For(p.grace, p.process.exited.Done()) {
+				p.process.signal(p.grace, p.stopSignal())
+			}
+		}()
+	} else if !alreadySent {
+		p.process.signal(ctx, p.stopSignal())
+	}
+	s.update(func() {
+		p.status.Signalled = true
+		if fleet.KeepsData(p.run) {
+			s.save()
+		}
+	})
+}
+
+// mainProcess returns the process that runs the program's command, or zero if that has exited.
+func (p *program) mainProcess() int {
+	if p.process.exited.Err() != nil {
+		return 0
+	}
+	if !p.inContainer() {
+		return p.process.pid
+	}
+	if init := contain.EldestChild(p.process.pid); init != 0 {
+		return contain.EldestChild(init)
+	}
+	return 0
+}
+
+// drainingPrograms returns the programs that have been told to stop, oldest first. The caller holds mu.
+func (s *supervisor) drainingPrograms() []*program {
+	return slices.DeleteFunc(slices.Clone(s.programs), func(p *program) bool { return !p.draining() })
+}
+
+// boundDraining cuts short the drains of the oldest programs, if there are more than the settings allow. They are signalled at once,
+// and those without data are killed soon after. The caller holds mu.
+func (s *supervisor) boundDraining(newest *api.Run) {
+	draining, most := s.drainingPrograms(), fleet.MaxDraining(newest)
+	for _, p := range draining[:max(len(draining)-most, 0)] {
+		if p.patience.Err() != nil {
+			continue
+		}
+		p.endPatience()
+		if !fleet.KeepsData(p.run) {
+			go func() {
+				ctx, cancel := withRunningTimeout(p.grace, hurriedExit)
+				defer cancel()
+				<-ctx.Done()
+				p.endGrace(fmt.Errorf("later programs were draining, and run.max_draining is %d", most))
+			}()
+		}
+	}
+}
+
+// roomToStart returns an error if too many programs with data have yet to exit. They cannot be killed to make room. The caller holds mu.
+func (s *supervisor) roomToStart(run *api.Run) error {
+	saving := slices.DeleteFunc(s.drainingPrograms(), func(p *program) bool { return !fleet.KeepsData(p.run) })
+	if most := fleet.MaxDraining(run); len(saving) > most {
+		return fmt.Errorf("was not started: %d earlier programs have yet to exit, and run.max_draining is %d", len(saving), most)
+	}
+	return nil
 }
 
 func (p *program) drainLimit() time.Duration { return fleet.Millis(p.run.GetDrainMs()) }
@@ -49,7 +145,7 @@ func (p *program) drainLimit() time.Duration { return fleet.Millis(p.run.GetDrai
 // awaitClients returns when the program has no more clients, the program is gone, or the limit is up. Those that did not come through
 // the router count only if direct is set.
 func (p *program) awaitClients(limit time.Duration, direct bool) {
-	ctx, cancel := withRunningTimeout(p.grace, limit)
+	ctx, cancel := withRunningTimeout(p.patience, limit)
 	defer cancel()
 	go func() {
 		p.backend.AwaitClients()

@@ -196,5 +196,5 @@ func awaitPredecessor(dir, runDir string) {
 	ctx, cancel := context.WithTimeout(context.Background(), sweepWait)
 	defer cancel()
 	left := readRecord(runDir)
-	_ = contain.SweepExcept(ctx, dir, left.Owner, left.survivor(dir))
+	_ = contain.SweepExcept(ctx, dir, left.Owner, left.spared(dir)...)
 }

@@ -34,11 +34,13 @@ type program struct {
 	resolved    map[string]string // what the listen addresses with a host's name stand for
 	meter       *proxy.Meter      // nil unless it is behind the http front
 
-	wanted   context.Context // ends when the program is told to stop
-	retire   context.CancelFunc
-	grace    context.Context // ends if the program's drain is cut short
-	endGrace context.CancelFunc
-	permits  chan time.Duration // the end of a further permit, for a starter that waits for one
+	wanted      context.Context // ends when the program is told to stop
+	retire      context.CancelFunc
+	grace       context.Context // ends if the program is to be killed before its drain would have ended
+	endGrace    context.CancelCauseFunc
+	patience    context.Context // ends if its clients are no longer to be waited for
+	endPatience context.CancelFunc
+	permits     chan time.Duration // the end of a further permit, for a starter that waits for one
 
 	// These are set by launch, before the program is ready, and do not change afterwards.
 	process    *process
@@ -53,13 +55,14 @@ type program struct {
 	warnedOfSteering bool // the log says why the kernel cannot steer to it; used only by its own goroutine
 
 	// Guarded by supervisor.mu.
-	listener     *openSocket // nil unless the kernel can steer to it
-	status       *api.Program
-	failures     uint32 // how many checks in a row have failed
-	passedAt     time.Duration
-	checkTook    time.Duration // how long the last check that did not fail took
-	healthySince time.Duration
-	skipped      bool // since the last pass a check could not be made
+	listener           *openSocket // nil unless the kernel can steer to it
+	status             *api.Program
+	failures           uint32 // how many checks in a row have failed
+	passedAt           time.Duration
+	checkTook          time.Duration // how long the last check that did not fail took
+	healthySince       time.Duration
+	outlivesSupervisor bool // it is in the record, and free of its tether
+	skipped            bool // since the last pass a check could not be made
 }
 
 func newProgram(order *api.StartProgram, now time.Duration) *program {
@@ -74,7 +77,8 @@ func newProgram(order *api.StartProgram, now time.Duration) *program {
 		},
 	}
 	p.wanted, p.retire = context.WithCancel(context.Background())
-	p.grace, p.endGrace = context.WithCancel(context.Background())
+	p.grace, p.endGrace = context.WithCancelCause(context.Background())
+	p.patience, p.endPatience = context.WithCancel(p.grace)
 	return p
 }
 
@@ -315,6 +319,7 @@ func (s *supervisor) end(p *program) {
 		p.process.kill()
 		s.logf(p, "stopped")
 	}
+	p.endGrace(nil)
 	p.template.removeSecretFiles()
 	s.update(func() {
 		if p.draining() {

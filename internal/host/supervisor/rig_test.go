@@ -132,7 +132,7 @@ func newRig(t testing.TB, front api.Run_Front) *rig {
 			supervisortest.Eventually(t, "the supervisor dies", func() bool { return !r.seen.Alive(pid) })
 		}
 		left := readRecord(runDirOf(r.dir))
-		left.Serving = nil // so that no program gets its drain
+		left.Serving, left.Stopping = nil, nil // so that no program gets its drain
 		_ = left.write(runDirOf(r.dir))
 		if err := Stop(context.Background(), r.dir); err != nil {
 			t.Error(err)

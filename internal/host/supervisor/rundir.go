@@ -58,6 +58,8 @@ type record struct {
 	Owner   contain.Owner
 	Fronts  []frontRecord
 	Serving *programRecord `json:",omitempty"`
+	// Stopping are the programs that have been told to stop, and that do not die with the supervisor.
+	Stopping []*programRecord `json:",omitempty"`
 	// FiltersPorts is for opening a front again.
 	FiltersPorts bool
 }
@@ -121,4 +123,23 @@ func (r *record) survivor(dir string) *contain.Description {
 		return nil
 	}
 	return r.Serving.Container
+}
+
+// stillStopping returns the stopping programs that have any process left, unless their folder has been replaced.
+func (r *record) stillStopping(dir string) []*programRecord {
+	if r.Owner != contain.OwnerOf(dir) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.Stopping), func(p *programRecord) bool { return contain.IsEmpty(p.Container.Container()) })
+}
+
+// spared returns the containers that a successor adopts.
+func (r *record) spared(dir string) (containers []*contain.Description) {
+	if survivor := r.survivor(dir); survivor != nil {
+		containers = append(containers, survivor)
+	}
+	for _, p := range r.stillStopping(dir) {
+		containers = append(containers, p.Container)
+	}
+	return containers
 }

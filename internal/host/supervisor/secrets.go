@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -69,11 +70,11 @@ func (s *spec) removeSecretFiles() {
 }
 
 // removeLeftSecretFiles removes the files of a supervisor that was killed. It spares those of the program that has been adopted.
-func removeLeftSecretFiles(serviceDir, spared string) {
+func removeLeftSecretFiles(serviceDir string, spared ...string) {
 	left, _ := filepath.Glob(filepath.Join(secretFilesRoot(), secretFilesPattern(serviceDir)))
 	for _, dir := range left {
 		// A program could make a folder of this name that takes for ever to remove.
-		if info, err := os.Lstat(dir); err == nil && dir != spared && int(ownerOf(info)) == os.Geteuid() {
+		if info, err := os.Lstat(dir); err == nil && !slices.Contains(spared, dir) && int(ownerOf(info)) == os.Geteuid() {
 			os.RemoveAll(dir)
 		}
 	}

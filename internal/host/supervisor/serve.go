@@ -95,16 +95,17 @@ func serve(dir string) error {
 	s.containers = openRuntime(dir)
 	s.runDir, s.owner = os.Getenv(runDirEnv), contain.OwnerOf(dir)
 	s.folder, s.listener = s.owner, listener.(*net.UnixListener)
-	secretsDir, err := s.adopt(fronts)
+	secretsDirs, err := s.adopt(fronts)
 	if err != nil {
 		return err
 	}
-	removeLeftSecretFiles(dir, secretsDir)
+	removeLeftSecretFiles(dir, secretsDirs...)
 	if s.runDir != "" {
 		defer os.RemoveAll(s.runDir)
 		go s.offerIn(s.dir)
 	}
 	go s.stayAwake()
+	go s.recallKill()
 	go s.acceptAgents(s.listener)
 
 	folderCheck := time.NewTicker(folderCheckEvery)

@@ -28,9 +28,6 @@ const (
 	// protocolVersion rises when an agent must treat supervisors differently. Added fields do not need that.
 	protocolVersion = 1
 	maxMessageBytes = 16 << 20
-
-	// maxPrograms bounds the programs of one service. Beyond it, the oldest one that is draining is killed at once.
-	maxPrograms = 16
 )
 
 // The files in a service's folder. The socket and the supervisor's stderr are in its run folder too, or instead.
@@ -68,7 +65,10 @@ type supervisor struct {
 	folder   contain.Owner // what checkFolder last found
 	awakeAt  time.Duration // when this process was last seen to be running
 	thawedAt time.Duration // when the last freeze ended
+	killedAt time.Time     // when a program was last killed at the end of its drain
 	exiting  bool
+	// handsOverAll is set just before a hand-over, which leaves the successor every draining program.
+	handsOverAll bool
 	// leaving is set if the supervisor exits with nothing left to run, and not because the host is being drained.
 	leaving bool
 	// filtersPorts says that the host keeps programs from each other's ports. It is guarded by mu.
@@ -105,6 +105,11 @@ func (s *supervisor) execute(order *api.SupervisorOrder) {
 		} else if p != nil {
 			s.stop(p)
 		}
+	case *api.SupervisorOrder_Kill:
+		if p := s.find(o.Kill); p != nil && p.status.Overdue {
+			p.status.Overdue = false
+			p.endGrace(errors.New("it had not exited by the end of the run.drain that later settings state"))
+		}
 	case *api.SupervisorOrder_HandOver:
 		go s.handOver(s.agent, o.HandOver)
 	case *api.SupervisorOrder_Exit:
@@ -116,11 +121,6 @@ func (s *supervisor) execute(order *api.SupervisorOrder) {
 func (s *supervisor) start(order *api.StartProgram) {
 	if s.find(order.GetProgram()) != nil {
 		return
-	}
-	if len(s.programs) >= maxPrograms {
-		if i := slices.IndexFunc(s.programs, (*program).draining); i >= 0 {
-			s.programs[i].endGrace()
-		}
 	}
 	order.Listen = plainAddress(order.Listen)
 	for name, address := range order.PortListens {
@@ -151,7 +151,7 @@ func (s *supervisor) begin(p *program, err error) {
 	}
 	if s.exiting {
 		err = errors.New("was not started: the supervisor is shutting down")
-	} else if err == nil {
+	} else if err = cmp.Or(err, s.roomToStart(p.run)); err == nil {
 		err = s.openFronts(p)
 		s.save()
 	}
@@ -389,6 +389,7 @@ func (s *supervisor) stop(p *program) {
 	default:
 		s.takeOutOfService(p, api.Program_PHASE_DRAINING)
 		p.retire()
+		s.boundDraining(s.programs[len(s.programs)-1].run)
 	}
 }
 
@@ -403,18 +404,24 @@ func (s *supervisor) makeWay(p *program, order *api.MakeWay) {
 
 // takeOutOfService stops sending new clients to a program.
 func (s *supervisor) takeOutOfService(p *program, phase api.Program_Phase) {
-	if s.serving == p {
+	wasServing := s.serving == p
+	if wasServing {
 		s.stopSteering()
 		s.admit(nil)
 		s.serving = nil
 		s.router.Clear()
-		s.save()
 	}
 	p.status.Phase, p.status.Healthy = phase, false
+	if wasServing || fleet.KeepsData(p.run) {
+		s.save()
+	}
 }
 
 func (s *supervisor) forget(p *program) {
 	s.programs = slices.DeleteFunc(s.programs, func(q *program) bool { return q == p })
+	if p.outlivesSupervisor {
+		s.save()
+	}
 	s.closeUnusedFronts()
 	if s.exiting && len(s.programs) == 0 {
 		s.finish()
@@ -477,7 +484,7 @@ func (s *supervisor) state() *api.SupervisorState {
 	s.noteAwake(now)
 	state := &api.SupervisorState{
 		Version: protocolVersion, FleetwaveVersion: Version, AtNs: int64(now), Traffic: s.meters.read(now), Exiting: s.exiting,
-		OwnSockets: true,
+		OwnSockets: true, HasKilled: s.hasKilled(),
 	}
 	for _, p := range s.programs {
 		status := proto.CloneOf(p.status)

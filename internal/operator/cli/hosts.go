@@ -154,6 +154,9 @@ func describeHostService(h *api.HostStatus, s *api.HostService) string {
 	if s.OverdueFrom != "" {
 		text += ", and missed the deadline for rolling back " + s.OverdueFrom
 	}
+	if s.Killed {
+		text += ", and in the last day killed a program that had not exited by the end of its drain"
+	}
 	if s.Trouble != "" {
 		text += " (" + s.Trouble + ")"
 	}

@@ -77,7 +77,7 @@ func serviceTable(services []*api.ServiceStatus, problems []diagnosis.Problem) *
 	for _, s := range services {
 		if !s.Deleted {
 			t.add(s.Service, short(s.StableBuild), short(s.StableCommit),
-				fmt.Sprintf("%d/%d", s.Health.GetHealthy(), s.Health.GetHosts()), s.QueuedCommits, serviceState(s, problems))
+				fmt.Sprintf("%d/%d", s.Health.GetHealthy(), s.Health.GetHosts()), s.QueuedCommits, serviceState(s, problems)+describeOldPrograms(s.Health.GetOldPrograms()))
 		}
 	}
 	return t
@@ -135,7 +135,7 @@ func describePending(p *api.PendingSettings) string {
 func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem) {
 	t := newTable()
 	t.add("Service", s.Service)
-	t.add("State", serviceState(s, problems))
+	t.add("State", serviceState(s, problems)+describeOldPrograms(s.Health.GetOldPrograms()))
 	addStages(t, s.Stages)
 	if s.StableBuild != "" && len(s.Stages) == 0 {
 		t.add("Stable", describeRelease(&api.Release{Build: s.StableBuild, Commit: s.StableCommit}))

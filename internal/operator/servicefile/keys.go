@@ -121,6 +121,10 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 		"stop_signal": func(v value) {
 			r.StopSignal = v.oneOf("SIGTERM", "SIGINT", "SIGQUIT", "SIGHUP", "SIGUSR1", "SIGUSR2", "SIGWINCH", "SIGKILL")
 		},
+		// With `main`, only the command's own process gets the stop signal, and the others get it once that has exited. Default: `all`.
+		"stop_signal_to": func(v value) { r.SignalMainFirst = v.oneOf("all", "main") == "main" },
+		// How many old programs may be draining on a host. Beyond that, the oldest has its drain cut short. Default: 3.
+		"max_draining": func(v value) { r.MaxDraining = v.count() },
 		// When the program is ready and healthy. Default: while it lives and accepts connections.
 		"health": section(&r.Health, healthFields),
 		// With `container`, each build is an image. Default: `process`.

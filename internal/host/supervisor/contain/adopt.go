@@ -2,7 +2,6 @@ package contain
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 	"slices"
 
@@ -49,21 +48,20 @@ func (d *Description) in(r *subreaper) *tree {
 	return t
 }
 
-// Adopt adds a container to a Subreaper. The context is done once its first process, which is no child of this one, has exited.
+// Adopt adds a container to a Subreaper. The context is done once its first process, which is no child of this one, has exited. It may have already.
 func Adopt(runtime Runtime, d *Description) (Container, Limiter, context.Context, error) {
 	first, err := unix.PidfdOpen(d.PID, 0)
-	if err != nil {
+	alive := d.Alive() // Only now is it certain whose number that was.
+	if err != nil && alive {
 		return nil, nil, nil, err
-	}
-	if !d.Alive() {
-		unix.Close(first)
-		return nil, nil, nil, errors.New("it has exited")
 	}
 	exited, markExited := context.WithCancel(context.Background())
 	go func() {
 		defer markExited()
-		defer unix.Close(first)
-		for ready := 0; ready <= 0; {
+		if err == nil {
+			defer unix.Close(first)
+		}
+		for ready := 0; alive && ready <= 0; {
 			ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(first), Events: unix.POLLIN}}, -1)
 		}
 	}()
@@ -75,9 +73,15 @@ func Adopt(runtime Runtime, d *Description) (Container, Limiter, context.Context
 	return t, t.limiter, exited, nil
 }
 
-// has reports whether a cgroup is one of the container's. The description may be nil.
-func (d *Description) has(cgroup string) bool {
-	return d != nil && (filepath.Clean(cgroup) == d.Cgroup || slices.Contains(d.Limiter, filepath.Clean(cgroup)))
+type descriptions []*Description
+
+func (all descriptions) haveCgroup(cgroup string) bool {
+	cgroup = filepath.Clean(cgroup)
+	return slices.ContainsFunc(all, func(d *Description) bool { return cgroup == d.Cgroup || slices.Contains(d.Limiter, cgroup) })
+}
+
+func (all descriptions) haveMark(m mark) bool {
+	return slices.ContainsFunc(all, func(d *Description) bool { return m == mark(d.Mark) })
 }
 
 // marked returns the processes of the whole host that bear an adopted container's mark. Its orphans do not come to this process.

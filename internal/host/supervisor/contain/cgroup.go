@@ -223,10 +223,10 @@ func (c *cgroup) remove() bool {
 	return true
 }
 
-func sweepCgroups(ctx context.Context, parent string, o Owner, spared *Description) (err error) {
+func sweepCgroups(ctx context.Context, parent string, o Owner, spared descriptions) (err error) {
 	entries, _ := os.ReadDir(parent)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), o.cgroupPrefix()) && !spared.has(filepath.Join(parent, entry.Name())) {
+		if strings.HasPrefix(entry.Name(), o.cgroupPrefix()) && !spared.haveCgroup(filepath.Join(parent, entry.Name())) {
 			err = errors.Join(err, (&cgroup{path: filepath.Join(parent, entry.Name())}).Stop(ctx))
 		}
 	}

@@ -84,10 +84,10 @@ func signalGroups(pids []int, signal syscall.Signal, signalled map[int]bool) {
 
 // Sweep stops the containers that belong to a folder, and returns nil once all their processes are gone. The process
 // that made them must have ended.
-func Sweep(ctx context.Context, dir string) error { return SweepExcept(ctx, dir, 0, nil) }
+func Sweep(ctx context.Context, dir string) error { return SweepExcept(ctx, dir, 0) }
 
-// SweepExcept is Sweep, but spares one container. It also stops those of the folder's former owner. Either may be absent.
-func SweepExcept(ctx context.Context, dir string, former Owner, spared *Description) error {
+// SweepExcept is Sweep, but spares some containers. It also stops those of the folder's former owner, if there is one.
+func SweepExcept(ctx context.Context, dir string, former Owner, spared ...*Description) error {
 	owner, err := ownerOf(dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err

@@ -2,6 +2,7 @@ package contain
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -148,4 +149,16 @@ func pidsOf(processes []process) (pids []int) {
 		pids = append(pids, p.pid)
 	}
 	return pids
+}
+
+// EldestChild returns the living child of a process that was started first, or zero.
+func EldestChild(parent int) int {
+	found := identify(children(parent))
+	if len(found) == 0 {
+		return 0
+	}
+	// Start times are decimal numbers of clock ticks.
+	return slices.MinFunc(found, func(a, b process) int {
+		return cmp.Or(cmp.Compare(len(a.started), len(b.started)), cmp.Compare(a.started, b.started), cmp.Compare(a.pid, b.pid))
+	}).pid
 }

@@ -200,12 +200,12 @@ func (t *tree) Stop(ctx context.Context) error {
 }
 
 // sweepMarked kills every process on the host that bears one of the owner's marks, and its descendants.
-func sweepMarked(ctx context.Context, o Owner, spared *Description) error {
+func sweepMarked(ctx context.Context, o Owner, spared descriptions) error {
 	var known []process
 	list := func() []int {
 		known = withDescendants(append(known, findAll(func(pid int) bool {
 			m := markOf(pid)
-			return m != 0 && m.owner() == o && (spared == nil || m != mark(spared.Mark)) && !inAnothersCgroup(pid, o)
+			return m != 0 && m.owner() == o && !spared.haveMark(m) && !inAnothersCgroup(pid, o)
 		})...))
 		return pidsOf(known)
 	}

@@ -1,0 +1,36 @@
+package rollout
+
+import (
+	"strconv"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// oldPrograms says what has become of the programs that hosts have told to stop. It returns nil if there is nothing to say.
+func (s statusReader) oldPrograms(svc *state.Service) *api.OldPrograms {
+	reporting := func(kind api.Fact_Kind) *api.SomeHosts {
+		hosts := s.reports.hostsWithAny(svc.Name(), kind)
+		if hosts.IsEmpty() {
+			return nil
+		}
+		return &api.SomeHosts{Count: uint32(count(hosts)), Names: s.someNames(hosts)}
+	}
+	old := &api.OldPrograms{
+		Killed: reporting(api.Fact_KIND_KILLED), Awaited: reporting(api.Fact_KIND_AWAITS_EXIT), PiledUp: reporting(api.Fact_KIND_DRAINING),
+		KeepData: fleet.KeepsData(svc.Spec.Run),
+	}
+	if old.Killed == nil && old.Awaited == nil && old.PiledUp == nil {
+		return nil
+	}
+	present := func(string) *roaring.Bitmap { return s.reports.Present() }
+	for subject := range s.reports.subjectsAmong(present, svc.Name(), api.Fact_KIND_DRAINING) {
+		if number, err := strconv.ParseUint(subject, 10, 16); err == nil {
+			old.MostDraining = max(old.MostDraining, uint32(number))
+		}
+	}
+	return old
+}

@@ -1,0 +1,54 @@
+package reconcile
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A program with data is killed only after a drain that its service's file states. Otherwise it becomes overdue, and the host waits for it.
+
+// killOverdue ends that wait if the file has since come to state a drain, and that has passed.
+func (m *Machine) killOverdue() {
+	newer, p := m.assigned.Release, m.program((*api.Program).GetOverdue)
+	if p == nil || newer.GetSettingsRevision() <= p.Release.GetSettingsRevision() {
+		return
+	}
+	statesDrain := fleet.KeepsData(newer.Run) && fleet.MayKill(newer.Run)
+	if statesDrain && m.reached(time.Duration(p.DrainBeganNs)+fleet.Millis(newer.Run.DrainMs)) {
+		m.order("kill "+name(p.Release)+": it has outlasted the drain that newer settings state", &api.SupervisorOrder{
+			Order: &api.SupervisorOrder_Kill{Kill: p.Id},
+		})
+	}
+}
+
+// oldProgramFacts says what has become of the programs that were told to stop. One that is draining goes unsaid, since every switch has that.
+func (m *Machine) oldProgramFacts() (facts []*api.Fact) {
+	if m.supervisor.GetHasKilled() {
+		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_KILLED})
+	}
+	if m.overdueTrouble() != "" {
+		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_AWAITS_EXIT})
+	}
+	draining := 0
+	for _, p := range m.supervisor.GetPrograms() {
+		if p.Phase == api.Program_PHASE_DRAINING {
+			draining++
+		}
+	}
+	if draining > 1 {
+		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_DRAINING, Subject: strconv.Itoa(draining)})
+	}
+	return facts
+}
+
+func (m *Machine) overdueTrouble() string {
+	p := m.program((*api.Program).GetOverdue)
+	if p == nil {
+		return ""
+	}
+	return fmt.Sprintf("waiting for %s (process %d) to exit: it has data, and run.drain is not stated", name(p.Release), p.Pid)
+}

@@ -1,0 +1,27 @@
+package diagnosis
+
+import (
+	"fmt"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// dataProblems returns what has put a program's data at risk, and the waits that protect it.
+func dataProblems(s *api.ServiceStatus) (problems []Problem) {
+	old := s.Health.GetOldPrograms()
+	if hosts := old.GetAwaited(); hosts.GetCount() > 0 {
+		problems = append(problems, Problem{
+			Kind: Stuck, Title: fmt.Sprintf("An old program of %s has yet to exit on %s", s.Service, list(hosts.Names, hosts.Count)),
+			Detail: "It has had its stop signal, and may still be saving. It has data and its file states no run.drain, so it is not killed.",
+			Next:   "wait or, to have it killed, state run.drain in the file, `fleetwave apply` it, and `fleetwave abort " + s.Service + "` if a rollout is waiting",
+		})
+	}
+	if hosts := old.GetKilled(); hosts.GetCount() > 0 && old.KeepData {
+		problems = append(problems, Problem{
+			Kind: Outage, Title: fmt.Sprintf("A program of %s was killed on %s, and may have lost data", s.Service, list(hosts.Names, hosts.Count)),
+			Detail: "It had not exited by the end of its drain. This is shown for a day.",
+			Next:   "`fleetwave logs program " + s.Service + " HOST`; raise run.drain, or leave it out to have hosts wait",
+		})
+	}
+	return problems
+}
