@@ -184,6 +184,13 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { payload.run(running); return nil })
 	go payload.lookAfterLinks(running) // It may be replaying a chain, which is no reason to delay an exit.
 	group.Go(func() error { return host.Run(running) })
+	go func() {
+		// An agent on trial may yet be rolled back, and its supervisors would then have to be replaced again.
+		onTrial := config.Launcher != nil && config.Launcher.OnTrial
+		if !onTrial || wait.For(running, upgrades.confirmed.Done()) {
+			supervisor.ReplaceOutdated(running, services)
+		}
+	}()
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

@@ -3,17 +3,13 @@ package agent
 import (
 	"context"
 	"errors"
-	"os"
 	"os/exec"
-	"path/filepath"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
 // An agent on trial that gets no permit may be faulty, or there may be an outage. So it has the binary of the agent before ask too, at the same time.
-// One of version 0.1.0 cannot ask. The agent on trial then gets the benefit of the doubt, but only once.
 
 const (
 	// AskCommand is the hidden subcommand that AskMain carries out. Its argument and exit codes pass between versions, and must not change.
@@ -48,12 +44,4 @@ func askBinary(ctx context.Context, binary, identityDir string) int {
 	ask := exec.CommandContext(ctx, binary, AskCommand, identityDir)
 	_ = ask.Run() // One that could not be run has the exit code -1.
 	return ask.ProcessState.ExitCode()
-}
-
-// putOffOnce records that this agent's trial is put off without a control, unless that has been done before in the same rollout.
-// It has a file of its own, since an agent of version 0.1.0 would drop a new field of the launcher's record.
-func (u *upgrader) putOffOnce() bool {
-	path, trial := filepath.Join(string(u.folder), "put-off"), u.self.Release.Id+" "+u.self.Release.Rollout
-	last, _ := os.ReadFile(path)
-	return string(last) != trial && atomicfile.WriteFile(path, []byte(trial), 0o600) == nil
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
 )
 
-// Supervisors outlive agents, so no bake shows whether a new agent can run programs, and its rollback alone would leave its supervisors behind.
+// Supervisors are replaced only after an upgrade has ended, so no bake shows whether a new agent can run programs.
 
 // rehearsal keeps its folder among the binaries, where an agent of any version removes what it does not need.
 func (u *upgrader) rehearsal() supervisor.Rehearsal {
@@ -48,8 +48,8 @@ func originOf(a launcher.Agent) string {
 	return fmt.Sprintf("%s %s %d", a.SHA256, r.Build, r.Sequence)
 }
 
-// replaceWithdrawnSupervisors has supervisors of this binary take over from those that a withdrawn agent started, when they
-// have no connections, or anything goes wrong under them. It keeps watch until the next goal.
+// replaceWithdrawnSupervisors has supervisors of this binary take over from those that a withdrawn agent started, soon, or
+// at once if anything goes wrong under them. It keeps watch until the next goal.
 func (u *upgrader) replaceWithdrawnSupervisors(ctx context.Context) {
 	if u.stopReplacing != nil {
 		u.stopReplacing()
@@ -67,7 +67,7 @@ func (u *upgrader) replaceWithdrawnSupervisors(ctx context.Context) {
 		withdrawn := err == nil && sum != self && isWithdrawn(r, goal)
 		if withdrawn {
 			once.Do(func() {
-				u.log.Info("a supervisor that a withdrawn agent started will be replaced once it has no connections, or if anything fails under it")
+				u.log.Info("a supervisor that a withdrawn agent started will be replaced")
 			})
 		}
 		return withdrawn

@@ -69,6 +69,9 @@ type upgrader struct {
 	// self is this process. It is among the programs, unless the goal assigns nothing.
 	self     *agentProgram
 	programs []*agentProgram
+	// confirmed is done once this agent's release has succeeded.
+	confirmed     context.Context
+	markConfirmed context.CancelFunc
 	// stopReplacing ends the watch that replaceWithdrawnSupervisors has begun.
 	stopReplacing context.CancelFunc
 }
@@ -106,7 +109,9 @@ func (p *agentProgram) fail(fault api.Program_Fault, why string) {
 
 func newUpgrader(dataDir string, client *launcher.Client, hearsLeader func() bool, log *slog.Logger) *upgrader {
 	const maxQueuedOrders = 256
+	confirmed, markConfirmed := context.WithCancel(context.Background())
 	return &upgrader{
+		confirmed: confirmed, markConfirmed: markConfirmed,
 		dataDir: dataDir, folder: launcher.FolderIn(dataDir), launcher: client, hearsLeader: hearsLeader,
 		log:    log.With("service", fleet.AgentService),
 		orders: make(chan *api.SupervisorOrder, maxQueuedOrders), goals: make(chan *api.Goal, 1),
@@ -118,7 +123,7 @@ func (u *upgrader) Send(order *api.SupervisorOrder) { wait.SendLatest(u.orders, 
 // run carries out orders until the context ends, or until this agent is replaced.
 func (u *upgrader) run(ctx context.Context, tell func(*api.SupervisorState)) {
 	u.begin(ctx)
-	var askBefore, putOff <-chan time.Time
+	var askBefore <-chan time.Time
 	if u.launcher.OnTrial {
 		askBefore = time.After(askBeforeAfter)
 	}
@@ -143,15 +148,8 @@ func (u *upgrader) run(ctx context.Context, tell func(*api.SupervisorState)) {
 				go func() { answer <- askBinary(ctx, before, u.identityDir) }()
 			}
 		case code := <-answer:
-			if code != 0 && code != exitNoPermit {
-				putOff = time.After(askBeforeFor)
-			} else if code == exitNoPermit && u.self.Phase == api.Program_PHASE_READY {
+			if code == exitNoPermit && u.self.Phase == api.Program_PHASE_READY {
 				u.log.Warn("the agent before this one gets no permit either, so this trial is put off")
-				u.stop(u.self)
-			}
-		case <-putOff:
-			if u.self.Phase == api.Program_PHASE_READY && u.putOffOnce() {
-				u.log.Warn("this agent gets no permit, and the one before cannot tell whether there is an outage, so this trial is put off")
 				u.stop(u.self)
 			}
 		case <-rewrite:
@@ -400,6 +398,7 @@ func (u *upgrader) confirm() {
 	succeeded := u.self.Release.Id == stable.GetId() || u.self.Release.Id == u.goal.Fallback.GetId()
 	if succeeded && u.self.Phase == api.Program_PHASE_SERVING && !slices.ContainsFunc(record.Confirmed, u.self.is) {
 		record.Confirmed = slices.Insert(record.Confirmed[:min(len(record.Confirmed), keptConfirmed-1)], 0, u.self.agent())
+		u.markConfirmed()
 		if record.OnTrial != nil && u.self.is(*record.OnTrial) {
 			record.OnTrial = nil
 		}

@@ -213,7 +213,7 @@ func TestProgramsAreReplacedAfterTheDataFolderIsEmptied(t *testing.T) {
 	supervisortest.Eventually(t, "the new folder has the log", func() bool { return strings.Contains(r.log(), "v2 is listening") })
 }
 
-func TestAnAgentThatKnowsNoRunFolderFindsTheSupervisor(t *testing.T) {
+func TestASupervisorCanBeFoundWithoutItsRunFolder(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)
 	r.serve(supervisortest.Command("v1"))
 	r.disconnect()

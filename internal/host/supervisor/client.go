@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -205,69 +204,6 @@ func sweepLeft(ctx context.Context, dir, runDir string) error {
 	return err
 }
 
-// answering has an *answers for each folder whose supervisor has sent this process a state, and with it its sockets.
-var answering sync.Map
-
-// troubleLasts is how long a program's fault is remembered. The agent takes such a program off the list at once.
-const troubleLasts = 5 * time.Second
-
-// overrunAllowed is how long a start or a drain may outlast its limit, or a ready program wait for its switch, before the supervisor
-// is taken to be stuck.
-const overrunAllowed = 2 * time.Minute
-
-// answers is what a supervisor's states have shown.
-type answers struct {
-	sound    atomic.Bool               // a healthy program has the traffic, or one is on its way to it
-	draining atomic.Bool               // a program is draining, which a successor would cut short
-	fault    atomic.Pointer[time.Time] // when a program with a fault was last listed
-	since    map[programPhase]int64    // the time of the first state that showed each; only note uses it
-	handOver chan struct{}             // has the supervisor asked to hand over
-}
-
-type programPhase struct {
-	program uint64
-	phase   api.Program_Phase
-}
-
-func (a *answers) note(state *api.SupervisorState) {
-	var sound, draining bool
-	since := map[programPhase]int64{}
-	for _, p := range state.Programs {
-		key, run := programPhase{p.Id, p.Phase}, p.Release.GetRun()
-		since[key] = cmp.Or(a.since[key], state.AtNs)
-		within := func(limit time.Duration) bool { return time.Duration(state.AtNs-since[key]) < limit+overrunAllowed }
-		switch p.Phase {
-		case api.Program_PHASE_STARTING:
-			// One that runs out of time is drained in this phase.
-			sound = sound || within(fleet.Millis(run.GetHealth().GetStartTimeoutMs()+run.GetDrainMs()))
-		case api.Program_PHASE_READY:
-			sound = sound || within(0)
-		case api.Program_PHASE_SERVING:
-			sound = sound || p.Healthy
-		case api.Program_PHASE_DRAINING:
-			draining = draining || within(fleet.Millis(run.GetDrainMs()))
-		}
-		if p.Fault != api.Program_FAULT_UNSPECIFIED && !p.Healthy {
-			a.fault.Store(new(time.Now()))
-		}
-	}
-	a.since = since
-	a.draining.Store(draining)
-	a.sound.Store(sound)
-}
-
-// inTrouble reports whether a folder's supervisor has said that nothing healthy serves or starts under it, or that a program has just failed.
-// It is false while a program drains, unless that is long overdue.
-func inTrouble(dir string) bool {
-	found, ok := answering.Load(filepath.Clean(dir))
-	if !ok {
-		return false
-	}
-	a := found.(*answers)
-	fault := a.fault.Load()
-	return (!a.sound.Load() || fault != nil && time.Since(*fault) < troubleLasts) && !a.draining.Load()
-}
-
 // exchange passes orders and states until the connection or the context ends. It reports whether any state arrived.
 func (c *Client) exchange(ctx context.Context, conn *net.UnixConn, first *api.SupervisorOrder) (answered bool) {
 	defer conn.Close()
@@ -326,7 +262,7 @@ func socketPath(dir *os.File) *net.UnixAddr {
 	return &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), socketName)}
 }
 
-// dial connects to the supervisor of a service's folder. One of version 0.1.0 listens only there, and a later one maybe only in its run folder.
+// dial connects to the supervisor of a service's folder. It may listen there, in its run folder, or in both.
 func dial(dir string) (*net.UnixConn, error) {
 	if conn, err := dialIn(runDirOf(dir)); !errors.Is(err, errNoSupervisor) {
 		return conn, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -16,15 +17,15 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// A supervisor can give way to one of its agent's binary without breaking a connection. It leaves new clients in the backlog until it
-// has none, starts its successor, and exits. The successor adopts the program as it would after a kill. It inherits the sockets and the
-// locks, so nothing depends on the agent meanwhile.
+// A supervisor gives way to one of its agent's binary. Its clients have one drain to leave, as at a switch. It then leaves new clients
+// in the backlog until the requests under way have ended, starts its successor, and exits, which closes whatever is still open. The
+// successor adopts the programs as it would after a kill. It inherits the sockets and the locks, so nothing depends on the agent meanwhile.
 
 const (
-	// maxQuietWait is how long clients have to leave: first those of the moment, and then all, while new ones are kept waiting. If some
-	// stay, so does the supervisor.
-	maxQuietWait = time.Second
-	quietPoll    = 5 * time.Millisecond
+	// maxQuietWait is how long new clients are kept waiting for the requests that are under way.
+	maxQuietWait = 3 * time.Second
+	// The list of connections is costly to read, so it is read seldom until new clients are waiting.
+	drainPoll, quietPoll = 100 * time.Millisecond, 5 * time.Millisecond
 
 	// predecessorEnv gives a supervisor the process id of the one that has started it.
 	predecessorEnv = "PREDECESSOR"
@@ -45,39 +46,67 @@ func (s *supervisor) handOver(agent *session, origin string) {
 		return
 	}
 	defer binary.Close()
-	s.mu.Lock()
-	p, fronts, ports, settled := s.serving, maps.Clone(s.fronts), maps.Clone(s.formerPorts), s.isSettled()
-	s.mu.Unlock()
-	if !settled || !s.leavesAllToASuccessor() || !p.canBeAdopted() {
+	p, _ := s.successorCouldServe()
+	if p == nil {
 		return
 	}
-
+	s.mu.Lock()
+	fronts, ports := maps.Clone(s.fronts), maps.Clone(s.formerPorts)
+	s.mu.Unlock()
 	for _, front := range fronts {
 		ports[front.Addr.Port] = true
 		front.EndKeepAlive()
 		defer front.Resume()
 	}
-	if !p.awaitPresentClients(ports) {
-		return // Nobody has had to wait for this.
+	stayed := s.awaitPresentClients(ports, p.drainLimit())
+	// A switch may be under way. A busy service may always have a program that drains, so that is waited for only once.
+	s.poll(p.drainLimit(), drainPoll, func() bool {
+		var alone bool
+		p, alone = s.successorCouldServe()
+		return alone
+	})
+	if p == nil {
+		return
 	}
 	for _, front := range fronts {
 		front.Pause()
 	}
-	if !p.awaitQuiet() {
-		return
-	}
+	s.awaitQuiet(p, ports, stayed)
+
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	unchanged := s.isSettled() && s.serving == p && maps.Equal(s.fronts, fronts) && s.agent == agent && !agent.ended
-	if unchanged && s.startSuccessor(binary, origin) == nil {
+	if !unchanged {
+		return
+	}
+	s.handsOverAll = true
+	s.save()
+	if s.leavesAllToASuccessor() && s.startSuccessor(binary, origin) == nil {
 		os.Exit(0)
 	}
+	s.handsOverAll = false
+	s.save()
 }
 
-// isSettled reports whether a sound program serves, and there is no other, which a successor would not keep. The caller holds mu.
+// successorCouldServe returns the serving program if a successor could take over now, and whether that is the only program.
+func (s *supervisor) successorCouldServe() (p *program, alone bool) {
+	s.mu.Lock()
+	p, settled, alone := s.serving, s.isSettled(), len(s.programs) == 1
+	s.mu.Unlock()
+	if !settled || !s.leavesAllToASuccessor() || !p.canBeAdopted() {
+		return nil, false
+	}
+	return p, alone
+}
+
+// isSettled reports whether a sound program serves, and there is no other that a successor would not keep. The caller holds mu.
 func (s *supervisor) isSettled() bool {
 	p := s.serving
-	return p != nil && len(s.programs) == 1 && p.status.Healthy && p.status.Fault == api.Program_FAULT_UNSPECIFIED && p.failures == 0 && !s.exiting
+	sound := p != nil && p.status.Healthy && p.status.Fault == api.Program_FAULT_UNSPECIFIED && p.failures == 0
+	return sound && !s.exiting && !slices.ContainsFunc(s.programs, func(other *program) bool {
+		// A successor could not keep new clients from a socket that a draining program has inherited.
+		return other != p && (!other.draining() || other.inherits())
+	})
 }
 
 // leavesAllToASuccessor reports whether the record names the program, and the run folder is still the one whose lock and socket this
@@ -100,36 +129,36 @@ func (p *program) canBeAdopted() bool {
 	return err == nil && (p.member == nil || p.withOwnSocket(func(int) error { return nil }) == nil)
 }
 
-// awaitPresentClients reports whether the ports' clients of this moment left within maxQuietWait. Others come meanwhile.
-func (p *program) awaitPresentClients(ports map[int]bool) bool {
-	present, _ := connections()
-	return p.awaitBriefly(func() bool {
+// awaitPresentClients gives the ports' clients of this moment time to leave, and returns the sockets of those that stay. Others come meanwhile.
+func (s *supervisor) awaitPresentClients(ports map[int]bool, limit time.Duration) (stayed map[uint64]int) {
+	stayed, _ = connections()
+	s.poll(limit, drainPoll, func() bool {
 		now, err := connections()
-		maps.DeleteFunc(present, func(socket uint64, port int) bool { return !ports[port] || now[socket] == 0 })
-		return err == nil && len(present) == 0
+		maps.DeleteFunc(stayed, func(socket uint64, port int) bool { return !ports[port] || (err == nil && now[socket] == 0) })
+		return len(stayed) == 0
 	})
+	return stayed
 }
 
-// awaitQuiet reports whether this process came to have no connection within maxQuietWait.
-func (p *program) awaitQuiet() bool {
-	return p.awaitBriefly(func() bool {
+// awaitQuiet waits, for up to maxQuietWait, until this process has no clients but those that have stayed for a whole drain.
+func (s *supervisor) awaitQuiet(p *program, ports map[int]bool, stayed map[uint64]int) {
+	s.poll(maxQuietWait, quietPoll, func() bool {
 		if p.backend != nil {
 			p.backend.CloseIdleConnections()
 		}
 		open, err := connections()
+		// A client that stays may have a connection to the program, which cannot be told from others.
+		maps.DeleteFunc(open, func(socket uint64, port int) bool { return stayed[socket] != 0 || (len(stayed) > 0 && !ports[port]) })
 		return err == nil && len(open) == 0
 	})
 }
 
-func (p *program) awaitBriefly(done func() bool) bool {
-	ctx, cancel := context.WithTimeout(p.wanted, maxQuietWait)
+// poll returns once a condition holds, or the limit is up.
+func (s *supervisor) poll(limit, every time.Duration, done func() bool) {
+	ctx, cancel := withRunningTimeout(s.finished, limit)
 	defer cancel()
-	for !done() {
-		if !wait.Sleep(ctx, quietPoll) {
-			return false
-		}
+	for !done() && wait.Sleep(ctx, every) {
 	}
-	return true
 }
 
 // connections returns the local port of each connection that this process has, by its socket's inode. It asks the kernel, and so does
@@ -184,7 +213,7 @@ func copyOf(fd int) (*os.File, error) {
 }
 
 // awaitPredecessor does nothing if an agent has started this supervisor. Otherwise it waits for the one that has, and kills what that
-// leaves besides the serving program, such as a health command.
+// leaves besides the programs that it hands over, such as a health command.
 func awaitPredecessor(dir, runDir string) {
 	predecessor, err := strconv.Atoi(os.Getenv(predecessorEnv))
 	if err != nil {

@@ -74,10 +74,64 @@ func TestAHandOverLeavesTheProgramContained(t *testing.T) {
 	})
 }
 
-func TestASupervisorIsReplacedByItsOriginOnceItsLastClientHasLeft(t *testing.T) {
-	r := newRig(t, api.Run_FRONT_TCP)
+// replace has the agent's side replace the present supervisor, beginning at once.
+func (r *rig) replace(slack time.Duration) {
+	path := fmt.Sprint("/proc/", r.supervisorPID())
+	go replacement{parent: filepath.Dir(r.dir), matches: func(other string) bool { return other == path }, slack: slack}.run(r.Context())
+}
+
+func TestAHandOverClosesAConnectionThatOutlastsADrain(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		r.run.DrainMs = 200
+		p := r.serve(supervisortest.Command("v1"))
+		staying := mustDial(r)
+		defer staying.Close()
+		r.ask(staying, "/")
+		r.replace(time.Hour)
+		r.awaitAdoption(p)
+		r.expect("/", "v1")
+	})
+}
+
+func TestASupervisorThatDoesNotHandOverIsKilled(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.DrainMs = 200
 	p := r.serve(supervisortest.Command("v1"))
-	pid, conn := r.supervisorPID(), mustDial(r)
+	// Its run folder is no longer the one that it has inherited, so it refuses.
+	if err := os.RemoveAll(runDirOf(r.dir)); err != nil {
+		t.Fatal(err)
+	}
+	r.replace(0)
+	r.awaitAdoption(p)
+	r.expect("/", "v1")
+}
+
+func TestAHandOverKeepsAProgramThatIsDraining(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.DrainMs = time.Hour.Milliseconds()
+	old := r.serve(supervisortest.Command("v1", supervisortest.IgnoresSIGTERM))
+	r.run.DrainMs = 200
+	p := r.serve(supervisortest.Command("v2"))
+	r.handOver()
+	r.awaitAdoption(p)
+	if left := r.fresh(old.Id); left.GetPhase() != api.Program_PHASE_DRAINING || !r.seen.Alive(int(old.Pid)) {
+		t.Errorf("the old program is {%v}", left)
+	}
+}
+
+func TestOnlyASupervisorOfAnotherBinaryIsOutdated(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	p := r.serve([]string{"sleep", "300"})
+	if runsAnotherBinary(fmt.Sprint("/proc/", r.supervisorPID())) || !runsAnotherBinary(fmt.Sprint("/proc/", p.Pid)) {
+		t.Error("the binaries are not told apart")
+	}
+}
+
+func TestAHandOverWaitsForAClientWithinTheDrain(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_TCP)
+	r.run.DrainMs = time.Hour.Milliseconds()
+	p := r.serve(supervisortest.Command("v1"))
+	conn := mustDial(r)
 	in := bufio.NewReader(conn)
 	request := func() {
 		fmt.Fprint(conn, "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n")
@@ -86,7 +140,7 @@ func TestASupervisorIsReplacedByItsOriginOnceItsLastClientHasLeft(t *testing.T) 
 		}
 	}
 	request()
-	go replaceByOrigin(t.Context(), filepath.Dir(r.dir), 0, func(string) bool { return r.seen.Alive(pid) })
+	r.replace(time.Hour)
 	time.Sleep(2 * maxQuietWait)
 	r.expect("/", "v1")
 	request()
@@ -105,9 +159,9 @@ func TestASupervisorDoesNotHandOverWhileItHasAnotherProgram(t *testing.T) {
 	r.expect("/", "v2")
 }
 
-// An attempt that is bound to fail would hold up every other client for a second, again and again.
 func TestNewClientsDoNotWaitForAClientThatStays(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.DrainMs = time.Hour.Milliseconds()
 	r.serve(supervisortest.Command("v1"))
 	head := func(conn net.Conn) (isLast bool) {
 		fmt.Fprint(conn, "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n")

@@ -15,7 +15,7 @@ import (
 
 // What says that a service runs here is kept in memory, in its run folder: the supervisor's lock and socket, and its record. So it does not
 // depend on the data disk, which may be emptied or read-only, and it goes at a reboot as the programs do. The service's own folder has a
-// lock and a socket too, because agents of version 0.1.0 look only there.
+// lock and a socket too, for a user who has no place for run folders, or whose run folders have been removed.
 
 const recordName = "record.json"
 

@@ -10,7 +10,7 @@ import (
 )
 
 // The supervisor sends the agent copies of its fronts' sockets whenever those change, attached to a state. Each batch replaces the last.
-// It begins with a file that means nothing, so that there can be a batch of no sockets. The kernel drops them for an agent of version 0.1.0.
+// It begins with a file that means nothing, so that there can be a batch of no sockets.
 
 // maxFiles is the most that the kernel passes in one message.
 const maxFiles = 253

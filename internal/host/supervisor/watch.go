@@ -1,9 +1,7 @@
 package supervisor
 
 import (
-	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -85,56 +83,6 @@ func kill(dir string) {
 		return err == nil && os.SameFile(held, folder)
 	}
 	killEach("", func(path, _ string) bool { return holds(path, lockFD, dir) || holds(path, runLockFD, runDirOf(dir)) })
-}
-
-// Origin names the agent that this process is. Each supervisor that it starts carries that name. Set it before the first Connect.
-var Origin string
-
-const originEnv = "ORIGIN"
-
-// A supervisor that is to be replaced is first asked to hand over after between one and two times firstHandOver, so that hosts do not
-// all do so at once. Each attempt delays new clients, so the pauses double.
-const firstHandOver, maxHandOverPause = time.Minute, time.Hour
-
-// ReplaceByOrigin replaces the supervisors of the folders within parent whose Origin matches. Their successors adopt the programs.
-// It returns when none is left, or the context ends.
-//
-// To kill one breaks the connections inside its proxy, so for as long as all goes well under it, it is only asked to hand over. One that
-// has not answered its client is spared too, since nobody else has its sockets yet.
-func ReplaceByOrigin(ctx context.Context, parent string, matches func(origin string) bool) {
-	replaceByOrigin(ctx, parent, firstHandOver+rand.N(firstHandOver), matches)
-}
-
-func replaceByOrigin(ctx context.Context, parent string, askAfter time.Duration, matches func(origin string) bool) {
-	began := time.Now()
-	for spared := true; spared; spared = spared && wait.Sleep(ctx, troubleLasts/5) {
-		spared = false
-		age := time.Since(began)
-		ask := age >= askAfter
-		if ask {
-			askAfter = age + min(age, maxHandOverPause)
-		}
-		killEach(parent+"/", func(path, dir string) bool {
-			environment, _ := os.ReadFile(path + "/environ")
-			for variable := range strings.SplitSeq(string(environment), "\x00") {
-				if origin, ok := strings.CutPrefix(variable, originEnv+"="); ok && matches(origin) {
-					troubled := inTrouble(dir)
-					if spared = spared || !troubled; ask && !troubled {
-						askToHandOver(dir)
-					}
-					return troubled
-				}
-			}
-			return false
-		})
-	}
-}
-
-// askToHandOver does nothing unless a client of this process is connected to the folder's supervisor.
-func askToHandOver(dir string) {
-	if found, ok := answering.Load(filepath.Clean(dir)); ok {
-		wait.Nudge(found.(*answers).handOver)
-	}
 }
 
 // killEach kills each supervisor whose folder begins with a prefix, and whose path in /proc matches.

@@ -1,0 +1,211 @@
+package supervisor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
+)
+
+// A supervisor outlives the agent that started it, but follows its agent's version. This is the agent's side of that: it asks a supervisor
+// to hand over (handover.go), and kills one that does not. Either way the successor adopts the program.
+
+// Origin names the agent that this process is. Each supervisor that it starts carries that name. Set it before the first Connect.
+var Origin string
+
+const originEnv = "ORIGIN"
+
+const (
+	// Supervisors are replaced in waves, since each hand-over delays new clients. The hosts of a wave are spread over firstHandOver.
+	// After an upgrade, one host in firstWaveOneIn goes first, and the others laterWaveAfter later. After a rollback all go in one wave.
+	firstHandOver  = time.Minute
+	firstWaveOneIn = 10
+	laterWaveAfter = 4 * time.Minute
+	// An attempt can fail, as during a switch. The pauses between attempts double.
+	maxHandOverPause = time.Hour
+	// handOverSlack is what a hand-over may take besides two drains.
+	handOverSlack = 30 * time.Second
+)
+
+// A replacement is the work of replacing some of the supervisors of the folders within parent.
+type replacement struct {
+	parent  string
+	matches func(procPath string) bool
+	// faulty says that the supervisors may be at fault if anything fails under them, and are then killed at once.
+	faulty   bool
+	askAfter time.Duration
+	slack    time.Duration
+}
+
+// ReplaceOutdated replaces the supervisors of the folders within parent that run another binary than this process. It returns when none
+// is left, or the context ends.
+func ReplaceOutdated(ctx context.Context, parent string) {
+	delay := firstHandOver + rand.N(firstHandOver)
+	if rand.N(firstWaveOneIn) != 0 {
+		delay += laterWaveAfter
+	}
+	if wait.Sleep(ctx, delay) {
+		replacement{parent: parent, matches: runsAnotherBinary, slack: handOverSlack}.run(ctx)
+	}
+}
+
+func runsAnotherBinary(procPath string) bool {
+	own, _ := os.Stat(selfPath)
+	theirs, err := os.Stat(procPath + "/exe")
+	return err == nil && !os.SameFile(own, theirs)
+}
+
+// ReplaceByOrigin is ReplaceOutdated for the supervisors whose Origin is a withdrawn agent.
+func ReplaceByOrigin(ctx context.Context, parent string, withdrawn func(origin string) bool) {
+	matches := func(procPath string) bool {
+		environment, _ := os.ReadFile(procPath + "/environ")
+		for variable := range strings.SplitSeq(string(environment), "\x00") {
+			if origin, ok := strings.CutPrefix(variable, originEnv+"="); ok {
+				return withdrawn(origin)
+			}
+		}
+		return false
+	}
+	replacement{parent: parent, matches: matches, faulty: true, askAfter: firstHandOver + rand.N(firstHandOver), slack: handOverSlack}.run(ctx)
+}
+
+// run spares a supervisor that has not answered its client, since nobody else has its sockets yet.
+func (r replacement) run(ctx context.Context) {
+	began, nextAsk := time.Now(), r.askAfter
+	asked := map[string]time.Time{} // when each folder's supervisor was first asked while it could have complied
+	for spared := true; spared; spared = spared && wait.Sleep(ctx, troubleLasts/5) {
+		spared = false
+		age := time.Since(began)
+		ask := age >= nextAsk
+		if ask {
+			nextAsk = age + min(max(age, r.slack), maxHandOverPause)
+		}
+		killEach(r.parent+"/", func(path, dir string) bool {
+			if !r.matches(path) {
+				return false
+			}
+			p := settledProgram(dir)
+			if ask {
+				askToHandOver(dir)
+			}
+			if ask && p != nil && asked[dir].IsZero() {
+				asked[dir] = time.Now()
+			}
+			overdue := p != nil && !asked[dir].IsZero() && time.Since(asked[dir]) > 2*fleet.Millis(p.Release.GetRun().GetDrainMs())+r.slack
+			kill := (overdue && outlivesItsSupervisor(dir)) || (r.faulty && inTrouble(dir))
+			spared = spared || !kill
+			return kill
+		})
+	}
+}
+
+// settledProgram returns the only program of a folder's supervisor, if that serves and is healthy.
+func settledProgram(dir string) *api.Program {
+	if found, ok := answering.Load(filepath.Clean(dir)); ok {
+		return found.(*answers).settled.Load()
+	}
+	return nil
+}
+
+// outlivesItsSupervisor reports whether a successor could adopt a folder's serving program, and read its output.
+func outlivesItsSupervisor(dir string) bool {
+	survivor := readRecord(runDirOf(dir)).survivor(dir)
+	if survivor == nil {
+		return false
+	}
+	handle, err := unix.PidfdOpen(survivor.PID, 0)
+	if err != nil {
+		return false
+	}
+	unix.Close(handle)
+	_, err = os.Readlink(fmt.Sprintf("/proc/%d/exe", survivor.PID))
+	return err == nil
+}
+
+// askToHandOver does nothing unless a client of this process is connected to the folder's supervisor.
+func askToHandOver(dir string) {
+	if found, ok := answering.Load(filepath.Clean(dir)); ok {
+		wait.Nudge(found.(*answers).handOver)
+	}
+}
+
+// answering has an *answers for each folder whose supervisor has sent this process a state, and with it its sockets.
+var answering sync.Map
+
+// troubleLasts is how long a program's fault is remembered. The agent takes such a program off the list at once.
+const troubleLasts = 5 * time.Second
+
+// overrunAllowed is how long a start or a drain may outlast its limit, or a ready program wait for its switch, before the supervisor
+// is taken to be stuck.
+const overrunAllowed = 2 * time.Minute
+
+// answers is what a supervisor's states have shown.
+type answers struct {
+	sound    atomic.Bool                 // a healthy program has the traffic, or one is on its way to it
+	draining atomic.Bool                 // a program is draining, which a kill could cut short
+	settled  atomic.Pointer[api.Program] // the only program, if that serves and is healthy
+	fault    atomic.Pointer[time.Time]   // when a program with a fault was last listed
+	since    map[programPhase]int64      // the time of the first state that showed each; only note uses it
+	handOver chan struct{}               // has the supervisor asked to hand over
+}
+
+type programPhase struct {
+	program uint64
+	phase   api.Program_Phase
+}
+
+func (a *answers) note(state *api.SupervisorState) {
+	var sound, draining bool
+	since := map[programPhase]int64{}
+	for _, p := range state.Programs {
+		key, run := programPhase{p.Id, p.Phase}, p.Release.GetRun()
+		since[key] = cmp.Or(a.since[key], state.AtNs)
+		within := func(limit time.Duration) bool { return time.Duration(state.AtNs-since[key]) < limit+overrunAllowed }
+		switch p.Phase {
+		case api.Program_PHASE_STARTING:
+			// One that runs out of time is drained in this phase.
+			sound = sound || within(fleet.Millis(run.GetHealth().GetStartTimeoutMs()+run.GetDrainMs()))
+		case api.Program_PHASE_READY:
+			sound = sound || within(0)
+		case api.Program_PHASE_SERVING:
+			sound = sound || p.Healthy
+		case api.Program_PHASE_DRAINING:
+			draining = draining || within(fleet.Millis(run.GetDrainMs()))
+		}
+		if p.Fault != api.Program_FAULT_UNSPECIFIED && !p.Healthy {
+			a.fault.Store(new(time.Now()))
+		}
+	}
+	var settled *api.Program
+	if len(state.Programs) == 1 && state.Programs[0].Phase == api.Program_PHASE_SERVING && state.Programs[0].Healthy {
+		settled = state.Programs[0]
+	}
+	a.settled.Store(settled)
+	a.since = since
+	a.draining.Store(draining)
+	a.sound.Store(sound)
+}
+
+// inTrouble reports whether a folder's supervisor has said that nothing healthy serves or starts under it, or that a program has just failed.
+// It is false while a program drains, unless that is long overdue.
+func inTrouble(dir string) bool {
+	found, ok := answering.Load(filepath.Clean(dir))
+	if !ok {
+		return false
+	}
+	a := found.(*answers)
+	fault := a.fault.Load()
+	return (!a.sound.Load() || fault != nil && time.Since(*fault) < troubleLasts) && !a.draining.Load()
+}
