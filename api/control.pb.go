@@ -3190,7 +3190,7 @@ type HostStatus struct {
 	Node     *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Present  bool                   `protobuf:"varint,2,opt,name=present,proto3" json:"present,omitempty"`
 	Services []*HostService         `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
-	// These are empty while the host is silent. A supervisor keeps its version through upgrades of the agent.
+	// These are empty while the host is silent. A supervisor follows its agent's version some minutes after an upgrade.
 	Processor          string   `protobuf:"bytes,30,opt,name=processor,proto3" json:"processor,omitempty"`
 	AgentVersion       string   `protobuf:"bytes,31,opt,name=agent_version,json=agentVersion,proto3" json:"agent_version,omitempty"`
 	SupervisorVersions []string `protobuf:"bytes,32,rep,name=supervisor_versions,json=supervisorVersions,proto3" json:"supervisor_versions,omitempty"`
@@ -3281,7 +3281,9 @@ type HostService struct {
 	// How often the release that the goal assigns has failed here, whoever was at fault. It stops rising at 20.
 	Failures uint32 `protobuf:"varint,7,opt,name=failures,proto3" json:"failures,omitempty"`
 	// Set if the host has missed a rollback deadline: the rollout that was rolled back.
-	OverdueFrom   string `protobuf:"bytes,20,opt,name=overdue_from,json=overdueFrom,proto3" json:"overdue_from,omitempty"`
+	OverdueFrom string `protobuf:"bytes,20,opt,name=overdue_from,json=overdueFrom,proto3" json:"overdue_from,omitempty"`
+	// In the last day, the host has killed a program that had not exited by the end of its drain.
+	Killed        bool `protobuf:"varint,620,opt,name=killed,proto3" json:"killed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3370,6 +3372,13 @@ func (x *HostService) GetOverdueFrom() string {
 		return x.OverdueFrom
 	}
 	return ""
+}
+
+func (x *HostService) GetKilled() bool {
+	if x != nil {
+		return x.Killed
+	}
+	return false
 }
 
 type ChangeNodeRequest struct {
@@ -4626,7 +4635,9 @@ type ServiceStatus struct {
 	// A stable build that no store has, as after a restore from an old backup.
 	LostBuild string `protobuf:"bytes,260,opt,name=lost_build,json=lostBuild,proto3" json:"lost_build,omitempty"`
 	// Why the controllers keep refusing one of the leader's own steps. That is a bug in Fleetwave.
-	RefusedStep   string `protobuf:"bytes,193,opt,name=refused_step,json=refusedStep,proto3" json:"refused_step,omitempty"`
+	RefusedStep string `protobuf:"bytes,193,opt,name=refused_step,json=refusedStep,proto3" json:"refused_step,omitempty"`
+	// No rollout starts, because the program has data and the file does not state run.replace.
+	LacksReplace  bool `protobuf:"varint,620,opt,name=lacks_replace,json=lacksReplace,proto3" json:"lacks_replace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4871,6 +4882,13 @@ func (x *ServiceStatus) GetRefusedStep() string {
 	return ""
 }
 
+func (x *ServiceStatus) GetLacksReplace() bool {
+	if x != nil {
+		return x.LacksReplace
+	}
+	return false
+}
+
 // Whether a service is up, whichever releases its hosts run. It is about the hosts that count, in every stage.
 type ServiceHealth struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -4883,7 +4901,8 @@ type ServiceHealth struct {
 	FallenBack *SomeHosts `protobuf:"bytes,4,opt,name=fallen_back,json=fallenBack,proto3" json:"fallen_back,omitempty"`
 	Silent     *SomeHosts `protobuf:"bytes,5,opt,name=silent,proto3" json:"silent,omitempty"`
 	// The name and the error of one host that is down or, if there is none, that has fallen back.
-	Error         string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	Error         string       `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	OldPrograms   *OldPrograms `protobuf:"bytes,620,opt,name=old_programs,json=oldPrograms,proto3" json:"old_programs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4960,6 +4979,94 @@ func (x *ServiceHealth) GetError() string {
 	return ""
 }
 
+func (x *ServiceHealth) GetOldPrograms() *OldPrograms {
+	if x != nil {
+		return x.OldPrograms
+	}
+	return nil
+}
+
+// What has become of the programs that a service's hosts have told to stop.
+type OldPrograms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hosts that, in the last day, have killed one that had not exited by the end of its drain.
+	Killed *SomeHosts `protobuf:"bytes,1,opt,name=killed,proto3" json:"killed,omitempty"`
+	// The hosts that wait for one that has data, and has outlasted a drain which its file does not state.
+	Awaited *SomeHosts `protobuf:"bytes,2,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// The hosts on which several are draining at once, and the most on any one host.
+	PiledUp      *SomeHosts `protobuf:"bytes,3,opt,name=piled_up,json=piledUp,proto3" json:"piled_up,omitempty"`
+	MostDraining uint32     `protobuf:"varint,4,opt,name=most_draining,json=mostDraining,proto3" json:"most_draining,omitempty"`
+	// The service has run.data or a writable mount.
+	KeepData      bool `protobuf:"varint,5,opt,name=keep_data,json=keepData,proto3" json:"keep_data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OldPrograms) Reset() {
+	*x = OldPrograms{}
+	mi := &file_control_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OldPrograms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OldPrograms) ProtoMessage() {}
+
+func (x *OldPrograms) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
+func (*OldPrograms) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *OldPrograms) GetKilled() *SomeHosts {
+	if x != nil {
+		return x.Killed
+	}
+	return nil
+}
+
+func (x *OldPrograms) GetAwaited() *SomeHosts {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *OldPrograms) GetPiledUp() *SomeHosts {
+	if x != nil {
+		return x.PiledUp
+	}
+	return nil
+}
+
+func (x *OldPrograms) GetMostDraining() uint32 {
+	if x != nil {
+		return x.MostDraining
+	}
+	return 0
+}
+
+func (x *OldPrograms) GetKeepData() bool {
+	if x != nil {
+		return x.KeepData
+	}
+	return false
+}
+
 type SomeHosts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
@@ -4971,7 +5078,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4983,7 +5090,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4996,7 +5103,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -5029,7 +5136,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5041,7 +5148,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5054,7 +5161,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *StageStatus) GetName() string {
@@ -5119,7 +5226,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5131,7 +5238,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5144,7 +5251,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -5223,7 +5330,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5235,7 +5342,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5248,7 +5355,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -5294,7 +5401,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5306,7 +5413,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5319,7 +5426,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -5366,7 +5473,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5378,7 +5485,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5391,7 +5498,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -5455,7 +5562,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5467,7 +5574,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5480,7 +5587,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -5521,7 +5628,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5533,7 +5640,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5546,7 +5653,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -5581,7 +5688,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5593,7 +5700,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5606,7 +5713,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Flow) GetBuild() string {
@@ -5671,7 +5778,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5683,7 +5790,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5696,7 +5803,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -5730,7 +5837,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5742,7 +5849,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5755,7 +5862,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -5778,7 +5885,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5790,7 +5897,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5803,7 +5910,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -5835,7 +5942,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5847,7 +5954,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5860,7 +5967,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 type GetRosterRequest struct {
@@ -5871,7 +5978,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5883,7 +5990,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5896,7 +6003,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 type ObserveCommitsRequest struct {
@@ -5914,7 +6021,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5926,7 +6033,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5939,7 +6046,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -5995,7 +6102,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6007,7 +6114,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6020,7 +6127,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -6073,7 +6180,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6085,7 +6192,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6098,7 +6205,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Setback) GetCommit() string {
@@ -6150,7 +6257,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6162,7 +6269,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6175,7 +6282,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -6239,7 +6346,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6251,7 +6358,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6264,7 +6371,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Change) GetCommit() string {
@@ -6291,7 +6398,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6303,7 +6410,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6316,7 +6423,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -6351,7 +6458,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6363,7 +6470,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6376,7 +6483,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -6470,7 +6577,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6482,7 +6589,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6495,7 +6602,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -6570,7 +6677,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6582,7 +6689,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6595,7 +6702,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -6646,7 +6753,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6658,7 +6765,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6671,7 +6778,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -6716,7 +6823,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6728,7 +6835,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6741,7 +6848,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -7082,7 +7189,7 @@ const file_control_proto_rawDesc = "" +
 	"\bservices\x18\x03 \x03(\v2\x19.fleetwave.v1.HostServiceR\bservices\x12\x1c\n" +
 	"\tprocessor\x18\x1e \x01(\tR\tprocessor\x12#\n" +
 	"\ragent_version\x18\x1f \x01(\tR\fagentVersion\x12/\n" +
-	"\x13supervisor_versions\x18  \x03(\tR\x12supervisorVersions\"\xff\x01\n" +
+	"\x13supervisor_versions\x18  \x03(\tR\x12supervisorVersions\"\x98\x02\n" +
 	"\vHostService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -7093,7 +7200,8 @@ const file_control_proto_rawDesc = "" +
 	"heldBuilds\x12\x18\n" +
 	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x1a\n" +
 	"\bfailures\x18\a \x01(\rR\bfailures\x12!\n" +
-	"\foverdue_from\x18\x14 \x01(\tR\voverdueFrom\"\xe0\x03\n" +
+	"\foverdue_from\x18\x14 \x01(\tR\voverdueFrom\x12\x17\n" +
+	"\x06killed\x18\xec\x04 \x01(\bR\x06killed\"\xe0\x03\n" +
 	"\x11ChangeNodeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +
@@ -7216,7 +7324,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xe1\t\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x87\n" +
+	"\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -7251,7 +7360,8 @@ const file_control_proto_rawDesc = "" +
 	"\tneeds_fix\x18\xbf\x01 \x01(\bR\bneedsFix\x12\x1e\n" +
 	"\n" +
 	"lost_build\x18\x84\x02 \x01(\tR\tlostBuild\x12\"\n" +
-	"\frefused_step\x18\xc1\x01 \x01(\tR\vrefusedStep\"\xed\x01\n" +
+	"\frefused_step\x18\xc1\x01 \x01(\tR\vrefusedStep\x12$\n" +
+	"\rlacks_replace\x18\xec\x04 \x01(\bR\flacksReplace\"\xac\x02\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -7259,7 +7369,14 @@ const file_control_proto_rawDesc = "" +
 	"\vfallen_back\x18\x04 \x01(\v2\x17.fleetwave.v1.SomeHostsR\n" +
 	"fallenBack\x12/\n" +
 	"\x06silent\x18\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x06silent\x12\x14\n" +
-	"\x05error\x18\x06 \x01(\tR\x05error\"7\n" +
+	"\x05error\x18\x06 \x01(\tR\x05error\x12=\n" +
+	"\fold_programs\x18\xec\x04 \x01(\v2\x19.fleetwave.v1.OldProgramsR\voldPrograms\"\xe7\x01\n" +
+	"\vOldPrograms\x12/\n" +
+	"\x06killed\x18\x01 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x06killed\x121\n" +
+	"\aawaited\x18\x02 \x01(\v2\x17.fleetwave.v1.SomeHostsR\aawaited\x122\n" +
+	"\bpiled_up\x18\x03 \x01(\v2\x17.fleetwave.v1.SomeHostsR\apiledUp\x12#\n" +
+	"\rmost_draining\x18\x04 \x01(\rR\fmostDraining\x12\x1b\n" +
+	"\tkeep_data\x18\x05 \x01(\bR\bkeepData\"7\n" +
 	"\tSomeHosts\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\"\xcd\x01\n" +
@@ -7503,7 +7620,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -7573,266 +7690,271 @@ var file_control_proto_goTypes = []any{
 	(*StatusResponse)(nil),              // 65: fleetwave.v1.StatusResponse
 	(*ServiceStatus)(nil),               // 66: fleetwave.v1.ServiceStatus
 	(*ServiceHealth)(nil),               // 67: fleetwave.v1.ServiceHealth
-	(*SomeHosts)(nil),                   // 68: fleetwave.v1.SomeHosts
-	(*StageStatus)(nil),                 // 69: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 70: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 71: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 72: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 73: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 74: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 75: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 76: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 77: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 78: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 79: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 80: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 81: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 82: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 83: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 84: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 85: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 86: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 87: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 88: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 89: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 90: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 91: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 92: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 93: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 94: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 95: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 96: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 97: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 98: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 99: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 100: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 101: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 102: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 103: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 104: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 105: fleetwave.v1.Stamp
-	(*Selector)(nil),                    // 106: fleetwave.v1.Selector
-	(*Release)(nil),                     // 107: fleetwave.v1.Release
-	(*Stage)(nil),                       // 108: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 109: fleetwave.v1.Signed
-	(*Node)(nil),                        // 110: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 111: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 112: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 113: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 114: fleetwave.v1.Role
-	(*Limits)(nil),                      // 115: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 116: fleetwave.v1.Incident
-	(*Proposal)(nil),                    // 117: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 118: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 119: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 120: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 121: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 122: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 123: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 124: fleetwave.v1.ListProvidersResponse
+	(*OldPrograms)(nil),                 // 68: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 69: fleetwave.v1.SomeHosts
+	(*StageStatus)(nil),                 // 70: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 71: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 72: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 73: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 74: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 75: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 76: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 77: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 78: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 79: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 80: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 81: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 82: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 83: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 84: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 85: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 86: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 87: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 88: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 89: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 90: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 91: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 92: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 93: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 94: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 95: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 96: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 97: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 98: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 99: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 100: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 101: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 102: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 103: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 104: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 105: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 106: fleetwave.v1.Stamp
+	(*Selector)(nil),                    // 107: fleetwave.v1.Selector
+	(*Release)(nil),                     // 108: fleetwave.v1.Release
+	(*Stage)(nil),                       // 109: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 110: fleetwave.v1.Signed
+	(*Node)(nil),                        // 111: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 112: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 113: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 114: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 115: fleetwave.v1.Role
+	(*Limits)(nil),                      // 116: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 117: fleetwave.v1.Incident
+	(*Proposal)(nil),                    // 118: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 119: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 120: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 121: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 122: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 123: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 124: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 125: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	104, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	105, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	105, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	106, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	93,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	104, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	94,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	105, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	69,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	70,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	106, // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	107, // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	107, // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	107, // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	108, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	107, // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	108, // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	108, // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	108, // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	109, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	16,  // 16: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	109, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	110, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	111, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	110, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	111, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	112, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 20: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	112, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	113, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	35,  // 22: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	112, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	113, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	36,  // 24: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	112, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	113, // 26: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	106, // 27: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	113, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	114, // 26: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	107, // 27: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	45,  // 28: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	110, // 29: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	111, // 29: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	46,  // 30: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 31: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	94,  // 32: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	114, // 33: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	106, // 34: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	115, // 35: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	95,  // 32: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	115, // 33: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	107, // 34: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	116, // 35: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	54,  // 36: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	105, // 37: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	110, // 38: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	95,  // 39: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	96,  // 40: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	97,  // 41: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	98,  // 42: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	99,  // 43: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	106, // 37: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	111, // 38: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	96,  // 39: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	97,  // 40: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	98,  // 41: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	99,  // 42: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	100, // 43: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
 	2,   // 44: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	110, // 45: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	111, // 45: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
 	66,  // 46: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	105, // 47: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	111, // 48: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	73,  // 49: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	74,  // 50: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	76,  // 51: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	106, // 47: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	112, // 48: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	74,  // 49: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	75,  // 50: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	77,  // 51: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
 	19,  // 52: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	72,  // 53: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	71,  // 54: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	112, // 55: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	112, // 56: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	116, // 57: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	69,  // 58: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	73,  // 53: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	72,  // 54: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	113, // 55: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	113, // 56: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	117, // 57: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	70,  // 58: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
 	67,  // 59: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	68,  // 60: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	68,  // 61: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	68,  // 62: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	70,  // 63: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	105, // 64: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	113, // 65: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	73,  // 66: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	76,  // 67: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	75,  // 68: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	73,  // 69: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	110, // 70: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	109, // 71: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	112, // 72: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	100, // 73: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	101, // 74: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	102, // 75: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	103, // 76: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	104, // 77: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	112, // 78: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	86,  // 79: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	86,  // 80: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	83,  // 81: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	104, // 82: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	86,  // 83: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	117, // 84: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	117, // 85: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	84,  // 86: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	84,  // 87: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 88: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 89: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 90: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 91: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 92: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 93: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 94: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 95: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 96: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 97: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 98: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 99: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 100: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 101: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 102: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 103: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 104: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 105: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 106: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	39,  // 107: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	41,  // 108: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	38,  // 109: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	37,  // 110: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	43,  // 111: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	47,  // 112: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	49,  // 113: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	48,  // 114: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	118, // 115: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	119, // 116: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	51,  // 117: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	52,  // 118: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	58,  // 119: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	60,  // 120: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	59,  // 121: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	59,  // 122: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	55,  // 123: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	57,  // 124: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	61,  // 125: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	63,  // 126: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	64,  // 127: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	64,  // 128: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	77,  // 129: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	120, // 130: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	121, // 131: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	78,  // 132: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	81,  // 133: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 134: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	80,  // 135: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	82,  // 136: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	83,  // 137: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	90,  // 138: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	92,  // 139: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	87,  // 140: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	89,  // 141: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 142: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 143: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 144: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 145: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 146: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 147: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 148: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 149: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 150: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 151: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	122, // 152: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	111, // 153: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	111, // 154: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 155: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	111, // 156: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 157: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	111, // 158: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	111, // 159: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 160: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	40,  // 161: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	42,  // 162: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 163: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 164: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	44,  // 165: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	110, // 166: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	50,  // 167: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 168: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 169: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	123, // 170: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 171: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	53,  // 172: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 173: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	61,  // 174: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 175: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 176: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	56,  // 177: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 178: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	62,  // 179: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 180: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	65,  // 181: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	65,  // 182: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	79,  // 183: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	124, // 184: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	79,  // 185: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	79,  // 186: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	109, // 187: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 188: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 189: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 190: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	85,  // 191: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	91,  // 192: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 193: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	88,  // 194: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 195: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	142, // [142:196] is the sub-list for method output_type
-	88,  // [88:142] is the sub-list for method input_type
-	88,  // [88:88] is the sub-list for extension type_name
-	88,  // [88:88] is the sub-list for extension extendee
-	0,   // [0:88] is the sub-list for field type_name
+	69,  // 60: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	69,  // 61: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	69,  // 62: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	68,  // 63: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	69,  // 64: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	69,  // 65: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	69,  // 66: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	71,  // 67: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	106, // 68: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	114, // 69: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	74,  // 70: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	77,  // 71: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	76,  // 72: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	74,  // 73: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	111, // 74: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	110, // 75: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	113, // 76: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	101, // 77: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	102, // 78: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	103, // 79: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	104, // 80: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	105, // 81: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	113, // 82: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	87,  // 83: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	87,  // 84: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	84,  // 85: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	105, // 86: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	87,  // 87: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	118, // 88: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	118, // 89: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	85,  // 90: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	85,  // 91: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 92: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 93: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 94: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 95: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 96: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 97: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 98: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 99: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 100: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 101: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 102: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 103: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 104: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 105: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 106: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 107: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 108: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 109: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 110: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	39,  // 111: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	41,  // 112: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	38,  // 113: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	37,  // 114: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	43,  // 115: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	47,  // 116: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	49,  // 117: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	48,  // 118: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	119, // 119: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	120, // 120: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	51,  // 121: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	52,  // 122: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	58,  // 123: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	60,  // 124: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	59,  // 125: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	59,  // 126: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	55,  // 127: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	57,  // 128: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	61,  // 129: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	63,  // 130: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	64,  // 131: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	64,  // 132: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	78,  // 133: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	121, // 134: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	122, // 135: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	79,  // 136: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	82,  // 137: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 138: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	81,  // 139: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	83,  // 140: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	84,  // 141: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	91,  // 142: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	93,  // 143: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	88,  // 144: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	90,  // 145: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 146: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 147: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 148: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 149: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 150: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 151: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 152: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 153: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 154: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 155: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	123, // 156: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	112, // 157: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	112, // 158: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 159: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	112, // 160: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 161: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	112, // 162: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	112, // 163: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 164: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	40,  // 165: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	42,  // 166: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 167: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 168: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	44,  // 169: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	111, // 170: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	50,  // 171: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 172: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 173: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	124, // 174: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 175: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	53,  // 176: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 177: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	61,  // 178: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 179: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 180: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	56,  // 181: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 182: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	62,  // 183: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 184: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	65,  // 185: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	65,  // 186: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	80,  // 187: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	125, // 188: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	80,  // 189: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	80,  // 190: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	110, // 191: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 192: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 193: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 194: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	86,  // 195: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	92,  // 196: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 197: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	89,  // 198: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 199: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	146, // [146:200] is the sub-list for method output_type
+	92,  // [92:146] is the sub-list for method input_type
+	92,  // [92:92] is the sub-list for extension type_name
+	92,  // [92:92] is the sub-list for extension extendee
+	0,   // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -7849,7 +7971,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   101,
+			NumMessages:   102,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -464,6 +464,7 @@ type SupervisorOrder struct {
 	//	*SupervisorOrder_Exit
 	//	*SupervisorOrder_Renew
 	//	*SupervisorOrder_HandOver
+	//	*SupervisorOrder_Kill
 	Order isSupervisorOrder_Order `protobuf_oneof:"order"`
 	// Set on a stop order whose purpose is to let another program start.
 	MakeWay       *MakeWay `protobuf:"bytes,6,opt,name=make_way,json=makeWay,proto3" json:"make_way,omitempty"`
@@ -569,6 +570,15 @@ func (x *SupervisorOrder) GetHandOver() string {
 	return ""
 }
 
+func (x *SupervisorOrder) GetKill() uint64 {
+	if x != nil {
+		if x, ok := x.Order.(*SupervisorOrder_Kill); ok {
+			return x.Kill
+		}
+	}
+	return 0
+}
+
 func (x *SupervisorOrder) GetMakeWay() *MakeWay {
 	if x != nil {
 		return x.MakeWay
@@ -603,8 +613,13 @@ type SupervisorOrder_Renew struct {
 }
 
 type SupervisorOrder_HandOver struct {
-	// Give way to a supervisor of the sender's binary, with this origin, if that can be done soon without breaking a connection.
+	// Give way to a supervisor of the sender's binary, with this origin. Connections that outlast one drain are closed.
 	HandOver string `protobuf:"bytes,8,opt,name=hand_over,json=handOver,proto3,oneof"`
+}
+
+type SupervisorOrder_Kill struct {
+	// Kill this program, which is overdue.
+	Kill uint64 `protobuf:"varint,620,opt,name=kill,proto3,oneof"`
 }
 
 func (*SupervisorOrder_Start) isSupervisorOrder_Order() {}
@@ -618,6 +633,8 @@ func (*SupervisorOrder_Exit) isSupervisorOrder_Order() {}
 func (*SupervisorOrder_Renew) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_HandOver) isSupervisorOrder_Order() {}
+
+func (*SupervisorOrder_Kill) isSupervisorOrder_Order() {}
 
 type MakeWay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1001,8 +1018,8 @@ func (x *SwitchProgram) GetByNs() int64 {
 // Sent when an agent connects, after each order, and whenever it changes.
 type SupervisorState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of this protocol. A supervisor keeps running through upgrades of the agent, which must therefore
-	// understand every earlier version. Zero means that no supervisor is running.
+	// The version of this protocol. A supervisor runs on for a while after an upgrade of the agent, which must therefore
+	// understand the version before. Zero means that no supervisor is running.
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The last order on this connection that has been dealt with.
 	Done uint64 `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
@@ -1015,10 +1032,12 @@ type SupervisorState struct {
 	Traffic []*ReleaseTraffic `protobuf:"bytes,70,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	// The version of Fleetwave that the supervisor runs.
 	FleetwaveVersion string `protobuf:"bytes,11,opt,name=fleetwave_version,json=fleetwaveVersion,proto3" json:"fleetwave_version,omitempty"`
-	// The supervisor is draining its programs before it exits, and starts no more. One of version 0.1.0 does not say so.
+	// The supervisor is draining its programs before it exits, and starts no more.
 	Exiting bool `protobuf:"varint,12,opt,name=exiting,proto3" json:"exiting,omitempty"`
 	// A program that inherits a socket gets no client before its switch. That is not so under a supervisor of version 0.1.0.
-	OwnSockets    bool `protobuf:"varint,13,opt,name=own_sockets,json=ownSockets,proto3" json:"own_sockets,omitempty"`
+	OwnSockets bool `protobuf:"varint,13,opt,name=own_sockets,json=ownSockets,proto3" json:"own_sockets,omitempty"`
+	// In the last day, a program was killed here because it had not exited by the end of its drain.
+	HasKilled     bool `protobuf:"varint,620,opt,name=has_killed,json=hasKilled,proto3" json:"has_killed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1131,13 @@ func (x *SupervisorState) GetExiting() bool {
 func (x *SupervisorState) GetOwnSockets() bool {
 	if x != nil {
 		return x.OwnSockets
+	}
+	return false
+}
+
+func (x *SupervisorState) GetHasKilled() bool {
+	if x != nil {
+		return x.HasKilled
 	}
 	return false
 }
@@ -1221,8 +1247,14 @@ type Program struct {
 	AdoptedNs int64 `protobuf:"varint,24,opt,name=adopted_ns,json=adoptedNs,proto3" json:"adopted_ns,omitempty"`
 	// What it was seen to keep from other programs, such as a lock, when one last failed to start beside it.
 	Hoards string `protobuf:"bytes,25,opt,name=hoards,proto3" json:"hoards,omitempty"`
-	// Its command has not been executed yet. A supervisor of version 0.1.0 never says so.
-	Preparing     bool `protobuf:"varint,26,opt,name=preparing,proto3" json:"preparing,omitempty"`
+	// Its command has not been executed yet.
+	Preparing bool `protobuf:"varint,26,opt,name=preparing,proto3" json:"preparing,omitempty"`
+	// When its drain began. Zero if it has not.
+	DrainBeganNs int64 `protobuf:"varint,620,opt,name=drain_began_ns,json=drainBeganNs,proto3" json:"drain_began_ns,omitempty"`
+	// It has been sent its stop signal.
+	Signalled bool `protobuf:"varint,621,opt,name=signalled,proto3" json:"signalled,omitempty"`
+	// Its drain is over, and it is not killed, because it has data and its settings state no drain.
+	Overdue       bool `protobuf:"varint,622,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1379,6 +1411,27 @@ func (x *Program) GetHoards() string {
 func (x *Program) GetPreparing() bool {
 	if x != nil {
 		return x.Preparing
+	}
+	return false
+}
+
+func (x *Program) GetDrainBeganNs() int64 {
+	if x != nil {
+		return x.DrainBeganNs
+	}
+	return 0
+}
+
+func (x *Program) GetSignalled() bool {
+	if x != nil {
+		return x.Signalled
+	}
+	return false
+}
+
+func (x *Program) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
 	}
 	return false
 }
@@ -1689,7 +1742,7 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"ProgramLog\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12+\n" +
-	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\xcd\x02\n" +
+	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\xe4\x02\n" +
 	"\x0fSupervisorOrder\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.fleetwave.v1.StartProgramH\x00R\x05start\x125\n" +
@@ -1697,7 +1750,8 @@ const file_host_proto_rawDesc = "" +
 	"\x04stop\x18\x04 \x01(\x04H\x00R\x04stop\x12\x14\n" +
 	"\x04exit\x18\x05 \x01(\bH\x00R\x04exit\x121\n" +
 	"\x05renew\x18\a \x01(\v2\x19.fleetwave.v1.RenewPermitH\x00R\x05renew\x12\x1d\n" +
-	"\thand_over\x18\b \x01(\tH\x00R\bhandOver\x120\n" +
+	"\thand_over\x18\b \x01(\tH\x00R\bhandOver\x12\x15\n" +
+	"\x04kill\x18\xec\x04 \x01(\x04H\x00R\x04kill\x120\n" +
 	"\bmake_way\x18\x06 \x01(\v2\x15.fleetwave.v1.MakeWayR\amakeWayB\a\n" +
 	"\x05order\"F\n" +
 	"\aMakeWay\x12\x13\n" +
@@ -1733,7 +1787,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
-	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xcb\x02\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xeb\x02\n" +
 	"\x0fSupervisorState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x13\n" +
@@ -1745,13 +1799,15 @@ const file_host_proto_rawDesc = "" +
 	"\x11fleetwave_version\x18\v \x01(\tR\x10fleetwaveVersion\x12\x18\n" +
 	"\aexiting\x18\f \x01(\bR\aexiting\x12\x1f\n" +
 	"\vown_sockets\x18\r \x01(\bR\n" +
-	"ownSockets\"\xc8\x01\n" +
+	"ownSockets\x12\x1e\n" +
+	"\n" +
+	"has_killed\x18\xec\x04 \x01(\bR\thasKilled\"\xc8\x01\n" +
 	"\x0eReleaseTraffic\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xa8\x06\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\x89\a\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -1773,7 +1829,10 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"adopted_ns\x18\x18 \x01(\x03R\tadoptedNs\x12\x16\n" +
 	"\x06hoards\x18\x19 \x01(\tR\x06hoards\x12\x1c\n" +
-	"\tpreparing\x18\x1a \x01(\bR\tpreparing\"{\n" +
+	"\tpreparing\x18\x1a \x01(\bR\tpreparing\x12%\n" +
+	"\x0edrain_began_ns\x18\xec\x04 \x01(\x03R\fdrainBeganNs\x12\x1d\n" +
+	"\tsignalled\x18\xed\x04 \x01(\bR\tsignalled\x12\x19\n" +
+	"\aoverdue\x18\xee\x04 \x01(\bR\aoverdue\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +
@@ -1917,6 +1976,7 @@ func file_host_proto_init() {
 		(*SupervisorOrder_Exit)(nil),
 		(*SupervisorOrder_Renew)(nil),
 		(*SupervisorOrder_HandOver)(nil),
+		(*SupervisorOrder_Kill)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

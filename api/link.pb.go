@@ -68,6 +68,12 @@ const (
 	Fact_KIND_PREPARING Fact_Kind = 18
 	// The host has nothing healthy and cannot fetch its build. This release is its last good one, and the goal does not name it.
 	Fact_KIND_LEFT_BEHIND Fact_Kind = 19
+	// There is no subject. In the last day, a program was killed here because it had not exited by the end of its drain.
+	Fact_KIND_KILLED Fact_Kind = 620
+	// There is no subject. A program with data has outlasted its drain, and the host waits for it to exit.
+	Fact_KIND_AWAITS_EXIT Fact_Kind = 621
+	// The subject is a number, which is at least 2: so many old programs are draining here.
+	Fact_KIND_DRAINING Fact_Kind = 622
 	// These are about the host, and not about a service. The subject is a processor, by Go's name for it, or a version of Fleetwave.
 	Fact_KIND_PROCESSOR          Fact_Kind = 30
 	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
@@ -99,6 +105,9 @@ var (
 		17:  "KIND_WENT_DOWN_TWICE",
 		18:  "KIND_PREPARING",
 		19:  "KIND_LEFT_BEHIND",
+		620: "KIND_KILLED",
+		621: "KIND_AWAITS_EXIT",
+		622: "KIND_DRAINING",
 		30:  "KIND_PROCESSOR",
 		31:  "KIND_AGENT_VERSION",
 		32:  "KIND_SUPERVISOR_VERSION",
@@ -125,6 +134,9 @@ var (
 		"KIND_WENT_DOWN_TWICE":      17,
 		"KIND_PREPARING":            18,
 		"KIND_LEFT_BEHIND":          19,
+		"KIND_KILLED":               620,
+		"KIND_AWAITS_EXIT":          621,
+		"KIND_DRAINING":             622,
 		"KIND_PROCESSOR":            30,
 		"KIND_AGENT_VERSION":        31,
 		"KIND_SUPERVISOR_VERSION":   32,
@@ -2231,11 +2243,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xf2\x04\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xaf\x05\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\x8c\x04\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xc9\x04\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2258,7 +2270,10 @@ const file_link_proto_rawDesc = "" +
 	"\x10KIND_FAILS_ALONE\x10\x10\x12\x18\n" +
 	"\x14KIND_WENT_DOWN_TWICE\x10\x11\x12\x12\n" +
 	"\x0eKIND_PREPARING\x10\x12\x12\x14\n" +
-	"\x10KIND_LEFT_BEHIND\x10\x13\x12\x12\n" +
+	"\x10KIND_LEFT_BEHIND\x10\x13\x12\x10\n" +
+	"\vKIND_KILLED\x10\xec\x04\x12\x15\n" +
+	"\x10KIND_AWAITS_EXIT\x10\xed\x04\x12\x12\n" +
+	"\rKIND_DRAINING\x10\xee\x04\x12\x12\n" +
 	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
 	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
 	"\x17KIND_SUPERVISOR_VERSION\x10 \x12\x10\n" +

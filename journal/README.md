@@ -100,6 +100,7 @@ day and a 10 GB program.
 | [fronts](fronts.md) | Steering connections in the kernel, and what made the http front cheaper. |
 | [drain](drain.md) | What freezing an idle program saves, and two timeouts that ran at different speeds. |
 | [stop-first](stop-first.md) | Replacing a program that must not run twice at once, and what a host does when it then has nothing. |
+| [programs-with-data](programs-with-data.md) | Two defaults that lost writes, how a file states one without changing any release, and the bound on draining programs. |
 
 ## Trust
 
@@ -119,6 +120,7 @@ day and a 10 GB program.
 | [upgrades](upgrades.md) | What an old program does with a new one's bytes. |
 | [first-release](first-release.md) | Reproducible releases, and the checks that keep each one's data and messages readable. |
 | [agent-upgrades](agent-upgrades.md) | The agent is a service like any other, and a small launcher is the way back. |
+| [supervisors-follow-agents](supervisors-follow-agents.md) | Replacing a supervisor after an upgrade, although its clients stay. |
 | [under-systemd](under-systemd.md) | Draining programs at a reboot, restarting a stuck agent, and testing the package without a virtual machine. |
 | [metrics](metrics.md) | Metrics are read at each scrape, and served by Prometheus's client library. |
 | [dashboard](dashboard.md) | Why it holds no key of its own, how 2,000 watchers share it, and what looking at it changed. |

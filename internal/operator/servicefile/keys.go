@@ -115,7 +115,7 @@ func runFields(r *api.Run, startFirstStated *bool) fields {
 		},
 		// The user to run as, under a root agent. Default: one of its own.
 		"user": text(&r.User),
-		// How long a program has to finish before it is killed. Default: `30s`.
+		// How long a program has to finish before it is killed. One with `data` or a `:rw` mount is waited for unless this is stated. Default: `30s`.
 		"drain": func(v value) { r.DrainMs, r.DrainStated = v.millis(1), true },
 		// Or `SIGINT`, `SIGQUIT`, `SIGHUP`, `SIGUSR1`, `SIGUSR2`, `SIGWINCH`, `SIGKILL`. Default: `SIGTERM`.
 		"stop_signal": func(v value) {

@@ -1,0 +1,58 @@
+# Stopping programs that have data
+
+## The problem
+
+Two defaults lost confirmed writes, and each rollout was reported as a success.
+
+| Default | Seen on real processes |
+|---|---|
+| `replace: start-first` with `run.data` | Three ships lost 153 of 556 synced writes. With `stop-first`, 0 of 249. |
+| `drain: 30s`, and a program that needs 35 s to save | Both hosts lost 100 of 100 writes. The log said "stopped", as for a clean exit. |
+
+A third fault was of the same kind: with `drain: 10m` and one stream open on each, 12 ships left 12 programs and 936 MiB on one host.
+
+## Saying that a default was stated
+
+A release's id is a digest of its run section, and start-first is the zero of its enum, so "not stated" needed a place.
+
+| Option | Why not, or why |
+|---|---|
+| Make `stop-first` the default where there is data | Stored services would change under their owners, and a cache that two programs can share would get a pause at each switch. |
+| A third value of the enum, or an `optional` field | Writing `replace: start-first` would give a new id, and so restart every program to change nothing. Released agents would not know the value. |
+| **A mark on the service, outside the run section** | No host needs it. Making a file explicit changes no release. |
+
+Hosts do need to know whether a drain was stated. A drain other than 30 s can only have been stated, so the mark `drain_stated` is kept only for a program
+with data whose file says exactly 30 s. Every stored id stays, and a stored 30 s counts as not stated, which is the safe reading.
+`max_draining` has no filled-in default for the same reason. A `:rw` mount counts as data for both rules.
+
+## Waiting, and how the wait ends
+
+A program that is saving and one that hangs look the same, so the host waits. The old program is drained under its own settings, which cannot change, so at first
+the only way out was `kill` on each host. Now a host also goes by a newer revision of the settings that has data and states a drain.
+An older revision does not count: after a rollback it would kill a program whose own file had asked for patience.
+
+Reading the code showed three more ways to the same kill, none of them in the report:
+
+- Every program but the serving one was tethered, and died with its supervisor. One with data is now recorded while it drains, and the next supervisor adopts it.
+  The record says whether it has had its signal, since a second one often means "exit without saving". Its first process may be a shell that has already died, so "alive" means any process.
+- An agent that was stopped while it drained an orphaned program went on to sweep, with a context that had ended, and the sweep still killed once.
+- The seventeenth program killed the oldest at once.
+
+Still killed at once: what is left of a program whose first process has crashed, and a program that has never had the traffic when its supervisor dies.
+A shutdown waits for ten minutes, and systemd then kills what is left.
+
+## The bound
+
+| Option | Why not, or why |
+|---|---|
+| Start nothing until a drain has ended | One idle stream would hold a rollback for the whole drain. It is right only for programs with data, and is used for those. |
+| Kill the oldest at once, as the old bound of 16 did | It has not even had its signal, since it is waiting for its clients. |
+| **Signal the oldest at once, and kill it 5 s later** | Streams end in order, and a kill is reported. |
+
+Three draining programs leave the default drain untouched unless switches come under 10 s apart. Hosts report the count only from two up: a fact for
+every ordinary drain would add two reports for each host to every switch.
+
+## The stop signal
+
+Sending it to the main process first was considered as the default. A shell script that traps the signal while it waits for a child in the foreground
+runs its trap only when that child ends, so it would be killed where today it stops cleanly. It is a key, `stop_signal_to`.

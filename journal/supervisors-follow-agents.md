@@ -1,0 +1,28 @@
+# A supervisor follows its agent's version
+
+## The problem
+
+No upgrade replaced a running supervisor, so a fix to the proxy waited for a reboot. After a rollback of the agent, a supervisor was asked to hand over, but stayed for as long as
+any client kept a connection, and balancers keep theirs for ever. An idle client may be about to send, or not, and the host cannot tell. One visible reset is better than a faulty proxy for good.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Hand over while the agent is on trial, so that its bake covers the supervisor | Every rollback would close connections twice, and a faulty supervisor could break programs that the old agent must then rescue. |
+| The old supervisor lingers as a bare proxy beside its successor | No client would wait. But its connections would be unknown to the next switch, which would signal a program that still has clients, and a successor of the released version waits for it to exit. Not built. |
+| Pass the connections themselves | The state of HTTP/2 and of half-read requests cannot be passed. |
+| **One drain for the present clients, then up to 3 s in which new ones wait, then exit** | It is the hand-over that existed, with an end. |
+
+Clients that have outlasted the drain are not waited for again, so a balancer's idle connections cost new clients no pause. A request that began during the drain, and lasts more than 3 s beyond
+it, is cut. That is less than a switch allows, and is the price of not lingering.
+
+The agent kills a supervisor that is still there two drains and 30 s after it was asked, if one healthy program runs under it and can be adopted. That covers a faulty supervisor, and those of 6f79f99f, which
+never close a connection by themselves. Requests inside its proxy at that moment fail.
+
+## Which are outdated
+
+Versions do not tell: two builds can have one, and every installed agent has the same origin. A supervisor is outdated if its executable is another file than the agent's. So an upgrade by package is covered too.
+Hosts draw their wave by lot. Nothing judges the first wave but the services' own health and an operator, who has three minutes. That is a known weakness.
+
+A busy service may always have a program that drains, and would never have handed over. After one more drain, the successor now adopts those too, unless they have inherited a socket.
