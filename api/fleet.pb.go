@@ -3168,6 +3168,8 @@ type Comparison struct {
 	IntervalMs int64    `protobuf:"varint,8,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
 	// Without this, a wave waits for missing data until the deadline. Either way it does not count against the build.
 	PassIfMissing bool `protobuf:"varint,9,opt,name=pass_if_missing,json=passIfMissing,proto3" json:"pass_if_missing,omitempty"`
+	// How long a build still shows in the result after it has left the hosts. Absent unless the file says.
+	LooksBackMs   *int64 `protobuf:"varint,580,opt,name=looks_back_ms,json=looksBackMs,proto3,oneof" json:"looks_back_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3263,6 +3265,13 @@ func (x *Comparison) GetPassIfMissing() bool {
 		return x.PassIfMissing
 	}
 	return false
+}
+
+func (x *Comparison) GetLooksBackMs() int64 {
+	if x != nil && x.LooksBackMs != nil {
+		return *x.LooksBackMs
+	}
+	return 0
 }
 
 type Build struct {
@@ -5857,7 +5866,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\rRequestCounts\x12\x16\n" +
 	"\x06failed\x18\x01 \x01(\x04R\x06failed\x12\x1d\n" +
 	"\n" +
-	"by_latency\x18\x02 \x03(\x04R\tbyLatency\"\xa6\x02\n" +
+	"by_latency\x18\x02 \x03(\x04R\tbyLatency\"\xe2\x02\n" +
 	"\n" +
 	"Comparison\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
@@ -5871,10 +5880,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\acommand\x18\a \x03(\tR\acommand\x12\x1f\n" +
 	"\vinterval_ms\x18\b \x01(\x03R\n" +
 	"intervalMs\x12&\n" +
-	"\x0fpass_if_missing\x18\t \x01(\bR\rpassIfMissingB\x06\n" +
+	"\x0fpass_if_missing\x18\t \x01(\bR\rpassIfMissing\x12(\n" +
+	"\rlooks_back_ms\x18\xc4\x04 \x01(\x03H\x02R\vlooksBackMs\x88\x01\x01B\x06\n" +
 	"\x04_maxB\f\n" +
 	"\n" +
-	"_max_ratio\"\xe7\x03\n" +
+	"_max_ratioB\x10\n" +
+	"\x0e_looks_back_ms\"\xe7\x03\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +

@@ -241,6 +241,7 @@ func CheckService(s *api.Service) error {
 		entry := fmt.Sprintf("rollout.compare[%d]", i)
 		problems = append(problems, CheckName(entry+".name", c.Name))
 		need(c.IntervalMs > 0, "%s.interval must be positive", entry)
+		need(c.GetLooksBackMs() >= 0, "%s.looks_back cannot be negative", entry)
 		if len(c.Command) > 0 {
 			need(c.Prometheus+c.Query == "" && c.Max == nil && c.MaxRatio == nil, "%s.command of %s "+
 				"decides by its exit status: leave out prometheus, query and the limits", entry, c.Name)
@@ -250,6 +251,8 @@ func CheckService(s *api.Service) error {
 			"%s.prometheus of %s must be the server's URL, unless there is a command", entry, c.Name)
 		need(strings.Contains(c.Query, "$build") || strings.Contains(c.Query, "$hosts"),
 			"%s.query of %s must use $build or $hosts, to tell the new from the old", entry, c.Name)
+		need(UnstatedLookBack(c) == 0, "%s.query of %s looks back for %v, and would see the builds that its hosts ran before: "+
+			"select by $build, or set looks_back to how long rollouts must pause after a bad build", entry, c.Name, UnstatedLookBack(c))
 		need(c.Max != nil || c.MaxRatio != nil,
 			"%s.max or max_ratio is missing from %s: say which values are bad", entry, c.Name)
 	}

@@ -1,9 +1,7 @@
 package rollout
 
 import (
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -48,34 +46,18 @@ func mayHaveLeftMark(r *api.Rollout) bool {
 	return len(r.Waves) > 0 && (state.InLastWave(r) || r.Ending.WorseWithoutControl || slices.Contains(byJudgement, r.Ending.Cause))
 }
 
-// maxLookBack bounds the pause that a query can cause. A longer one would make commits miss their 30 minutes.
-const maxLookBack = 15 * time.Minute
-
-// queryRange matches the duration in a query's rate(x[10m]) or f(x)[10m:30s].
-var queryRange = regexp.MustCompile(`\[\s*(\d\w*)`)
-
-// lookBack is how far the comparisons look into the past, as far as that can be told. $window is about a bake.
+// lookBack is how long a build may show in the comparisons after it has left the hosts. $window is about a bake.
 func lookBack(policy *api.Policy) time.Duration {
 	longest := max(longStallPause, fleet.Millis(policy.BakeMs))
 	for _, c := range policy.Comparisons {
-		longest = max(longest, fixedRange(c))
+		longest = max(longest, fleet.LooksBack(c))
 	}
 	return longest
 }
 
-// fixedRange is the longest range that a query spells out, of those up to maxLookBack, or zero.
-func fixedRange(c *api.Comparison) (longest time.Duration) {
-	for _, match := range queryRange.FindAllStringSubmatch(c.Query, -1) {
-		if d, err := time.ParseDuration(match[1]); err == nil && d <= maxLookBack {
-			longest = max(longest, d)
-		}
-	}
-	return longest
-}
-
-// seesEarlierBuilds reports whether a query takes in what its hosts did before they had their present build.
+// seesEarlierBuilds reports whether a comparison may take in what its hosts did before they had their present build.
 func seesEarlierBuilds(c *api.Comparison) bool {
-	return fixedRange(c) > 0 && !strings.Contains(c.Query, "$build")
+	return fleet.LooksBack(c) > 0 && !fleet.SelectsByBuild(c)
 }
 
 // lackedBaseline returns a stage's last rollout if its baseline may be why that has neither succeeded nor had a verdict, or else nil.

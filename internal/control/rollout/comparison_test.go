@@ -64,7 +64,7 @@ func TestComparisonsTellBadDataFromMissingData(t *testing.T) {
 // newComparisonRig returns a fleet that runs the commit "c1". Its comparison fails whenever isBad says so.
 func newComparisonRig(t *testing.T, waves []float64, isBad func(*rollout.Analysis) bool) *rig {
 	r := newRig(t, 8, &api.Policy{
-		WavesPercent: waves, BakeMs: 20_000, Comparisons: []*api.Comparison{{Name: "errors", Command: []string{"check"}}},
+		WavesPercent: waves, BakeMs: 20_000, Comparisons: []*api.Comparison{{Name: "errors", Command: []string{"check"}, LooksBackMs: notFar}},
 	})
 	r.compare = func(q *rollout.Analysis) rollout.Finding {
 		if q.Old.Build != "" && isBad(q) {
@@ -170,13 +170,16 @@ func TestABuildIsNotComparedWithTheTimeOfAnAbortedOne(t *testing.T) {
 }
 
 var (
+	// notFar says that a comparison sees no further back than a bake.
+	notFar = new(int64(0))
+
 	byRatio   = ratioOf(1.5)
-	byLimit   = &api.Comparison{Name: "limit", Prometheus: "http://prometheus", Query: "$hosts", Max: new(1.5)}
-	byCommand = &api.Comparison{Name: "command", Command: []string{"check-the-limit"}}
+	byLimit   = &api.Comparison{Name: "limit", Prometheus: "http://prometheus", Query: "$hosts", Max: new(1.5), LooksBackMs: notFar}
+	byCommand = &api.Comparison{Name: "command", Command: []string{"check-the-limit"}, LooksBackMs: notFar}
 )
 
 func ratioOf(most float64) *api.Comparison {
-	return &api.Comparison{Name: "ratio", Prometheus: "http://prometheus", Query: "$hosts", MaxRatio: &most}
+	return &api.Comparison{Name: "ratio", Prometheus: "http://prometheus", Query: "$hosts", MaxRatio: &most, LooksBackMs: notFar}
 }
 
 // newGaugeRig returns a fleet that has run the commit "c1". Each host has a gauge, which is 10 while isHigh says so and
@@ -329,7 +332,7 @@ func TestALaterStagePausesForABaselineToo(t *testing.T) {
 func TestThePauseIsAsLongAsTheQueryLooksBack(t *testing.T) {
 	overTenMinutes := func(most float64) *api.Comparison {
 		spec := ratioOf(most)
-		spec.Query = `sum(rate(errors{host=~"$hosts"}[10m])) / avg_over_time(requests[1d])`
+		spec.Query, spec.LooksBackMs = `sum(rate(errors{host=~"$hosts"}[10m]))`, nil
 		return spec
 	}
 	r := newGaugeRig(t, overTenMinutes(1.25), 10*time.Minute, func(r *rig, _ *host) bool {
@@ -367,7 +370,7 @@ func TestAFixDoesNotAlwaysFollowTheBadCommitsBeforeIt(t *testing.T) {
 
 func TestAFixIsNotBarredForWhatTheBuildBeforeItDidOnItsHosts(t *testing.T) {
 	spec := ratioOf(1.1)
-	spec.Query = `sum(rate(errors{host=~"$hosts"}[5m]))`
+	spec.Query, spec.LooksBackMs = `sum(rate(errors{host=~"$hosts"}[5m]))`, nil
 	r := newGaugeRig(t, spec, 5*time.Minute, func(_ *rig, h *host) bool { return h.serving.GetCommit() == "bad" })
 	r.land("bad")
 	r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
@@ -597,5 +600,40 @@ func TestAQueryThatAlwaysTimesOutForTheStableBuildKeepsNoBuildFromABar(t *testin
 	r.land("bad")
 	if r.runFor(7 * time.Minute); r.Svc().Barred(statetest.BuildID("bad")) == nil {
 		t.Errorf("the last rollout ended with %v", r.Svc().Latest().Ending)
+	}
+}
+
+// hiddenRatioOf returns a comparison that does not show how far it looks back, as through a recording rule.
+func hiddenRatioOf(most float64) *api.Comparison {
+	spec := ratioOf(most)
+	spec.LooksBackMs = nil
+	return spec
+}
+
+// The fix's first wave takes the hosts that have just had the bad build.
+func TestAFixIsNotBarredByAComparisonThatHidesHowFarItLooksBack(t *testing.T) {
+	r := newGaugeRig(t, hiddenRatioOf(1.1), 5*time.Minute, func(_ *rig, h *host) bool { return h.serving.GetCommit() == "bad" })
+	r.land("bad")
+	r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
+	r.land("fix")
+	if r.runFor(17 * time.Minute); r.Svc().Barred(statetest.BuildID("fix")) != nil || r.stageOf("fix") != "live" {
+		t.Errorf("the fix's last rollout ended with %v", r.Svc().Latest().Ending)
+	}
+}
+
+// The fault shows only when every host has it.
+func TestABadBuildIsNotComparedWithItselfHoweverFarTheComparisonLooksBack(t *testing.T) {
+	stated := ratioOf(1.1)
+	stated.LooksBackMs = new(20 * time.Minute.Milliseconds())
+	for looksBack, spec := range map[time.Duration]*api.Comparison{10 * time.Minute: hiddenRatioOf(1.25), 20 * time.Minute: stated} {
+		r := newGaugeRig(t, spec, looksBack, func(r *rig, _ *host) bool {
+			return r.allHave(func(release *api.Release) bool { return release.Commit == "bad" })
+		})
+		r.land("bad")
+		r.untilWave(1)
+		wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_STALLED)
+		if r.runFor(25 * time.Minute); r.Svc().Barred(statetest.BuildID("bad")) == nil {
+			t.Errorf("looking back for %v, the last rollout ended with %v", looksBack, r.Svc().Latest().Ending)
+		}
 	}
 }

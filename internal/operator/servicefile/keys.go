@@ -299,6 +299,9 @@ func comparisonFields(c *api.Comparison) fields {
 		"interval": positiveMillis(&c.IntervalMs),
 		// With `pass`, a wave moves on without data, unless the last was bad. Default: `wait`.
 		"if_missing": func(v value) { c.PassIfMissing = v.oneOf("wait", "pass") == "pass" },
+		// How long a build still shows in the result after it has left the hosts. After a bad one, commits may wait for that long.
+		// Default: the query's longest range, or 15 minutes if a command or a recording rule may hide one.
+		"looks_back": func(v value) { c.LooksBackMs = new(v.millis(0)) },
 	}
 }
 
