@@ -3681,9 +3681,12 @@ type Goal struct {
 	// The service has an incident, in which sound programs fail too.
 	Incident bool `protobuf:"varint,13,opt,name=incident,proto3" json:"incident,omitempty"`
 	// The default assignment's older_good.
-	OlderGood     []string `protobuf:"bytes,14,rep,name=older_good,json=olderGood,proto3" json:"older_good,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OlderGood []string `protobuf:"bytes,14,rep,name=older_good,json=olderGood,proto3" json:"older_good,omitempty"`
+	// An operator's order: a program of a release with this sequence or a lower one, if that has been rolled back, is stopped before its
+	// successor starts.
+	StopFirstThrough uint64 `protobuf:"varint,640,opt,name=stop_first_through,json=stopFirstThrough,proto3" json:"stop_first_through,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Goal) Reset() {
@@ -3826,6 +3829,13 @@ func (x *Goal) GetOlderGood() []string {
 		return x.OlderGood
 	}
 	return nil
+}
+
+func (x *Goal) GetStopFirstThrough() uint64 {
+	if x != nil {
+		return x.StopFirstThrough
+	}
+	return 0
 }
 
 // Tells a set of hosts which release to run. Policies such as waves produce assignments; hosts and relays only follow them.
@@ -5927,7 +5937,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\tfor_group\x18d \x01(\bR\bforGroup\x12\x16\n" +
-	"\x06stored\x18e \x01(\bR\x06stored\"\xf7\x05\n" +
+	"\x06stored\x18e \x01(\bR\x06stored\"\xa6\x06\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -5946,7 +5956,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x14rollback_deadline_ms\x18\f \x01(\x03R\x12rollbackDeadlineMs\x12\x1a\n" +
 	"\bincident\x18\r \x01(\bR\bincident\x12\x1d\n" +
 	"\n" +
-	"older_good\x18\x0e \x03(\tR\tolderGood\x1aA\n" +
+	"older_good\x18\x0e \x03(\tR\tolderGood\x12-\n" +
+	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x92\x03\n" +

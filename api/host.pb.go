@@ -1034,7 +1034,7 @@ type SupervisorState struct {
 	FleetwaveVersion string `protobuf:"bytes,11,opt,name=fleetwave_version,json=fleetwaveVersion,proto3" json:"fleetwave_version,omitempty"`
 	// The supervisor is draining its programs before it exits, and starts no more.
 	Exiting bool `protobuf:"varint,12,opt,name=exiting,proto3" json:"exiting,omitempty"`
-	// A program that inherits a socket gets no client before its switch. That is not so under a supervisor of version 0.1.0.
+	// Deprecated: Marked as deprecated in host.proto.
 	OwnSockets bool `protobuf:"varint,13,opt,name=own_sockets,json=ownSockets,proto3" json:"own_sockets,omitempty"`
 	// In the last day, a program was killed here because it had not exited by the end of its drain.
 	HasKilled     bool `protobuf:"varint,620,opt,name=has_killed,json=hasKilled,proto3" json:"has_killed,omitempty"`
@@ -1128,6 +1128,7 @@ func (x *SupervisorState) GetExiting() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in host.proto.
 func (x *SupervisorState) GetOwnSockets() bool {
 	if x != nil {
 		return x.OwnSockets
@@ -1245,7 +1246,7 @@ type Program struct {
 	WhyUnchecked string `protobuf:"bytes,23,opt,name=why_unchecked,json=whyUnchecked,proto3" json:"why_unchecked,omitempty"`
 	// When a new supervisor last took it over from one that had been killed. Zero if that has not happened.
 	AdoptedNs int64 `protobuf:"varint,24,opt,name=adopted_ns,json=adoptedNs,proto3" json:"adopted_ns,omitempty"`
-	// What it was seen to keep from other programs, such as a lock, when one last failed to start beside it.
+	// Deprecated: Marked as deprecated in host.proto.
 	Hoards string `protobuf:"bytes,25,opt,name=hoards,proto3" json:"hoards,omitempty"`
 	// Its command has not been executed yet.
 	Preparing bool `protobuf:"varint,26,opt,name=preparing,proto3" json:"preparing,omitempty"`
@@ -1401,6 +1402,7 @@ func (x *Program) GetAdoptedNs() int64 {
 	return 0
 }
 
+// Deprecated: Marked as deprecated in host.proto.
 func (x *Program) GetHoards() string {
 	if x != nil {
 		return x.Hoards
@@ -1787,7 +1789,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
-	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xeb\x02\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xef\x02\n" +
 	"\x0fSupervisorState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x13\n" +
@@ -1797,8 +1799,8 @@ const file_host_proto_rawDesc = "" +
 	" \x01(\bR\funresponsive\x126\n" +
 	"\atraffic\x18F \x03(\v2\x1c.fleetwave.v1.ReleaseTrafficR\atraffic\x12+\n" +
 	"\x11fleetwave_version\x18\v \x01(\tR\x10fleetwaveVersion\x12\x18\n" +
-	"\aexiting\x18\f \x01(\bR\aexiting\x12\x1f\n" +
-	"\vown_sockets\x18\r \x01(\bR\n" +
+	"\aexiting\x18\f \x01(\bR\aexiting\x12#\n" +
+	"\vown_sockets\x18\r \x01(\bB\x02\x18\x01R\n" +
 	"ownSockets\x12\x1e\n" +
 	"\n" +
 	"has_killed\x18\xec\x04 \x01(\bR\thasKilled\"\xc8\x01\n" +
@@ -1807,7 +1809,7 @@ const file_host_proto_rawDesc = "" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\x89\a\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\x8d\a\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -1827,8 +1829,8 @@ const file_host_proto_rawDesc = "" +
 	"\tunchecked\x18\x16 \x01(\bR\tunchecked\x12#\n" +
 	"\rwhy_unchecked\x18\x17 \x01(\tR\fwhyUnchecked\x12\x1d\n" +
 	"\n" +
-	"adopted_ns\x18\x18 \x01(\x03R\tadoptedNs\x12\x16\n" +
-	"\x06hoards\x18\x19 \x01(\tR\x06hoards\x12\x1c\n" +
+	"adopted_ns\x18\x18 \x01(\x03R\tadoptedNs\x12\x1a\n" +
+	"\x06hoards\x18\x19 \x01(\tB\x02\x18\x01R\x06hoards\x12\x1c\n" +
 	"\tpreparing\x18\x1a \x01(\bR\tpreparing\x12%\n" +
 	"\x0edrain_began_ns\x18\xec\x04 \x01(\x03R\fdrainBeganNs\x12\x1d\n" +
 	"\tsignalled\x18\xed\x04 \x01(\bR\tsignalled\x12\x19\n" +

@@ -60,7 +60,7 @@ const (
 	// The subject is a rollout: its release failed here while it had the traffic, and then did well without any, or cannot run without.
 	// KIND_CANNOT_TELL holds too.
 	Fact_KIND_WELL_WITHOUT_TRAFFIC Fact_Kind = 15
-	// The subject is a rollout: the host has just stopped a healthy program to make room for its release, which has failed all the same.
+	// Deprecated: Marked as deprecated in link.proto.
 	Fact_KIND_FAILS_ALONE Fact_Kind = 16
 	// The subject is a rollout: the host has gone down more than once while its release was running.
 	Fact_KIND_WENT_DOWN_TWICE Fact_Kind = 17
@@ -74,6 +74,8 @@ const (
 	Fact_KIND_AWAITS_EXIT Fact_Kind = 621
 	// The subject is a number, which is at least 2: so many old programs are draining here.
 	Fact_KIND_DRAINING Fact_Kind = 622
+	// The subject is the stable release: it has failed to start beside a healthy program that was rolled back, which goes on serving.
+	Fact_KIND_KEEPS_ROLLED_BACK Fact_Kind = 640
 	// These are about the host, and not about a service. The subject is a processor, by Go's name for it, or a version of Fleetwave.
 	Fact_KIND_PROCESSOR          Fact_Kind = 30
 	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
@@ -108,6 +110,7 @@ var (
 		620: "KIND_KILLED",
 		621: "KIND_AWAITS_EXIT",
 		622: "KIND_DRAINING",
+		640: "KIND_KEEPS_ROLLED_BACK",
 		30:  "KIND_PROCESSOR",
 		31:  "KIND_AGENT_VERSION",
 		32:  "KIND_SUPERVISOR_VERSION",
@@ -137,6 +140,7 @@ var (
 		"KIND_KILLED":               620,
 		"KIND_AWAITS_EXIT":          621,
 		"KIND_DRAINING":             622,
+		"KIND_KEEPS_ROLLED_BACK":    640,
 		"KIND_PROCESSOR":            30,
 		"KIND_AGENT_VERSION":        31,
 		"KIND_SUPERVISOR_VERSION":   32,
@@ -801,12 +805,13 @@ type Grant struct {
 	Changing []string `protobuf:"bytes,3,rep,name=changing,proto3" json:"changing,omitempty"`
 	// The activations that are held back because a change that is not yet committed takes their release away.
 	Revoking []*Activation `protobuf:"bytes,4,rep,name=revoking,proto3" json:"revoking,omitempty"`
-	// The services that are healthy on at most one host.
+	// Deprecated: Marked as deprecated in link.proto.
 	LastHealthy []string `protobuf:"bytes,5,rep,name=last_healthy,json=lastHealthy,proto3" json:"last_healthy,omitempty"`
-	// For each service whose healthy hosts would all stop a rolled-back program in the same turn, the one that takes another.
-	OutOfTurn     []*HostOfService `protobuf:"bytes,6,rep,name=out_of_turn,json=outOfTurn,proto3" json:"out_of_turn,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Deprecated: Marked as deprecated in link.proto.
+	OutOfTurn       []*HostOfService   `protobuf:"bytes,6,rep,name=out_of_turn,json=outOfTurn,proto3" json:"out_of_turn,omitempty"`
+	StartsElsewhere []*StartsElsewhere `protobuf:"bytes,640,rep,name=starts_elsewhere,json=startsElsewhere,proto3" json:"starts_elsewhere,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -867,6 +872,7 @@ func (x *Grant) GetRevoking() []*Activation {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in link.proto.
 func (x *Grant) GetLastHealthy() []string {
 	if x != nil {
 		return x.LastHealthy
@@ -874,6 +880,7 @@ func (x *Grant) GetLastHealthy() []string {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in link.proto.
 func (x *Grant) GetOutOfTurn() []*HostOfService {
 	if x != nil {
 		return x.OutOfTurn
@@ -881,6 +888,76 @@ func (x *Grant) GetOutOfTurn() []*HostOfService {
 	return nil
 }
 
+func (x *Grant) GetStartsElsewhere() []*StartsElsewhere {
+	if x != nil {
+		return x.StartsElsewhere
+	}
+	return nil
+}
+
+// A host without the rolled-back release has just proved that it can start the stable one.
+type StartsElsewhere struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Release string                 `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	// The hosts that may now stop a healthy program, if the release has failed to start beside that.
+	Hosts         []byte `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartsElsewhere) Reset() {
+	*x = StartsElsewhere{}
+	mi := &file_link_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartsElsewhere) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartsElsewhere) ProtoMessage() {}
+
+func (x *StartsElsewhere) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartsElsewhere.ProtoReflect.Descriptor instead.
+func (*StartsElsewhere) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StartsElsewhere) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *StartsElsewhere) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *StartsElsewhere) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+// Deprecated: Marked as deprecated in link.proto.
 type HostOfService struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -891,7 +968,7 @@ type HostOfService struct {
 
 func (x *HostOfService) Reset() {
 	*x = HostOfService{}
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +980,7 @@ func (x *HostOfService) String() string {
 func (*HostOfService) ProtoMessage() {}
 
 func (x *HostOfService) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +993,7 @@ func (x *HostOfService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostOfService.ProtoReflect.Descriptor instead.
 func (*HostOfService) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostOfService) GetService() string {
@@ -944,7 +1021,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1033,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1046,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{10}
+	return file_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Permit) GetGrant() *Signed {
@@ -1016,14 +1093,16 @@ type Challenge struct {
 	// and otherwise healthy_for_ms is the limit. A host of version 0.1.0 answers as if it were not set, which shows that it has not looked at the time.
 	Dated bool `protobuf:"varint,105,opt,name=dated,proto3" json:"dated,omitempty"`
 	// With failed_in and healthy_for_ms: the limit is for the release's first failure, and not its last. An older host gives no valid proof.
-	FirstFailure  bool `protobuf:"varint,106,opt,name=first_failure,json=firstFailure,proto3" json:"first_failure,omitempty"`
+	FirstFailure bool `protobuf:"varint,106,opt,name=first_failure,json=firstFailure,proto3" json:"first_failure,omitempty"`
+	// If set, hosts are to start a spare program of the release beside their own, and to attest that it has got ready.
+	StartAfresh   bool `protobuf:"varint,640,opt,name=start_afresh,json=startAfresh,proto3" json:"start_afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1114,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1127,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{11}
+	return file_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Challenge) GetService() string {
@@ -1128,6 +1207,13 @@ func (x *Challenge) GetFirstFailure() bool {
 	return false
 }
 
+func (x *Challenge) GetStartAfresh() bool {
+	if x != nil {
+		return x.StartAfresh
+	}
+	return false
+}
+
 // A host's attestation that it has been healthy on the release for as long as the challenge asked. No relay can forge
 // it.
 type Proof struct {
@@ -1141,7 +1227,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1239,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1252,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{12}
+	return file_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Proof) GetNonce() []byte {
@@ -1198,7 +1284,7 @@ type ToLeader struct {
 
 func (x *ToLeader) Reset() {
 	*x = ToLeader{}
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1296,7 @@ func (x *ToLeader) String() string {
 func (*ToLeader) ProtoMessage() {}
 
 func (x *ToLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1309,7 @@ func (x *ToLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToLeader.ProtoReflect.Descriptor instead.
 func (*ToLeader) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{13}
+	return file_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ToLeader) GetGreeting() *Greeting {
@@ -1273,7 +1359,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1371,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1384,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{14}
+	return file_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Greeting) GetDirectoryVersion() uint64 {
@@ -1338,7 +1424,7 @@ type FromLeader struct {
 
 func (x *FromLeader) Reset() {
 	*x = FromLeader{}
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1436,7 @@ func (x *FromLeader) String() string {
 func (*FromLeader) ProtoMessage() {}
 
 func (x *FromLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1449,7 @@ func (x *FromLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromLeader.ProtoReflect.Descriptor instead.
 func (*FromLeader) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{15}
+	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FromLeader) GetTerm() uint64 {
@@ -1443,7 +1529,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1541,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1554,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{16}
+	return file_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Summary) GetPresentHosts() []byte {
@@ -1501,7 +1587,7 @@ type TrafficSums struct {
 
 func (x *TrafficSums) Reset() {
 	*x = TrafficSums{}
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1599,7 @@ func (x *TrafficSums) String() string {
 func (*TrafficSums) ProtoMessage() {}
 
 func (x *TrafficSums) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1612,7 @@ func (x *TrafficSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficSums.ProtoReflect.Descriptor instead.
 func (*TrafficSums) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{17}
+	return file_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrafficSums) GetSums() []*TrafficSum {
@@ -1550,7 +1636,7 @@ type TrafficSum struct {
 
 func (x *TrafficSum) Reset() {
 	*x = TrafficSum{}
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1648,7 @@ func (x *TrafficSum) String() string {
 func (*TrafficSum) ProtoMessage() {}
 
 func (x *TrafficSum) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1661,7 @@ func (x *TrafficSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficSum.ProtoReflect.Descriptor instead.
 func (*TrafficSum) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{18}
+	return file_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TrafficSum) GetRollout() string {
@@ -1626,7 +1712,7 @@ type TrafficArm struct {
 
 func (x *TrafficArm) Reset() {
 	*x = TrafficArm{}
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1724,7 @@ func (x *TrafficArm) String() string {
 func (*TrafficArm) ProtoMessage() {}
 
 func (x *TrafficArm) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1737,7 @@ func (x *TrafficArm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficArm.ProtoReflect.Descriptor instead.
 func (*TrafficArm) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{19}
+	return file_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TrafficArm) GetRequests() uint64 {
@@ -1716,7 +1802,7 @@ type Aggregate struct {
 
 func (x *Aggregate) Reset() {
 	*x = Aggregate{}
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1814,7 @@ func (x *Aggregate) String() string {
 func (*Aggregate) ProtoMessage() {}
 
 func (x *Aggregate) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1827,7 @@ func (x *Aggregate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aggregate.ProtoReflect.Descriptor instead.
 func (*Aggregate) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{20}
+	return file_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Aggregate) GetService() string {
@@ -1782,7 +1868,7 @@ type FactSet struct {
 
 func (x *FactSet) Reset() {
 	*x = FactSet{}
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1880,7 @@ func (x *FactSet) String() string {
 func (*FactSet) ProtoMessage() {}
 
 func (x *FactSet) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1893,7 @@ func (x *FactSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FactSet.ProtoReflect.Descriptor instead.
 func (*FactSet) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{21}
+	return file_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FactSet) GetFact() *Fact {
@@ -1834,7 +1920,7 @@ type AskBatch struct {
 
 func (x *AskBatch) Reset() {
 	*x = AskBatch{}
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1932,7 @@ func (x *AskBatch) String() string {
 func (*AskBatch) ProtoMessage() {}
 
 func (x *AskBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1945,7 @@ func (x *AskBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskBatch.ProtoReflect.Descriptor instead.
 func (*AskBatch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{22}
+	return file_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AskBatch) GetRoot() []byte {
@@ -1886,7 +1972,7 @@ type GrantReply struct {
 
 func (x *GrantReply) Reset() {
 	*x = GrantReply{}
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1984,7 @@ func (x *GrantReply) String() string {
 func (*GrantReply) ProtoMessage() {}
 
 func (x *GrantReply) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1997,7 @@ func (x *GrantReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantReply.ProtoReflect.Descriptor instead.
 func (*GrantReply) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{23}
+	return file_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GrantReply) GetRoot() []byte {
@@ -1940,7 +2026,7 @@ type ProofBatch struct {
 
 func (x *ProofBatch) Reset() {
 	*x = ProofBatch{}
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2038,7 @@ func (x *ProofBatch) String() string {
 func (*ProofBatch) ProtoMessage() {}
 
 func (x *ProofBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2051,7 @@ func (x *ProofBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofBatch.ProtoReflect.Descriptor instead.
 func (*ProofBatch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{24}
+	return file_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProofBatch) GetNonce() []byte {
@@ -2002,7 +2088,7 @@ type Catalogue struct {
 
 func (x *Catalogue) Reset() {
 	*x = Catalogue{}
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2100,7 @@ func (x *Catalogue) String() string {
 func (*Catalogue) ProtoMessage() {}
 
 func (x *Catalogue) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2113,7 @@ func (x *Catalogue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalogue.ProtoReflect.Descriptor instead.
 func (*Catalogue) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{25}
+	return file_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Catalogue) GetVersion() uint64 {
@@ -2065,7 +2151,7 @@ type CatalogueEntry struct {
 
 func (x *CatalogueEntry) Reset() {
 	*x = CatalogueEntry{}
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2163,7 @@ func (x *CatalogueEntry) String() string {
 func (*CatalogueEntry) ProtoMessage() {}
 
 func (x *CatalogueEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2176,7 @@ func (x *CatalogueEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogueEntry.ProtoReflect.Descriptor instead.
 func (*CatalogueEntry) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{26}
+	return file_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CatalogueEntry) GetService() string {
@@ -2139,7 +2225,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_link_proto_msgTypes[27]
+	mi := &file_link_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2237,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[27]
+	mi := &file_link_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2250,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{27}
+	return file_link_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Inventory) GetBuilds() []string {
@@ -2243,11 +2329,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xaf\x05\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xd0\x05\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xc9\x04\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xea\x04\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2266,14 +2352,15 @@ const file_link_proto_rawDesc = "" +
 	"\x10KIND_CANNOT_TELL\x10\f\x12\x15\n" +
 	"\x11KIND_FAILED_TWICE\x10\r\x12\x15\n" +
 	"\x11KIND_ON_PROBATION\x10\x0e\x12\x1d\n" +
-	"\x19KIND_WELL_WITHOUT_TRAFFIC\x10\x0f\x12\x14\n" +
-	"\x10KIND_FAILS_ALONE\x10\x10\x12\x18\n" +
+	"\x19KIND_WELL_WITHOUT_TRAFFIC\x10\x0f\x12\x18\n" +
+	"\x10KIND_FAILS_ALONE\x10\x10\x1a\x02\b\x01\x12\x18\n" +
 	"\x14KIND_WENT_DOWN_TWICE\x10\x11\x12\x12\n" +
 	"\x0eKIND_PREPARING\x10\x12\x12\x14\n" +
 	"\x10KIND_LEFT_BEHIND\x10\x13\x12\x10\n" +
 	"\vKIND_KILLED\x10\xec\x04\x12\x15\n" +
 	"\x10KIND_AWAITS_EXIT\x10\xed\x04\x12\x12\n" +
-	"\rKIND_DRAINING\x10\xee\x04\x12\x12\n" +
+	"\rKIND_DRAINING\x10\xee\x04\x12\x1b\n" +
+	"\x16KIND_KEEPS_ROLLED_BACK\x10\x80\x05\x12\x12\n" +
 	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
 	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
 	"\x17KIND_SUPERVISOR_VERSION\x10 \x12\x10\n" +
@@ -2290,21 +2377,26 @@ const file_link_proto_rawDesc = "" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\tR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bextended\x18\x04 \x01(\bR\bextended\"\x81\x02\n" +
+	"\bextended\x18\x04 \x01(\bR\bextended\"\xd4\x02\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x122\n" +
 	"\aallowed\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\aallowed\x12\x1a\n" +
 	"\bchanging\x18\x03 \x03(\tR\bchanging\x124\n" +
-	"\brevoking\x18\x04 \x03(\v2\x18.fleetwave.v1.ActivationR\brevoking\x12!\n" +
-	"\flast_healthy\x18\x05 \x03(\tR\vlastHealthy\x12;\n" +
-	"\vout_of_turn\x18\x06 \x03(\v2\x1b.fleetwave.v1.HostOfServiceR\toutOfTurn\"=\n" +
+	"\brevoking\x18\x04 \x03(\v2\x18.fleetwave.v1.ActivationR\brevoking\x12%\n" +
+	"\flast_healthy\x18\x05 \x03(\tB\x02\x18\x01R\vlastHealthy\x12?\n" +
+	"\vout_of_turn\x18\x06 \x03(\v2\x1b.fleetwave.v1.HostOfServiceB\x02\x18\x01R\toutOfTurn\x12I\n" +
+	"\x10starts_elsewhere\x18\x80\x05 \x03(\v2\x1d.fleetwave.v1.StartsElsewhereR\x0fstartsElsewhere\"[\n" +
+	"\x0fStartsElsewhere\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
+	"\x05hosts\x18\x03 \x01(\fR\x05hosts\"A\n" +
 	"\rHostOfService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
-	"\x04host\x18\x02 \x01(\rR\x04host\"^\n" +
+	"\x04host\x18\x02 \x01(\rR\x04host:\x02\x18\x01\"^\n" +
 	"\x06Permit\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"\xd3\x02\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\xf7\x02\n" +
 	"\tChallenge\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -2317,7 +2409,8 @@ const file_link_proto_rawDesc = "" +
 	"by_traffic\x18F \x01(\bR\tbyTraffic\x12%\n" +
 	"\x0eignore_latency\x18h \x01(\bR\rignoreLatency\x12\x14\n" +
 	"\x05dated\x18i \x01(\bR\x05dated\x12#\n" +
-	"\rfirst_failure\x18j \x01(\bR\ffirstFailure\"/\n" +
+	"\rfirst_failure\x18j \x01(\bR\ffirstFailure\x12\"\n" +
+	"\fstart_afresh\x18\x80\x05 \x01(\bR\vstartAfresh\"/\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\"\x84\x02\n" +
@@ -2424,102 +2517,104 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_link_proto_goTypes = []any{
-	(Fact_Kind)(0),         // 0: fleetwave.v1.Fact.Kind
-	(*HostToRelay)(nil),    // 1: fleetwave.v1.HostToRelay
-	(*HostTraffic)(nil),    // 2: fleetwave.v1.HostTraffic
-	(*RelayToHost)(nil),    // 3: fleetwave.v1.RelayToHost
-	(*Report)(nil),         // 4: fleetwave.v1.Report
-	(*ServiceReport)(nil),  // 5: fleetwave.v1.ServiceReport
-	(*Fact)(nil),           // 6: fleetwave.v1.Fact
-	(*Ask)(nil),            // 7: fleetwave.v1.Ask
-	(*Activation)(nil),     // 8: fleetwave.v1.Activation
-	(*Grant)(nil),          // 9: fleetwave.v1.Grant
-	(*HostOfService)(nil),  // 10: fleetwave.v1.HostOfService
-	(*Permit)(nil),         // 11: fleetwave.v1.Permit
-	(*Challenge)(nil),      // 12: fleetwave.v1.Challenge
-	(*Proof)(nil),          // 13: fleetwave.v1.Proof
-	(*ToLeader)(nil),       // 14: fleetwave.v1.ToLeader
-	(*Greeting)(nil),       // 15: fleetwave.v1.Greeting
-	(*FromLeader)(nil),     // 16: fleetwave.v1.FromLeader
-	(*Summary)(nil),        // 17: fleetwave.v1.Summary
-	(*TrafficSums)(nil),    // 18: fleetwave.v1.TrafficSums
-	(*TrafficSum)(nil),     // 19: fleetwave.v1.TrafficSum
-	(*TrafficArm)(nil),     // 20: fleetwave.v1.TrafficArm
-	(*Aggregate)(nil),      // 21: fleetwave.v1.Aggregate
-	(*FactSet)(nil),        // 22: fleetwave.v1.FactSet
-	(*AskBatch)(nil),       // 23: fleetwave.v1.AskBatch
-	(*GrantReply)(nil),     // 24: fleetwave.v1.GrantReply
-	(*ProofBatch)(nil),     // 25: fleetwave.v1.ProofBatch
-	(*Catalogue)(nil),      // 26: fleetwave.v1.Catalogue
-	(*CatalogueEntry)(nil), // 27: fleetwave.v1.CatalogueEntry
-	(*Inventory)(nil),      // 28: fleetwave.v1.Inventory
-	nil,                    // 29: fleetwave.v1.Aggregate.TroublesEntry
-	(*RequestCounts)(nil),  // 30: fleetwave.v1.RequestCounts
-	(*Signed)(nil),         // 31: fleetwave.v1.Signed
-	(*Neighbourhood)(nil),  // 32: fleetwave.v1.Neighbourhood
-	(*Flow)(nil),           // 33: fleetwave.v1.Flow
-	(*Node)(nil),           // 34: fleetwave.v1.Node
-	(*ServiceStatus)(nil),  // 35: fleetwave.v1.ServiceStatus
-	(*Stage)(nil),          // 36: fleetwave.v1.Stage
-	(*Build)(nil),          // 37: fleetwave.v1.Build
+	(Fact_Kind)(0),          // 0: fleetwave.v1.Fact.Kind
+	(*HostToRelay)(nil),     // 1: fleetwave.v1.HostToRelay
+	(*HostTraffic)(nil),     // 2: fleetwave.v1.HostTraffic
+	(*RelayToHost)(nil),     // 3: fleetwave.v1.RelayToHost
+	(*Report)(nil),          // 4: fleetwave.v1.Report
+	(*ServiceReport)(nil),   // 5: fleetwave.v1.ServiceReport
+	(*Fact)(nil),            // 6: fleetwave.v1.Fact
+	(*Ask)(nil),             // 7: fleetwave.v1.Ask
+	(*Activation)(nil),      // 8: fleetwave.v1.Activation
+	(*Grant)(nil),           // 9: fleetwave.v1.Grant
+	(*StartsElsewhere)(nil), // 10: fleetwave.v1.StartsElsewhere
+	(*HostOfService)(nil),   // 11: fleetwave.v1.HostOfService
+	(*Permit)(nil),          // 12: fleetwave.v1.Permit
+	(*Challenge)(nil),       // 13: fleetwave.v1.Challenge
+	(*Proof)(nil),           // 14: fleetwave.v1.Proof
+	(*ToLeader)(nil),        // 15: fleetwave.v1.ToLeader
+	(*Greeting)(nil),        // 16: fleetwave.v1.Greeting
+	(*FromLeader)(nil),      // 17: fleetwave.v1.FromLeader
+	(*Summary)(nil),         // 18: fleetwave.v1.Summary
+	(*TrafficSums)(nil),     // 19: fleetwave.v1.TrafficSums
+	(*TrafficSum)(nil),      // 20: fleetwave.v1.TrafficSum
+	(*TrafficArm)(nil),      // 21: fleetwave.v1.TrafficArm
+	(*Aggregate)(nil),       // 22: fleetwave.v1.Aggregate
+	(*FactSet)(nil),         // 23: fleetwave.v1.FactSet
+	(*AskBatch)(nil),        // 24: fleetwave.v1.AskBatch
+	(*GrantReply)(nil),      // 25: fleetwave.v1.GrantReply
+	(*ProofBatch)(nil),      // 26: fleetwave.v1.ProofBatch
+	(*Catalogue)(nil),       // 27: fleetwave.v1.Catalogue
+	(*CatalogueEntry)(nil),  // 28: fleetwave.v1.CatalogueEntry
+	(*Inventory)(nil),       // 29: fleetwave.v1.Inventory
+	nil,                     // 30: fleetwave.v1.Aggregate.TroublesEntry
+	(*RequestCounts)(nil),   // 31: fleetwave.v1.RequestCounts
+	(*Signed)(nil),          // 32: fleetwave.v1.Signed
+	(*Neighbourhood)(nil),   // 33: fleetwave.v1.Neighbourhood
+	(*Flow)(nil),            // 34: fleetwave.v1.Flow
+	(*Node)(nil),            // 35: fleetwave.v1.Node
+	(*ServiceStatus)(nil),   // 36: fleetwave.v1.ServiceStatus
+	(*Stage)(nil),           // 37: fleetwave.v1.Stage
+	(*Build)(nil),           // 38: fleetwave.v1.Build
 }
 var file_link_proto_depIdxs = []int32{
 	4,  // 0: fleetwave.v1.HostToRelay.report:type_name -> fleetwave.v1.Report
 	7,  // 1: fleetwave.v1.HostToRelay.ask:type_name -> fleetwave.v1.Ask
-	13, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
+	14, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
 	2,  // 3: fleetwave.v1.HostToRelay.traffic:type_name -> fleetwave.v1.HostTraffic
-	30, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	30, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
-	31, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
-	31, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
-	32, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
-	11, // 9: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
-	12, // 10: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
+	31, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	31, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
+	32, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
+	32, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
+	33, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
+	12, // 9: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
+	13, // 10: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
 	5,  // 11: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
 	6,  // 12: fleetwave.v1.Report.facts:type_name -> fleetwave.v1.Fact
 	6,  // 13: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
-	33, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
+	34, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
 	0,  // 15: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
 	8,  // 16: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
 	8,  // 17: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
 	8,  // 18: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
 	8,  // 19: fleetwave.v1.Grant.revoking:type_name -> fleetwave.v1.Activation
-	10, // 20: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
-	31, // 21: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
-	15, // 22: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
-	17, // 23: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
-	23, // 24: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
-	25, // 25: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
-	28, // 26: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	31, // 27: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
-	31, // 28: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	34, // 29: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	31, // 30: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	24, // 31: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	12, // 32: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	35, // 33: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	26, // 34: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	21, // 35: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	18, // 36: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
-	19, // 37: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
-	20, // 38: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
-	20, // 39: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
-	22, // 40: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	29, // 41: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	33, // 42: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	6,  // 43: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	8,  // 44: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	31, // 45: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	27, // 46: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	36, // 47: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	37, // 48: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	11, // 20: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
+	10, // 21: fleetwave.v1.Grant.starts_elsewhere:type_name -> fleetwave.v1.StartsElsewhere
+	32, // 22: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	16, // 23: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
+	18, // 24: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
+	24, // 25: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
+	26, // 26: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
+	29, // 27: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
+	32, // 28: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
+	32, // 29: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	35, // 30: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	32, // 31: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	25, // 32: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	13, // 33: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	36, // 34: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	27, // 35: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	22, // 36: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	19, // 37: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	20, // 38: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	21, // 39: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	21, // 40: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	23, // 41: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	30, // 42: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	34, // 43: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 44: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 45: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	32, // 46: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	28, // 47: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	37, // 48: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	38, // 49: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2530,15 +2625,15 @@ func file_link_proto_init() {
 	file_fleet_proto_init()
 	file_control_proto_init()
 	file_swarm_proto_init()
-	file_link_proto_msgTypes[15].OneofWrappers = []any{}
 	file_link_proto_msgTypes[16].OneofWrappers = []any{}
+	file_link_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,10 +33,6 @@ func Selects(s *api.Selector, host *api.Node) bool {
 	return true
 }
 
-// StopTurns is the number of turns in which hosts stop a healthy program that has been rolled back, and may be in its successor's way.
-// Hosts whose numbers differ by a multiple of it have the same turn.
-const StopTurns = 16
-
 // MayBeMissing is how many of the counted hosts a success can do without: 0.5%, rounded down.
 func MayBeMissing(counted int) int { return counted / 200 }
 

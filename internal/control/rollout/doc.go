@@ -27,6 +27,7 @@
 //	departure.go    which commit a train with canaries will take, and whether it should wait for a later one
 //	canaries.go     the groups of canaries; canaryplan.go gives them their runs, trials and probes
 //	stages.go       when a release passes a gate
+//	wayback.go      whether hosts that cannot go back may stop a healthy program
 //	overdue.go      which hosts have missed a rollback's deadline
 //
 // Once for each bake (bake.go, with the signals in traffic.go and comparison.go), which is a canary run (canaryrun.go) or a running

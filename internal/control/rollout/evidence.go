@@ -269,29 +269,6 @@ func (v *recentVerdict) incident(t *term, svc *state.Service) *api.Command {
 	return beginIncident(reason, failing)
 }
 
-// incidentAfterRollback returns the command that begins an incident, if hosts have stopped a healthy program for the stable release's
-// sake, and that has failed on more of them than it has helped. The others then keep their programs. One such host could be an
-// accident, so it takes two, unless the second would be the last that is healthy.
-func (t *term) incidentAfterRollback(svc *state.Service) *api.Command {
-	for stage := range svc.Stages {
-		stable := svc.StableIn(stage)
-		inVain := t.reports.hosts(svc.Name(), api.Fact_KIND_FAILS_ALONE, stable.GetRollout())
-		if stable == nil || inVain.IsEmpty() || svc.Incident(api.Incident_KIND_PROGRAMS) != nil {
-			continue
-		}
-		onStable := t.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, stable.Id)
-		if count(inVain) == 1 && (!onStable.IsEmpty() || count(t.reports.hostsWithAny(svc.Name(), api.Fact_KIND_HEALTHY)) > 1) {
-			continue
-		}
-		hadFailed := t.reports.hosts(svc.Name(), api.Fact_KIND_KEEPS_FAILING, stable.Rollout)
-		if helped := roaring.And(hadFailed, onStable); count(inVain) > count(helped) {
-			return beginIncident(fmt.Sprintf("a build was rolled back, but the stable one does not start even in its place on %s (%s)",
-				t.listHosts(inVain), t.reports.hostError(svc.Name(), inVain.Minimum())), inVain)
-		}
-	}
-	return nil
-}
-
 func beginIncident(reason string, failed *roaring.Bitmap) *api.Command {
 	return &api.Command{Kind: &api.Command_BeginIncident{BeginIncident: &api.Fail{Reason: reason, FailedHosts: fleet.EncodeHosts(failed)}}}
 }

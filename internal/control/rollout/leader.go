@@ -3,7 +3,6 @@ package rollout
 import (
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -164,28 +163,13 @@ func (l *Leader) Resolved(p *Proposal, applied bool) {
 func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 	l.stamp = now
 	grant := &api.Grant{Root: asks.GetRoot()}
-	var services []string
 	for _, want := range asks.GetWanted() {
 		if svc, err := l.state.Service(want.Service); err == nil {
 			l.service(want.Service).permits.answer(grant, svc.Goal, want)
-			if !slices.Contains(services, want.Service) {
-				services = append(services, want.Service)
-				l.protectLastHealthy(grant, want.Service)
-			}
+			l.service(want.Service).wayBack.addTo(grant, want)
 		}
 	}
 	return grant
-}
-
-// protectLastHealthy adds to a grant what keeps hosts from stopping all of a service's healthy programs at once.
-func (l *Leader) protectLastHealthy(grant *api.Grant, service string) {
-	switch healthy, oneTurn := l.reports.healthyInOneTurn(service); {
-	case !oneTurn:
-	case count(healthy) <= 1:
-		grant.LastHealthy = append(grant.LastHealthy, service)
-	default:
-		grant.OutOfTurn = append(grant.OutOfTurn, &api.HostOfService{Service: service, Host: healthy.Minimum()})
-	}
 }
 
 // Proofs takes hosts' answers to a challenge.
@@ -195,6 +179,7 @@ func (l *Leader) Proofs(batch *api.ProofBatch) {
 			s.progress.takeProofs(batch)
 		}
 		s.canaries.takeProofs(batch)
+		s.wayBack.takeProofs(batch)
 	}
 }
 

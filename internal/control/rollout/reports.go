@@ -258,26 +258,6 @@ func (r *reports) subjectsAmong(heardOn func(subject string) *roaring.Bitmap, se
 	return subjects
 }
 
-// healthyInOneTurn returns a service's healthy hosts, unless two of them have different turns among fleet.StopTurns. It is quick even in
-// a large service.
-func (r *reports) healthyInOneTurn(service string) (hosts *roaring.Bitmap, oneTurn bool) {
-	hosts = roaring.New()
-	for _, report := range r.relays {
-		for f := range cmp.Or(report.aggregates[service], &aggregate{}).facts {
-			if f.kind != api.Fact_KIND_HEALTHY {
-				continue
-			}
-			for host := range roaring.Values(report.hostsWith(service, f)) {
-				if !hosts.IsEmpty() && host%fleet.StopTurns != hosts.Minimum()%fleet.StopTurns {
-					return nil, false
-				}
-				hosts.Add(host)
-			}
-		}
-	}
-	return hosts, true
-}
-
 // CountHosts counts the present hosts by what they report about themselves, such as how many have each version of the
 // agent.
 func (r *reports) CountHosts(kind api.Fact_Kind) map[string]uint32 {

@@ -26,6 +26,7 @@ type service struct {
 	train     train
 	canaries  *canaries
 	rollbacks rollbackTracker
+	wayBack   wayBack
 	silence   silenceTracker
 	// leftBehind follows the hosts that have only an old release.
 	leftBehind leftBehind
@@ -51,6 +52,7 @@ func newService(t *term) *service {
 	return &service{
 		term: t, canaries: canaries, train: train{term: t, canaries: canaries}, rollbacks: rollbackTracker{term: t},
 		permits: permits{term: t, expiries: map[fleet.Scope]time.Duration{}}, silence: silenceTracker{term: t}, rejections: rejections{},
+		wayBack: wayBack{term: t},
 	}
 }
 
@@ -121,6 +123,7 @@ func (s *service) step(out *Effects, svc *state.Service) {
 		}
 	}
 	s.rollbacks.update(svc)
+	out.Challenges = append(out.Challenges, s.wayBack.step(svc)...)
 }
 
 func (s *service) goalPublished(svc *state.Service) bool { return s.permits.published == svc.Goal }
@@ -246,7 +249,7 @@ func (s *service) decide(svc *state.Service) (d decision) {
 			d.command = s.train.prefetchNext(s.progress)
 		}
 	}
-	if incident := cmp.Or(s.verdict.incident(s.term, svc), s.incidentAfterRollback(svc)); incident != nil && d.command.GetFail() == nil {
+	if incident := s.verdict.incident(s.term, svc); incident != nil && d.command.GetFail() == nil {
 		d.command = incident
 	}
 	if restartSoak != nil && d.command.GetFail() == nil {

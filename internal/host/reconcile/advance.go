@@ -31,9 +31,10 @@ func (m *Machine) advance() {
 		m.switchTo(p)
 	case api.Program_PHASE_SERVING:
 		m.noteServing(m.want, p)
-		if m.needsSpare() {
+		spare := m.program(func(p *api.Program) bool { return m.checksFallback(p) || m.provesStart(p) })
+		if m.needsSpare() || m.needsSpareForProof() {
 			m.start()
-		} else if spare := m.program(m.checksFallback); runs(spare, m.want) {
+		} else if runs(spare, m.want) {
 			m.renewPermit(spare)
 		}
 	}
@@ -51,7 +52,7 @@ func (m *Machine) stopUnwanted() {
 			}
 		case !runs(p, m.want):
 			m.stop(p, "it is no longer wanted")
-		case m.isSpare(p) && !m.owesFallbackCheck():
+		case m.isSpare(p) && !m.owesFallbackCheck() && !m.provesStart(p):
 			m.stop(p, "it was started only to see whether it can be")
 		}
 	}
@@ -111,20 +112,21 @@ func (m *Machine) start() {
 		return
 	}
 
-	if old := m.serving(); old != nil && exclusive(old.Release, r) {
-		m.makeWay(old, r, ends, "the two must not run at once")
-		return
-	} else if old != nil && m.isInTheWay(old) {
-		delete(m.failedAt, r.Rollout) // Its failures beside that program call for no pause.
-		m.crowding.stoppedHealthy = old.Healthy
-		m.makeWay(old, r, ends, "a start beside it has failed")
-		return
+	if old := m.serving(); old != nil {
+		if why := m.reasonToMakeWay(old); why != "" {
+			m.makeWay(old, r, ends, why)
+			return
+		}
 	}
 
 	m.forgetVerification(c)
 	m.lastProgram = max(m.lastProgram+1, uint64(m.now))
 	m.lastStarted, m.hostLoss.startsBy = r.Build, 0
-	m.order("start "+name(r)+": "+m.reason(), &api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
+	why := m.reason()
+	if m.needsSpareForProof() {
+		m.startProof.program = m.lastProgram
+	}
+	m.order("start "+name(r)+": "+why, &api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
 		Program: m.lastProgram, Release: r, ByNs: int64(ends), StartTimeoutMs: m.startTimeout(r).Milliseconds(), Renewable: true,
 		Candidate: !includes(m.good(), r) && !m.isCopyOfGood(r),
 	}}})
@@ -175,6 +177,8 @@ func (m *Machine) reason() string {
 		return "nothing healthy is running, and only the goal's fallback can get a permit"
 	case m.needsSpare():
 		return "the candidate has failed, and a second program will show whether the fallback can still start"
+	case m.needsSpareForProof():
+		return "other hosts cannot go back to it, and a second program will show whether it can still start"
 	case m.takesSecondLook(m.want):
 		return "the fallback has started since it failed, so it gets a second look"
 	case m.finishingRollback():

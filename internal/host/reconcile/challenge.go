@@ -28,6 +28,8 @@ func (m *Machine) answerChallenges() {
 		switch {
 		case c.FailedIn != "" && !c.ByTraffic && m.record(&api.Release{Rollout: c.FailedIn}).GetFailed():
 			m.answer(c.Challenge) // No later state can undo a failure, and the build may have hung the supervisor.
+		case c.StartAfresh:
+			m.proveStart(c.Challenge)
 		case len(waiting) == maxChallenges:
 			m.act(Action{Proof: &api.Proof{Nonce: c.Nonce}, Why: "decline a challenge: the supervisor does not answer"})
 		case c.order == 0:

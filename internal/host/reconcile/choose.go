@@ -33,8 +33,7 @@ func (m *Machine) choose() {
 		}
 		return
 	}
-	begin := m.standInPermitted() && (m.waitedTooLong() || m.liveProgram(good) != nil) ||
-		m.fetchedTooLong(target) && (m.standInPermitted() || !m.isOlderGood(good)) // A relay of version 0.1.0 brings no permit for an older one.
+	begin := m.fetchedTooLong(target) || (m.standInPermitted() && (m.waitedTooLong() || m.liveProgram(good) != nil))
 	// The host stays with a stand-in until it serves. Otherwise permits that come and go could keep it down for good.
 	persist := wasStandingIn && !m.gaveUp(good)
 	if begin || persist {

@@ -108,6 +108,7 @@ type Machine struct {
 	turn              turn
 	hostLoss          hostLoss
 	crowding          crowding
+	startProof        startProof
 	warmUp            warmUp
 	lateScore         lateScore
 	asked             askedAt
@@ -185,6 +186,7 @@ func (m *Machine) Step(now time.Duration) (actions []Action, wake time.Duration)
 	}
 	if m.supervisorIsCurrent() {
 		m.reviewCrowding()
+		m.reviewStartProof()
 		m.reviewRunning()
 		m.countFailures()
 		m.reviewFallbackCheck()

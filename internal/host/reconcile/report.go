@@ -50,7 +50,7 @@ func (m *Machine) Report() *api.ServiceReport {
 	}
 	addFact(m.preparesCanaryRun(), api.Fact_KIND_PREPARING, m.assigned.Release.GetRollout())
 	addFact(m.onProbation, api.Fact_KIND_ON_PROBATION, m.assigned.Release.GetRollout())
-	addFact(m.failsAlone(), api.Fact_KIND_FAILS_ALONE, m.crowding.inVain)
+	addFact(m.keepsRolledBack(), api.Fact_KIND_KEEPS_ROLLED_BACK, m.stable().GetId())
 	addFact(m.leftBehind != nil, api.Fact_KIND_LEFT_BEHIND, m.leftBehind.GetId())
 	addFact(m.blocked(), api.Fact_KIND_BLOCKED, "")
 	report.Facts = append(report.Facts, m.oldProgramFacts()...)
@@ -113,8 +113,8 @@ func (m *Machine) trouble() string {
 		return m.fetchTrouble()
 	case m.withoutPermit:
 		return "no permit can be had; starting the last good build"
-	case serving != nil && m.keepsLast(serving) && m.record(release).GetStrikes() > 0:
-		return fmt.Sprintf("keeps %s, the service's last healthy program, since %s %s", name(serving.Release), name(release), m.record(release).LastFailure)
+	case m.keepsRolledBack():
+		return fmt.Sprintf("keeps %s, which was rolled back, since %s", name(serving.Release), m.crowding.whyKept)
 	case m.want != nil && m.hostError.release == m.want.Id:
 		return m.hostError.why
 	case m.onTemporaryFallback():

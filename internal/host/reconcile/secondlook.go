@@ -54,9 +54,7 @@ func noteExcusedRun(record *api.Record) {
 
 // canWatch reports whether the candidate can run beside the fallback, and get none of its clients.
 func (m *Machine) canWatch() bool {
-	candidate := m.assigned.Release
-	sharesSocket := candidate.Run.GetFront() == api.Run_FRONT_INHERIT && m.supervisor.GetVersion() != 0 && !m.supervisor.OwnSockets
-	return !exclusive(candidate, m.assigned.Fallback) && !sharesSocket
+	return !exclusive(m.assigned.Release, m.assigned.Fallback)
 }
 
 // takesSecondLook reports whether r is the candidate, and has not failed since the host began its second look.

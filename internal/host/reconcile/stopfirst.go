@@ -26,6 +26,10 @@ func (m *Machine) makeWay(old *api.Program, next *api.Release, permitEnds time.D
 	if m.uncounted(old) {
 		return // the supervisor forgets a program that it has stopped, and its failure with it
 	}
+	if !exclusive(old.Release, next) {
+		delete(m.failedAt, next.Rollout) // Its failures beside that program call for no pause.
+		m.crowding.madeWay = true
+	}
 	m.permits.discard()
 	mayTake := fleet.Millis(old.Release.GetRun().GetDrainMs()) + m.verifyTakes + m.startTimeout(next)
 	m.order("stop "+name(old.Release)+": "+name(next)+" is to start, and "+why, &api.SupervisorOrder{

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -110,7 +112,7 @@ func (w *world) do(words []string) {
 	verb, args := words[0], append(words[1:], "", "")
 	switch verb {
 	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [stage=A,B] [stage-large=A]
-		// [older=A,B] [withdrawn=A] [leaving=A] [follows=A] [canary] [incident] [deleted]
+		// [older=A,B] [withdrawn=A] [leaving=A] [follows=A] [canary] [stop-first=SEQUENCE] [deleted]
 		goal := parseGoal(words[1:])
 		if body, _ := proto.Marshal(goal); !w.m.Goal(&api.Signed{Body: body}, goal) {
 			w.say("(ignored)")
@@ -127,14 +129,15 @@ func (w *world) do(words []string) {
 		w.readTakes = w.duration(args[0])
 	case "habit": // BUILD is slow | needs-room | crashes | never-ready | port-in-use | loses-port | late-once | fine, when it is started
 		w.habits[args[0]] = args[1]
-	case "disk", "controllers", "supervisor": // disk slow | full | fine; controllers down | holding | revoking | empty | old | up; supervisor frozen | unresponsive | old | fine
+	case "disk", "controllers", "supervisor": // disk slow | full | fine; controllers down | holding | revoking | empty | up; supervisor frozen | unresponsive | fine
 		w.set[verb] = args[0]
 	case "withdrawing": // RELEASE, which controllers that are revoking name too
 		w.set[verb] = args[0]
-	case "others": // down | same-turn | healthy: the service's other hosts
-		w.set[verb] = args[0]
-	case "hoard":
-		w.program(args[0]).Hoards = "a lock"
+	case "elsewhere": // RELEASE that another host has just started | nothing; [for-another], if this host is not yet to act on that
+		w.set[verb], w.set["named"] = args[0], args[1]
+	case "challenge-start": // RELEASE NONCE
+		w.m.Challenge(&api.Challenge{Release: args[0], Nonce: []byte(args[1]), StartAfresh: true})
+		return
 	case "drains": // slowly | quickly. A program that drains slowly is listed until it exits.
 		w.set[verb] = args[0]
 	case "exit":
@@ -261,7 +264,7 @@ func (w *world) duration(text string) time.Duration {
 }
 
 // A release is written as its build, "A", or "A/2" for the same release under another rollout, or "A+2" for another
-// release of the same build. A build whose name ends in "!" is run stop-first, and one that ends in "^" inherits its socket.
+// release of the same build. A build whose name ends in "!" is run stop-first, and one that ends in "@" has data.
 // A "#3" at the end gives a release its sequence.
 func parseGoal(words []string) *api.Goal {
 	epoch, _ := strconv.ParseUint(words[0], 10, 64)
@@ -277,8 +280,8 @@ func parseGoal(words []string) *api.Goal {
 		}
 		if strings.HasSuffix(build, "!") {
 			release.Run.Replace = api.Run_REPLACE_STOP_FIRST
-		} else if strings.HasSuffix(build, "^") {
-			release.Run.Front = api.Run_FRONT_INHERIT
+		} else if strings.HasSuffix(build, "@") {
+			release.Run.Data = "db"
 		}
 		switch key {
 		case "stable":
@@ -297,8 +300,8 @@ func parseGoal(words []string) *api.Goal {
 			goal.Assignments[0].Follows = release.Id
 		case "canary":
 			goal.Assignments[0].AllHosts, goal.Assignments[0].Group = true, fleet.CanaryPermitGroup(1)
-		case "incident":
-			goal.Incident = true
+		case "stop-first":
+			goal.StopFirstThrough, _ = strconv.ParseUint(value, 10, 64)
 		case "deleted":
 			goal.Deleted = true
 		case "withdrawn":
@@ -377,7 +380,7 @@ func (w *world) grant(ask *api.Ask, how string) {
 	tree := fleet.NewNonceTree([][]byte{[]byte("another host"), nonce})
 	grant := &api.Grant{Root: tree.Root()}
 	for _, wanted := range []*api.Activation{ask.Activation, ask.StandIn} {
-		if wanted == nil || how == "holding" || how == "revoking" || how == "empty" || how == "old" && w.m.isOlderGood(&api.Release{Id: wanted.Release}) {
+		if wanted == nil || how == "holding" || how == "revoking" || how == "empty" {
 			continue
 		}
 		allowed := proto.CloneOf(wanted)
@@ -395,10 +398,12 @@ func (w *world) grant(ask *api.Ask, how string) {
 	if how == "revoking" && w.set["withdrawing"] != "" {
 		grant.Revoking = append(grant.Revoking, &api.Activation{Service: ask.Activation.Service, Release: w.set["withdrawing"]})
 	}
-	if w.set["others"] == "down" {
-		grant.LastHealthy = []string{ask.Activation.Service}
-	} else if w.set["others"] == "same-turn" {
-		grant.OutOfTurn = []*api.HostOfService{{Service: ask.Activation.Service, Host: w.m.Host.Number}}
+	if release := w.set["elsewhere"]; release != "" {
+		named := roaring.BitmapOf(w.m.Host.Number)
+		if w.set["named"] == "for-another" {
+			named = roaring.BitmapOf(w.m.Host.Number + 1)
+		}
+		grant.StartsElsewhere = []*api.StartsElsewhere{{Service: ask.Activation.Service, Release: release, Hosts: fleet.EncodeHosts(named)}}
 	}
 	if how == "holding" || how == "revoking" {
 		grant.Changing = []string{ask.Activation.Service}
@@ -487,7 +492,7 @@ func (w *world) tell() {
 		}
 		w.m.Supervisor(state)
 	default:
-		w.supervisor.AtNs, w.supervisor.Version, w.supervisor.OwnSockets = int64(w.now), supervisorVersion, w.set["supervisor"] != "old"
+		w.supervisor.AtNs, w.supervisor.Version = int64(w.now), supervisorVersion
 		w.m.Supervisor(proto.CloneOf(w.supervisor))
 	}
 }
@@ -515,7 +520,8 @@ func describe(report *api.ServiceReport) string {
 		return "nothing"
 	}
 	text := fmt.Sprint("epoch ", report.Epoch)
-	for kind := api.Fact_KIND_HOLDS; kind < api.Fact_KIND_PROCESSOR; kind++ {
+	for _, number := range slices.Sorted(maps.Keys(api.Fact_Kind_name)) {
+		kind := api.Fact_Kind(number)
 		var subjects []string
 		for _, fact := range report.Facts {
 			if fact.Kind == kind && fact.Count > 0 {

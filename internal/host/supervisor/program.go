@@ -93,7 +93,6 @@ func (s *supervisor) run(p *program) {
 		if errors.Is(err, image.ErrInvalid) {
 			fault, err = api.Program_FAULT_CRASHED, fmt.Errorf("could not be run: %w", err)
 		}
-		s.noteHoarding(p)
 		s.update(func() { s.recordFault(p, fault, err.Error()) })
 		return
 	}
@@ -221,7 +220,6 @@ func (s *supervisor) fail(p *program, fault api.Program_Fault, cause error) {
 		fault, cause = api.Program_FAULT_HOST, hostCause
 	}
 	s.logf(p, "%v", cause)
-	s.noteHoarding(p)
 	s.update(func() {
 		s.recordFault(p, fault, cause.Error())
 		p.status.Ran = !errors.As(cause, new(hostError))

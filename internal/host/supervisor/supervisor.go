@@ -484,7 +484,7 @@ func (s *supervisor) state() *api.SupervisorState {
 	s.noteAwake(now)
 	state := &api.SupervisorState{
 		Version: protocolVersion, FleetwaveVersion: Version, AtNs: int64(now), Traffic: s.meters.read(now), Exiting: s.exiting,
-		OwnSockets: true, HasKilled: s.hasKilled(),
+		HasKilled: s.hasKilled(),
 	}
 	for _, p := range s.programs {
 		status := proto.CloneOf(p.status)

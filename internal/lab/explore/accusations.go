@@ -26,8 +26,10 @@ type attempt struct {
 	// failedAt is zero unless it has failed. cause is then empty if the build itself was at fault.
 	began, failedAt time.Duration
 	cause           string
-	// successorFailed says that a later program on the host has failed to start while this one was serving.
-	successorFailed bool
+	// readyAt is zero unless it has got ready.
+	readyAt time.Duration
+	// successorFailedAt is when a later program on the host first failed to start while this one was serving, or zero.
+	successorFailedAt time.Duration
 	// lostItsHost says that the host went down while the program was starting or running.
 	lostItsHost bool
 }
@@ -65,13 +67,14 @@ func (c *checker) noteAttempt(e world.ProgramEvent) {
 		b.starts = append(b.starts, c.attempts[e.Program])
 	} else if e.Change == world.GetsReady {
 		c.readyAt[e.Host.Name] = append(c.readyAt[e.Host.Name], c.w.now())
+		c.attempts[e.Program].readyAt = c.w.now()
 	} else if start := c.attempts[e.Program]; e.Fails() && start != nil && start.failedAt == 0 {
 		if start.failedAt, start.cause = c.w.now(), e.Cause; hasBadSettings(e.Program.Release) {
 			start.cause = badSettings
 		}
 		for _, old := range e.Supervisor.Programs {
 			if old.Phase == api.Program_PHASE_SERVING && e.Program.Phase == api.Program_PHASE_STARTING {
-				c.attempts[old].successorFailed = true
+				c.attempts[old].successorFailedAt = cmp.Or(c.attempts[old].successorFailedAt, c.w.now())
 			}
 		}
 	}

@@ -83,7 +83,7 @@ func starveAndCrash(t *testing.T, missed int) {
 	}
 }
 
-func TestAProgramWhoseSettingsWereRolledBackMayBeStoppedForItsSuccessor(t *testing.T) {
+func TestARollbackInAnOutageOfStartsStopsNoHealthyProgram(t *testing.T) {
 	t.Parallel()
 	w := newRun(1, stormPace, nil)
 	w.spec.Policy = &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000, DeadlineMs: deadline.Milliseconds(), RollbackDeadlineMs: 15_000}
@@ -97,7 +97,7 @@ func TestAProgramWhoseSettingsWereRolledBackMayBeStoppedForItsSuccessor(t *testi
 	}
 	w.playOutage(scenario.OfStart, time.Minute)
 	w.people.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
-	if w.pass(time.Minute); w.counts[StopsFirst] == 0 || w.failed() {
+	if w.pass(time.Minute); w.counts[StopsFirst] != 0 || w.failed() {
 		t.Errorf("%d programs have made way; violations: %v", w.counts[StopsFirst], w.violations)
 	}
 }

@@ -31,36 +31,50 @@ func (c *checker) checkMakingWay(h *host, old *world.Program, known knowledge) {
 	c.w.counts[StopsFirst]++
 	periods := c.periods[h]
 	justRecovered := old.FaultNs != 0 && len(periods) > 0 && c.w.now() < periods[len(periods)-1].from+fleet.ExtendedPermitDrain
-	inTheWay := c.attempts[old].successorFailed && c.mayBeInTheWay(h, old, known.goal, !old.Healthy || justRecovered)
+	unhealthy := !old.Healthy || justRecovered
 	succeeds := func(r *api.Release) bool {
-		return r != nil && h.disk.find(r.Build) != nil && (mustRunApart(old.Release, r) || inTheWay) &&
-			(r.Id != old.Release.Id || !old.Healthy || justRecovered)
+		if r == nil || h.disk.find(r.Build) == nil || (r.Id == old.Release.Id && !unhealthy) {
+			return false
+		}
+		return mustRunApart(old.Release, r) || (unhealthy && c.mayStopUnhealthy(h, old, known.goal)) || c.mayStopHealthy(h, old, r, known.goal)
 	}
 	if !known.cutOff && !slices.ContainsFunc(allowed(c.w.service().Goal, h), succeeds) {
 		c.w.violate("P3", "%s stopped the program that was serving, with no successor that needed that", h.Name)
 	}
 }
 
-// mayBeInTheWay reports whether P3 lets a host stop a program beside which a start has failed. An unhealthy one of a good release first
-// gets 20 s. A healthy one must have been rolled back, and gets half of the rollback's deadline, or all of an incident.
-func (c *checker) mayBeInTheWay(h *host, old *world.Program, known *api.Goal, unhealthy bool) bool {
+// mayStopUnhealthy reports whether P3 lets a host stop an unhealthy program. A start must have failed beside it, and one of a good release
+// first gets 20 s.
+func (c *checker) mayStopUnhealthy(h *host, old *world.Program, known *api.Goal) bool {
+	const patience = 20 * time.Second * 99 / 100 // A host's clock may be 1% fast.
 	start := c.attempts[old]
-	hasPassed := func(d, since time.Duration) bool { return c.w.now()-since >= d-d/100 } // A host's clock may be 1% fast.
+	stable, fallback := fleet.Good(known, fleet.Assign(known, h.Node))
+	good := stable.GetId() == old.Release.Id || fallback.GetId() == old.Release.Id
+	return start.successorFailedAt != 0 && (!good || c.w.now()-start.failedAt >= patience)
+}
+
+// mayStopHealthy reports whether P3 lets a host stop a healthy program for another release. The program must have been rolled back. And
+// either an operator has ordered the stop, or a start has failed beside it, and another host has since started that release, a moment ago.
+func (c *checker) mayStopHealthy(h *host, old *world.Program, next *api.Release, known *api.Goal) bool {
 	isOld := func(r *api.Release) bool { return r.GetId() == old.Release.Id }
-	if stable, fallback := fleet.Good(known, fleet.Assign(known, h.Node)); unhealthy {
-		return !isOld(stable) && !isOld(fallback) || hasPassed(20*time.Second, start.failedAt)
-	}
 	succeeded := slices.ContainsFunc(c.successes, func(s success) bool { return s.rollout == old.Release.Rollout })
 	withdrawn := slices.Contains(known.GetWithdrawn(), old.Release.Build) || slices.ContainsFunc(c.rollouts, func(r *watched) bool {
 		return r.id == old.Release.Rollout && r.withdrawnIn != 0 && r.withdrawnIn <= known.GetEpoch()
 	})
 	rolledBack := !slices.ContainsFunc(allowed(known, h), isOld) && (!succeeded || withdrawn)
-	deadline := cmp.Or(fleet.Millis(known.GetRollbackDeadlineMs()), fleet.MaxRollbackDeadline)
-	since := start.began
-	if i := slices.IndexFunc(c.rollouts, func(r *watched) bool { return r.id == old.Release.Rollout }); i >= 0 {
-		since = max(since, c.rollouts[i].takenBackAt)
+	ordered := old.Release.Sequence <= known.GetStopFirstThrough()
+	return rolledBack && (ordered || c.hasJustStartedElsewhere(h, next, c.attempts[old].successorFailedAt))
+}
+
+func (c *checker) hasJustStartedElsewhere(h *host, r *api.Release, after time.Duration) bool {
+	const just = time.Minute
+	for p, start := range c.attempts {
+		fresh := after != 0 && start.began > after && start.readyAt != 0 && c.w.now()-start.readyAt < just
+		if fresh && p.Release.Id == r.Id && start.where != h.Name {
+			return true
+		}
 	}
-	return rolledBack && !known.GetIncident() && hasPassed(deadline/2, since)
+	return false
 }
 
 // noteWithdrawals dates each rollout that has been taken back. A goal does not list a success that changed only the settings, since its build stays good.

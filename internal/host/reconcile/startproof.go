@@ -1,0 +1,65 @@
+package reconcile
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// When hosts cannot start the stable release beside a program that was rolled back, the leader challenges others, which still serve it,
+// to start it afresh. Such a host starts a spare program, which gets no traffic and is stopped as soon as it is ready. The leader repeats
+// the challenge until then.
+
+// sparePause follows a spare that has failed.
+const sparePause = 5 * time.Second
+
+// A startProof is the answer to the latest such challenge.
+type startProof struct {
+	nonce   []byte
+	release string
+	// askedAt is when the challenge last came. The host starts nothing for one that the leader has dropped.
+	askedAt time.Duration
+	program uint64        // the spare that is starting, or zero
+	readyAt time.Duration // when a spare got ready, or zero
+	retryAt time.Duration
+}
+
+// proveStart takes a challenge, and answers it if a spare has just got ready.
+func (m *Machine) proveStart(c *api.Challenge) {
+	p := &m.startProof
+	if !bytes.Equal(p.nonce, c.Nonce) || p.release != c.Release {
+		*p = startProof{nonce: c.Nonce, release: c.Release}
+	}
+	p.askedAt = m.now
+	if p.readyAt != 0 && m.now < p.readyAt+fleet.ChallengeLife {
+		m.act(Action{Proof: &api.Proof{Nonce: c.Nonce, Mac: fleet.Prove(m.ProofKey, c)}, Why: "prove that the release still starts"})
+	}
+}
+
+// needsSpareForProof reports whether a spare is to be started now. None is for a release whose programs could harm each other.
+func (m *Machine) needsSpareForProof() bool {
+	p, r := m.startProof, m.assigned.Release
+	asked := p.nonce != nil && m.now < p.askedAt+fleet.ChallengeLife
+	owed := p.program == 0 && p.readyAt == 0 && m.now >= p.retryAt
+	if !asked || !owed || p.release != r.GetId() || m.hasCandidate() {
+		return false
+	}
+	servesAlone := m.served() && !faulty(m.serving()) && runs(m.serving(), r) && m.program(m.isSpare) == nil
+	return servesAlone && !exclusive(r, r) && !fleet.KeepsData(r.Run)
+}
+
+// provesStart reports whether the program is the spare, and has yet to show anything.
+func (m *Machine) provesStart(p *api.Program) bool { return p.Id == m.startProof.program }
+
+func (m *Machine) reviewStartProof() {
+	p := &m.startProof
+	switch spare := m.program(m.provesStart); {
+	case p.program == 0:
+	case spare != nil && !faulty(spare) && startedWell(spare):
+		p.program, p.readyAt = 0, time.Duration(spare.ReadyNs)
+	case spare == nil || faulty(spare) || spare.ReadyNs != 0:
+		p.program, p.retryAt = 0, m.now+sparePause
+	}
+}
