@@ -87,12 +87,18 @@ func (m *Machine) target() *api.Release {
 			return fallback
 		}
 		return release
-	case exclusive(release, fallback) && m.liveProgram(fallback) != nil && m.record(release).Relapses > 0:
-		return fallback // The two cannot run side by side, so each try is an outage. One is needed, in case the cause has passed.
+	case exclusive(release, fallback) && m.liveProgram(fallback) != nil && hasHadItsTries(m.record(release)):
+		return fallback
 	case m.reached(m.cooldownEnds(release)) && m.holds(release):
 		return release
 	}
 	return fallback
+}
+
+// hasHadItsTries reports whether to stop no healthy fallback for a stop-first release again. Each try is an outage. One is needed, in
+// case the cause has passed. If the release then served for a while, it may have met a second cause, and gets one more.
+func hasHadItsTries(record *api.Record) bool {
+	return record.Relapses > 1 || (record.Relapses == 1 && record.RanMs == 0)
 }
 
 // finishingRollback reports whether the host should return to the stable release before it first tries the candidate. A
@@ -132,11 +138,19 @@ type temporaryFallback struct {
 	until        time.Duration
 }
 
+// canStartNothing reports whether host errors have kept both a stop-first release and its fallback from starting. The host then tries
+// them in turn, with one pause for both.
+func (m *Machine) canStartNothing() bool {
+	fallback := m.assigned.Fallback
+	return m.blockedStarts >= 2*maxHostErrors && fallback != nil && exclusive(m.assigned.Release, fallback) && !m.lacks(fallback)
+}
+
 // considerTemporaryFallback is called after each host error with release r.
 func (m *Machine) considerTemporaryFallback(r *api.Release) {
 	release, fallback := m.assigned.Release, m.assigned.Fallback
 	switch {
-	case m.hostError.count < maxHostErrors || fallback == nil || !exclusive(release, fallback):
+	case fallback == nil || !exclusive(release, fallback):
+	case m.hostError.count < maxHostErrors && !m.canStartNothing():
 	case r.Id == release.Id:
 		if m.temporaryFallback.rollout != release.Rollout {
 			m.temporaryFallback = temporaryFallback{rollout: release.Rollout}

@@ -52,7 +52,10 @@ func (m *Machine) noteHostLoss(r *api.Release) {
 	record := m.edit(r)
 	record.Failures++
 	noteExcusedRun(record)
-	if record.HostLosses++; record.HostLosses == 1 || record.GaveUp {
+	if record.HostLosses++; record.HostLosses == 1 && m.onlyWatches(r) {
+		endSecondLookInDoubt(record)
+	}
+	if record.HostLosses == 1 || record.GaveUp {
 		return
 	}
 	now := int64(m.now)

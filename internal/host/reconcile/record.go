@@ -164,6 +164,9 @@ func (m *Machine) noteFailure(r *api.Release, p *api.Program, why string, excusa
 		m.strike(r, p, why)
 	case p.Fault == api.Program_FAULT_HOST && !p.Ran:
 		m.noteHostError(r, name(r)+" "+why)
+	case record.Excuses < maxExcuses && m.endsSecondLook(r, p):
+		record.LastFailure = why
+		endSecondLookInDoubt(record)
 	case record.Excuses < maxExcuses:
 		record.Excuses++
 		m.noteHostError(r, name(r)+" "+why)
@@ -177,7 +180,7 @@ func (m *Machine) noteFailure(r *api.Release, p *api.Program, why string, excusa
 func (m *Machine) strike(r *api.Release, p *api.Program, why string) {
 	record := m.edit(r)
 	m.noteStarted(r)
-	failsSecondLook := m.onlyWatches(r) || m.takesSecondLook(r) && p.ReadyNs == 0
+	failsSecondLook := m.endsSecondLook(r, p)
 	if !record.Failed || p.ReadyNs != 0 || failsSecondLook {
 		record.Rounds++
 	}
@@ -220,6 +223,9 @@ func (m *Machine) noteHostError(r *api.Release, why string) {
 	}
 	m.hostError.why = why
 	m.hostError.until = m.now + doubled(quickRetry, m.hostError.count, maxHostErrorPause) - quickRetry
+	if m.canStartNothing() {
+		m.hostError.until = m.now + maxHostErrorPause/2 // It takes turns between two releases.
+	}
 	m.hostError.count++
 	m.blockedStarts++
 	m.considerTemporaryFallback(r)
@@ -258,7 +264,7 @@ func (m *Machine) noteServing(r *api.Release, p *api.Program) {
 
 // retryAt is when the release may next be started.
 func (m *Machine) retryAt(r *api.Release) (at time.Duration) {
-	if m.hostError.release == r.Id {
+	if m.hostError.release == r.Id || m.canStartNothing() {
 		at = m.hostError.until
 	}
 	record := m.record(r)

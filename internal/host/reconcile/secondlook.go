@@ -88,10 +88,20 @@ func (m *Machine) reviewSecondLook() {
 	case m.onlyWatches(candidate):
 		p := m.liveProgram(candidate)
 		if p.GetReadyNs() != 0 && m.reached(time.Duration(p.ReadyNs)+probationAfter(record.LongestRunMs)) {
-			record = m.edit(candidate)
-			record.GaveUp, record.Strikes, record.Fallback = true, MaxTries, api.Record_FALLBACK_UNKNOWN
+			endSecondLookInDoubt(m.edit(candidate))
 		}
 	}
+}
+
+// endsSecondLook reports whether a program's end is that of the second look. Every start counts, even one whose end is put down to the host,
+// since a build can itself hang its supervisor. A program that has been given the traffic is past its look.
+func (m *Machine) endsSecondLook(r *api.Release, p *api.Program) bool {
+	return m.onlyWatches(r) || (m.takesSecondLook(r) && p.ReadyNs == 0)
+}
+
+// endSecondLookInDoubt gives up on a candidate without accusing it.
+func endSecondLookInDoubt(record *api.Record) {
+	record.GaveUp, record.Strikes, record.Fallback = true, MaxTries, api.Record_FALLBACK_UNKNOWN
 }
 
 // wasWellWithoutTraffic reports whether the record is that of a candidate which has not failed since it lost the traffic. Either it
