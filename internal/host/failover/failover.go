@@ -80,6 +80,8 @@ type Link struct {
 	mayBeRestart bool
 	// avoided names the relays that have failed, the latest last. They are tried after all the others.
 	avoided []string
+	// leftInBatch is how many of the relays that come first in that order are left of a search's batch.
+	leftInBatch int
 	// failures and moves count since the last good answer, and returns since the host was last on its preferred relay.
 	failures, moves, returns int
 	// unanswered counts the connections that were given up before their first answer, since one last answered in the usual time.
@@ -89,6 +91,8 @@ type Link struct {
 type connection struct {
 	relay *api.Node
 	since time.Duration
+	// sought is how long the race for it took.
+	sought time.Duration
 	// reportGap is the longest gap between reports. It is zero until the relay has spoken.
 	reportGap time.Duration
 	// leaveAt is when to give up on a relay that has no leader. It is zero if the relay has one.
@@ -236,7 +240,8 @@ func (l *Link) tryToReturn(now time.Duration) {
 // Connected says that a dial has succeeded. The new connection replaces the present one.
 func (l *Link) Connected(now time.Duration, relay *api.Node) {
 	l.jitterShare = l.Random()
-	l.current = &connection{relay: relay, since: now, returnAt: now + l.backoff(), trials: l.race.trials}
+	l.leftInBatch = max(l.leftInBatch-1, 0)
+	l.current = &connection{relay: relay, since: now, sought: now - l.race.began, returnAt: now + l.backoff(), trials: l.race.trials}
 	l.mayBeRestart = false
 	l.endRace()
 }
@@ -302,8 +307,12 @@ func (l *Link) Preferred() []*api.Node {
 			rank[relay] |= 1 << 63
 		}
 	}
+	failed := make(map[string]int, len(l.avoided))
+	for i, name := range l.avoided {
+		failed[name] = i + 1
+	}
 	slices.SortFunc(relays, func(a, b *api.Node) int {
-		return cmp.Or(cmp.Compare(slices.Index(l.avoided, a.Name), slices.Index(l.avoided, b.Name)), cmp.Compare(rank[a], rank[b]))
+		return cmp.Or(cmp.Compare(failed[a.Name], failed[b.Name]), cmp.Compare(rank[a], rank[b]))
 	})
 	return relays
 }
@@ -348,7 +357,8 @@ func (l *Link) patience() time.Duration {
 	case l.moves < movesByRegion:
 		return stay + jitter
 	}
-	return (stay + jitter) * relaysAtFullPatience / time.Duration(max(len(l.Relays()), relaysAtFullPatience))
+	turn := (stay + jitter) * relaysAtFullPatience / time.Duration(max(len(l.Relays()), relaysAtFullPatience))
+	return max(turn-l.current.sought, 0)
 }
 
 // backoff is how long the host stays with a relay before it looks for a better one.

@@ -280,3 +280,30 @@ func TestManyRegionsDoNotMakeALargeFleetMoveSooner(t *testing.T) {
 		t.Errorf("%d hosts moved %d more times after their first move had not helped", hosts, further)
 	}
 }
+
+func TestAHostFindsOneRelayOfVeryManyInTimeForARollback(t *testing.T) {
+	const near, slow = 300 * time.Millisecond, 2500 * time.Millisecond
+	for _, c := range []struct {
+		regions, reachable int
+		toLeader           time.Duration
+	}{{50, 3, near}, {50, 25, near}, {50, 25, slow}, {50, 50, near}, {100, 3, slow}, {100, 50, near}, {100, 100, near}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			roundTrip := func(region int) time.Duration {
+				if region == 1 {
+					return c.toLeader
+				} else if region < c.reachable {
+					return near
+				}
+				return 0
+			}
+			var longest time.Duration
+			for seed := range uint64(min(100, 1000/c.reachable)) { // Each move takes time to play.
+				longest = max(longest, searchTime(seed, c.regions, 3, 4000, true, roundTrip))
+			}
+			if t.Log(longest); longest > fleet.MaxRollbackDeadline {
+				t.Errorf("a host took %v", longest)
+			}
+		})
+	}
+}

@@ -16,6 +16,9 @@ const (
 	// A host in a large fan-in waits for its jitter over staggerShare before the next dial, even if the last was refused at
 	// once. Otherwise, when all relays restart, every host would dial every relay, and the first to open would get them all.
 	staggerShare = 8
+	// A search takes the relays in this many batches. Those of a batch wait for their answers together, so relays that are out of reach
+	// cost a round no more however many there are.
+	batchesPerRound = 16
 )
 
 // A race dials relays one after another, each with a head start on the next, and ends when one connects or all have
@@ -31,13 +34,17 @@ type race struct {
 	// refreshOnFailure says whether to ask for the member list if no relay connects.
 	refreshOnFailure bool
 	// searching says that moving has not yet found a leader. Each relay then has one turn in a round, so that those which cannot be
-	// reached do not hold up every move. The turn is long enough for the slowest, which would otherwise lose every race.
+	// reached do not hold up every move. The turn is long enough for the slowest, which would otherwise lose every race:
+	// a relay stays in its batch until it has connected, or until the rest of the batch has been silent for that long.
 	searching bool
+	// dialled has the relays of the present batch that this race has dialled.
+	dialled []*api.Node
+	began   time.Duration
 }
 
 func (l *Link) startRace(now time.Duration, relays []*api.Node, trials int) {
 	l.race = &race{
-		untried: relays, nextAt: now, jitter: l.jitter(l.Random()), trials: trials,
+		untried: relays, began: now, nextAt: now, jitter: l.jitter(l.Random()), trials: trials,
 		refreshOnFailure: trials == 0 && (len(relays) == 0 || l.failures > 0) && now >= l.memberListAt,
 	}
 	if l.race.refreshOnFailure {
@@ -55,14 +62,34 @@ func (l *Link) advanceRace(now time.Duration) {
 		r.pending++
 		r.nextAt = now + headStart + r.jitter/staggerShare
 		if r.searching {
-			l.avoid(l.effects.Dial.Name)
-			r.nextAt = now + fleet.RelayStepTimeout
+			r.nextAt = now + l.joinBatch(l.effects.Dial)
 		}
 	}
 }
 
+// joinBatch takes note of a search's dial, and returns how long to wait before the next.
+func (l *Link) joinBatch(relay *api.Node) time.Duration {
+	r, size := l.race, (len(l.Relays())+batchesPerRound-1)/batchesPerRound
+	if len(r.dialled) >= l.leftInBatch {
+		l.endBatch()
+		l.leftInBatch = size
+	}
+	if r.dialled = append(r.dialled, relay); len(r.dialled) < l.leftInBatch {
+		return fleet.RelayStepTimeout / time.Duration(max(size, 1))
+	}
+	return fleet.RelayStepTimeout
+}
+
+func (l *Link) endBatch() {
+	for _, relay := range l.race.dialled {
+		l.avoid(relay.Name)
+	}
+	l.race.dialled, l.leftInBatch = nil, 0
+}
+
 func (l *Link) loseRace(now time.Duration) {
 	r := l.race
+	l.endBatch()
 	l.race = nil
 	l.effects.RefreshMemberList = r.refreshOnFailure
 	if l.mayBeRestart {
