@@ -4,7 +4,7 @@ import (
 	"time"
 )
 
-// The largest message, in bytes, that each connection accepts.
+// The largest message, in bytes, that each connection accepts. A relay adds room for each service to the first.
 const (
 	MaxHostToRelayBytes = 256 << 10
 	MaxRelayToHostBytes = 8 << 20
@@ -16,6 +16,9 @@ const (
 
 // MaxSmallRequestBytes bounds a request, once it is decompressed, from a caller that is not trusted.
 const MaxSmallRequestBytes = 16 << 10
+
+// MaxFactsPerService limits the facts in a host's report on one service.
+const MaxFactsPerService = 64
 
 // MaxTroubleBytes limits the error text in a host's report.
 const MaxTroubleBytes = 300

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/relay/relaydriver"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -22,6 +21,8 @@ const (
 type hostConn struct {
 	relay *relay
 	conn  *wire.Conn
+	// maxBytes limits the next message. Only the reader uses it.
+	maxBytes int
 
 	// The rest is under the relay's lock.
 	link *relaydriver.HostLink
@@ -45,7 +46,10 @@ func (r *relay) serveHost(ctx context.Context, conn *wire.Conn) {
 	defer conn.Close()
 	h := &hostConn{relay: r, conn: conn}
 	var err error
-	r.locked(func(time.Duration) { h.link, err = r.driver.AttachHost(conn.Peer(), h) })
+	r.locked(func(time.Duration) {
+		h.link, err = r.driver.AttachHost(conn.Peer(), h)
+		h.maxBytes = r.driver.MaxFromHostBytes()
+	})
 	if err != nil {
 		r.log.Warn("refusing a host", "host", conn.Peer().Name, "reason", err)
 		return
@@ -56,7 +60,7 @@ func (r *relay) serveHost(ctx context.Context, conn *wire.Conn) {
 	for pace.Wait(ctx) == nil {
 		m := &api.HostToRelay{}
 		_ = conn.SetReadDeadline(time.Now().Add(relaydriver.HostTimeout))
-		if err := conn.Receive(m, fleet.MaxHostToRelayBytes); err != nil {
+		if err := conn.Receive(m, h.maxBytes); err != nil {
 			r.log.Debug("a host left", "host", conn.Peer().Name, "reason", err)
 			return
 		}
@@ -73,6 +77,7 @@ func (h *hostConn) receive(m *api.HostToRelay) (err error) {
 		h.receiving, h.woken = true, false
 		err = h.link.Receive(now, m)
 		h.receiving, woken = false, h.woken
+		h.maxBytes = h.relay.driver.MaxFromHostBytes()
 	})
 	if woken {
 		h.flush()

@@ -20,9 +20,6 @@ func (m *Machine) Report() *api.ServiceReport {
 			report.Facts = append(report.Facts, &api.Fact{Kind: kind, Subject: subject})
 		}
 	}
-	for _, s := range m.Wants() {
-		addFact(m.Holding(s.Build).Whole, api.Fact_KIND_HOLDS, s.Build)
-	}
 	if p := m.serving(); p != nil {
 		addFact(true, api.Fact_KIND_SERVES, p.GetRelease().GetId())
 		addFact(p.Healthy && !p.Unchecked, api.Fact_KIND_HEALTHY, p.GetRelease().GetId())
@@ -54,6 +51,11 @@ func (m *Machine) Report() *api.ServiceReport {
 	addFact(m.leftBehind != nil, api.Fact_KIND_LEFT_BEHIND, m.leftBehind.GetId())
 	addFact(m.blocked(), api.Fact_KIND_BLOCKED, "")
 	report.Facts = append(report.Facts, m.oldProgramFacts()...)
+	// A relay hangs up on a host that has too many facts. The least urgent builds are the ones to leave out.
+	for _, s := range m.Wants() {
+		addFact(m.Holding(s.Build).Whole, api.Fact_KIND_HOLDS, s.Build)
+	}
+	report.Facts = report.Facts[:min(len(report.Facts), fleet.MaxFactsPerService)]
 	report.Trouble = fleet.Clip(m.trouble(), fleet.MaxTroubleBytes)
 	return report
 }

@@ -279,7 +279,7 @@ func TestAHostileHostIsBounded(t *testing.T) {
 	l := b.lead(1, goal("web", 1))
 	h := b.join(1, "us")
 	for name, said := range map[string]*api.ServiceReport{
-		"facts":   {Facts: slices.Repeat([]*api.Fact{{}}, maxFacts+1)},
+		"facts":   {Facts: slices.Repeat([]*api.Fact{{}}, fleet.MaxFactsPerService+1)},
 		"subject": healthy("web", 1, strings.Repeat("x", maxSubjectBytes+1)),
 		"flow":    {Flows: []*api.Flow{{WanBytes: -1}}},
 	} {

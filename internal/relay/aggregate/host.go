@@ -156,7 +156,7 @@ func (r *Relay) FromHost(now time.Duration, h *Host, m *api.HostToRelay) error {
 func (r *Relay) takeReport(now time.Duration, h *Host, m *api.HostToRelay) error {
 	switch {
 	case m.Report != nil:
-		if err := checkReport(m.Report); err != nil {
+		if err := r.checkReport(m.Report); err != nil {
 			return err
 		}
 		if h.newest == nil {

@@ -12,10 +12,13 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// These limits bound what one host can make a relay store and pass on. An honest agent stays far below them.
+// These limits bound what one host can make a relay store and pass on. An honest agent stays below them.
 const (
-	maxServices     = 256
-	maxFacts        = 64 // for each service
+	// A host may report on every service that the relay knows, and on this many that it has yet to hear of.
+	maxUnknownServices = 256
+	// serviceReportBytes is the room for each known service in a message, besides fleet.MaxHostToRelayBytes.
+	serviceReportBytes = 4 << 10
+
 	maxFlows        = 16
 	maxSubjectBytes = 128
 	maxFlowBytes    = 1 << 44
@@ -29,15 +32,20 @@ const (
 	maxAggregateEntries = 512
 )
 
+// MaxFromHostBytes returns the size of the largest message that the relay takes from a host.
+func (r *Relay) MaxFromHostBytes() int {
+	return fleet.MaxHostToRelayBytes + serviceReportBytes*len(r.services)
+}
+
 // checkReport checks a report against the limits, and shortens its messages.
-func checkReport(report *api.Report) error {
-	if len(report.Services) > maxServices {
+func (r *Relay) checkReport(report *api.Report) error {
+	if maxServices := len(r.services) + maxUnknownServices; len(report.Services) > maxServices {
 		return fmt.Errorf("its report has %d services, and the limit is %d", len(report.Services), maxServices)
 	}
 	for _, s := range append([]*api.ServiceReport{{Facts: report.Facts}}, report.Services...) {
-		if len(s.Facts) > maxFacts || len(s.Flows) > maxFlows {
+		if len(s.Facts) > fleet.MaxFactsPerService || len(s.Flows) > maxFlows {
 			return fmt.Errorf("its report on %.128q has %d facts and %d flows, and the limits are %d and %d",
-				s.Service, len(s.Facts), len(s.Flows), maxFacts, maxFlows)
+				s.Service, len(s.Facts), len(s.Flows), fleet.MaxFactsPerService, maxFlows)
 		}
 		for _, f := range s.Facts {
 			if _, known := api.Fact_Kind_name[int32(f.Kind)]; !known || f.Kind == api.Fact_KIND_CLONED {
@@ -73,17 +81,15 @@ func (r *Relay) count(h *Host, report *api.Report) {
 	r.replaceHostFacts(h.node, &api.ServiceReport{Facts: h.report.GetFacts()}, &api.ServiceReport{Facts: report.GetFacts()})
 	h.report = report
 
-	said := report.GetServices()
-	for _, s := range said {
-		if service := r.serviceNamed[s.Service]; service != nil {
+	said := map[*service]*api.ServiceReport{}
+	for _, s := range report.GetServices() {
+		if service := r.serviceNamed[s.Service]; service != nil && said[service] == nil {
 			h.ensurePart(service)
+			said[service] = s
 		}
 	}
 	for _, p := range h.parts {
-		var next *api.ServiceReport
-		if i := slices.IndexFunc(said, func(s *api.ServiceReport) bool { return s.Service == p.service.goal.Service }); i >= 0 {
-			next = said[i]
-		}
+		next := said[p.service]
 		if change := p.service.sum.replace(h.node, p.reported, next); change != none {
 			for _, l := range r.leaders {
 				l.changed[p.service], l.change = true, max(l.change, change)

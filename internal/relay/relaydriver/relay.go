@@ -65,6 +65,9 @@ func (r *Relay) Place(placements []aggregate.Placement) {
 // DirectoryVersion says how much of the fleet's list of hosts the relay has.
 func (r *Relay) DirectoryVersion() uint64 { return r.core.DirectoryVersion() }
 
+// MaxFromHostBytes is the limit on a host's next message.
+func (r *Relay) MaxFromHostBytes() int { return r.core.MaxFromHostBytes() }
+
 // Connections counts the hosts and the leaders that are connected.
 func (r *Relay) Connections() (hosts, leaders int) { return len(r.hosts), len(r.leaders) }
 
