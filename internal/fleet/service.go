@@ -194,7 +194,7 @@ func CheckService(s *api.Service) error {
 	data := run.GetData()
 	need(data == "" || folderName.MatchString(data) || filepath.IsAbs(data) && data == filepath.Clean(data) && data != "/",
 		"run.data is %q, and must be a folder's name such as db, or an absolute path such as /srv/db", data)
-	problems = append(problems, checkVariables(run), checkPorts(run))
+	problems = append(problems, checkVariables(run), checkPorts(run), checkHealthRequest(health))
 
 	p := s.GetPolicy()
 	last := 0.0

@@ -197,6 +197,12 @@ func healthFields(h *api.Health) fields {
 		"failures": func(v value) { h.Failures = v.count() },
 		// How long a new program has to pass its first check. Default: `60s`.
 		"start_timeout": positiveMillis(&h.StartTimeoutMs),
+		"headers": func(v value) {
+			h.Headers = map[string]string{}
+			for name, entry := range v.entries() {
+				h.Headers[name] = entry.text()
+			}
+		},
 	}
 }
 
