@@ -43,3 +43,8 @@ relays at home it spent 4, 8 and 16 s on them, and did so again each time that i
 home it leaves a leaderless relay at once: 11.5 s, about half of it the relay's noticing (one real run of each). The
 price is that a long outage of the controllers sends hosts to other regions for nothing. Letting a relay reach the
 leader through another region's would spare them that, and was not built.
+
+## Limits that an honest host could reach
+
+A relay hung up on a host that reported on 257 services, before it had sent the goal that deleted one. So nothing cured it. The limit of 256 kB on a message would have done the same at about 400.
+Limits that fit 1,000 services would let a stolen host send 4 MB to any relay. They now grow with the services that the relay knows, so a small fleet keeps the small ones. A host also cuts its own list of facts to the relay's limit.

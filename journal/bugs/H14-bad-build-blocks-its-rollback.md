@@ -1,6 +1,6 @@
 # H14. A bad build that used up its host blocked its own rollback
 
-Partly fixed: some hosts stop a healthy program in vain if the earlier build no longer starts, as `knownbugs/run H14` shows. And the last healthy program of a service is stopped only if its host can see that it holds something. See [X3](X3-the-only-host-went-down.md), which this fix caused.
+Fixed: [a healthy program is not stopped on a guess](../keeping-a-healthy-program.md). This page describes the rule that came before.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # W18. With front: inherit, a program could begin to accept after its rollback
 
-Fixed, but on some hosts the fix hides the clients' addresses, which is a known issue. See "Cost" and "Attacked".
+Fixed. On some hosts the fix hid the clients' addresses, as "Cost" and "Attacked" describe. Those hosts [now refuse the start](../what-a-program-sees.md).
 
 ## How it showed
 

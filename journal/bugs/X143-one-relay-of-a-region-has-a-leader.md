@@ -1,6 +1,6 @@
 # X143. A host took half an hour to find the one relay that had a leader
 
-Narrowed, and open for fleets of over 60 relays. It was found in the attack on [X90](X90-a-long-search-for-a-leader.md), on a fake clock, and shows without that fix too.
+Fixed, in two steps. It was found in the attack on [X90](X90-a-long-search-for-a-leader.md), on a fake clock, and shows without that fix too.
 
 ## How it showed
 
@@ -45,9 +45,23 @@ If there is no leader at all for over two minutes, a fleet of over eight relays 
 With 120,000 hosts that is about 320 handshakes a second at each relay, however many there are. And if only one whole region gets a leader after such an outage, a host can need a round to find it, where it went from region to region.
 Of 389 random fleets in which a whole region had the leader, 15 were over a minute slower. On average they were 10 s faster.
 
-## What is left
+## Second fix
 
-The last two rows. Each relay that is out of reach takes 3 s of a round. `knownbugs/run X143` shows it.
+The last two rows, since each relay that was out of reach took 3 s of a round. A cap on relays would have capped the fleet at 240,000 hosts. Having a relay without a leader name one that has one was
+considered, but the relay is likely to be cut off from just that one. Simply dialling faster lets near relays beat a slow one in every round.
+
+So a round now has sixteen batches. The relays of a batch wait for their answers together, and one stays in its batch until it has connected, or the rest have been silent for 3 s. The time to connect also counts towards a stay.
+These are the longest times of 100 hosts, with 4,000 on each relay and a leader at one. The first two rows took 18.0 and 10.7 minutes. What each of the two changes gains by itself was not measured.
+
+| Relays | In reach | Round trip to the one | Minutes |
+|--:|--:|--:|--:|
+| 150 | 9 | 0.3 s | 6.5 |
+| 150 | 150 | 0.3 s | 8.8 |
+| 150 | 75 | 0.3 s, 2.5 s | 6.7, 6.3 |
+| 300 | 9 | 2.5 s | 8.9 |
+| 300 | 150, 300 | 0.3 s | 8.2, 9.4 |
+
+A host still shakes hands with one relay after another. By reasoning, with over 500 relays at 0.6 s each that alone passes the ten minutes. A round is also shorter by its handshakes, so a fleet with no leader makes up to a quarter more of them.
 
 ## Test
 

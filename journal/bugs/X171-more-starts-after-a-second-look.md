@@ -1,6 +1,6 @@
 # X171. A build that hangs its supervisor is started again after its second look
 
-Open. The lab reported it under P4, whose text allows one more start of a candidate that a host has left.
+Fixed. The lab reported it under P4, whose text allows one more start of a candidate that a host has left.
 
 ## How it showed
 
@@ -17,6 +17,8 @@ The checker allows another start only after a fault that the lab has played. A h
 Nothing: it was found too late for a fix to be tested. To count the failure against the build would let an accident of the host accuse a sound one.
 The likely fix is to end a watch at an excused failure, and report that the host cannot tell. A build like this one would then stall its rollout, where it is now accused.
 
-## Tests
+## Fix
 
-`knownbugs/X171/testdata/internal/host/reconcile/bug_x171_test.go` is expected to fail. `chaos` can fail in this way too.
+Every start counts. A second look that ends in an excused failure, or with the host's loss while it is watched, is over, and the host says that it cannot tell (`one-second-look.txt`).
+
+The first try ended the look at any failure that could be the host's. A build that had used up its excuses was then no longer accused, which `excuses.txt` showed. Such a failure counts against it, as before.

@@ -1,6 +1,6 @@
 # X172. A host that can start neither of two stop-first builds hardly pauses
 
-Open. It was found in the attack on [X170](X170-a-long-pause-after-an-outage.md#attacked), and is the same without that fix. No listed promise is known to be broken: it wastes the host's time.
+Fixed. It was found in the attack on [X170](X170-a-long-pause-after-an-outage.md#attacked), and is the same without that fix. No listed promise is known to be broken: it wastes the host's time.
 
 ## How it showed
 
@@ -14,6 +14,7 @@ The pause after an error of the host doubles up to 5 s, but is kept for one rele
 
 Nothing: it was found too late for a fix to be tested. The likely fix is to keep the count when the host turns from one build to the other.
 
-## Tests
+## Fix
 
-`knownbugs/X172/testdata/internal/host/reconcile/bug_x172_test.go` is expected to fail. It has not been staged on real processes.
+After twelve host errors in a row the host takes the two builds in turn, with one pause of 2.5 s for both. That is 24 tries a minute, in place of 138 (`TestAHostThatCanStartNothingPausesBetweenTries`).
+Only keeping the count was not enough: with six tries of each, a build that had become possible would have waited for 30 s.

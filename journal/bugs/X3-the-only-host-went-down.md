@@ -1,6 +1,6 @@
 # X3. A service's only host went down in a rollback
 
-Partly fixed: the host now goes by what it can see, and there are two cases in which that misleads it. See "What is left".
+Fixed: [a healthy program is not stopped on a guess](../keeping-a-healthy-program.md). This page describes the rule that came before.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # X91. Two outages leave a stop-first host on its fallback
 
-Open. `knownbugs/run X91` shows it.
+Fixed.
 
 ## How it showed
 
@@ -18,3 +18,8 @@ Without the second rule the reproduction passes. But a host whose stable build r
 does not flip back and forth, and fails the transcript `stop-first-fallback.txt`. It was undone.
 
 One more try for a build that had served in between was not tried. It would move the limit to three outages.
+
+## Fix
+
+A build that had served since it was given up gets one more try (`two-outages.txt`). One that cannot start still costs one stop. A third outage within minutes looks like a fault of the build,
+so the host then stays on its fallback, and says so.

@@ -185,7 +185,7 @@ func overrideFields(o *api.Override) fields {
 
 func healthFields(h *api.Health) fields {
 	return fields{
-		// A path to GET.
+		// A path to GET, which must lead to a 2xx.
 		"http": text(&h.HttpPath),
 		// A command that must exit with 0.
 		"command": command(&h.Command),
@@ -197,6 +197,7 @@ func healthFields(h *api.Health) fields {
 		"failures": func(v value) { h.Failures = v.count() },
 		// How long a new program has to pass its first check. Default: `60s`.
 		"start_timeout": positiveMillis(&h.StartTimeoutMs),
+		// Headers to send with `http`, as in `{Host: shop.example.com}`.
 		"headers": func(v value) {
 			h.Headers = map[string]string{}
 			for name, entry := range v.entries() {

@@ -1,0 +1,48 @@
+# A healthy program is not stopped on a guess
+
+## The problem
+
+A build is rolled back, and the earlier one exits when it is started beside it. There are two histories. In one the bad build holds a lock, and must be
+stopped first. In the other it has migrated the database, and the earlier build starts nowhere. The host sees the same in both, and a stop cannot be undone.
+
+Hosts used to guess ([H14](bugs/H14-bad-build-blocks-its-rollback.md), [X3](bugs/X3-the-only-host-went-down.md)). After half of the rollback's deadline they stopped the program, in sixteen
+turns. If two did so in vain the leader began an incident. The last healthy host looked in `/proc` for locks. After a migration that left two hosts with nothing, or a
+sixteenth of a large service for every 12 s that a start takes to fail, and sometimes a service's only host.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Never stop, and alert. | One line, and both reproductions pass. But every lock needs a person, although other hosts could tell. |
+| Take any recent start on another host as evidence. | Not built. Hosts that stayed on the stable release do not restart, so there is usually none. On a fast train a start of 20 s ago may also be older than the migration. |
+| **Have another host start it on purpose, after the failure.** | Chosen. |
+| Pause the program for a try. | A paused program keeps its locks. |
+
+## The rule
+
+A host that keeps such a program reports it. The leader challenges two hosts of the same stage that are healthy on the stable release. Each starts a spare program, which gets no
+traffic, and gives a proof when it is ready. For 30 s permits then name the keepers that may stop. It reuses the challenges, so a relay cannot forge the evidence, and the spare programs
+of the check of a fallback. Nothing is written to the log.
+
+A start elsewhere can still mislead, as when each region has a database of its own. Three things limit that:
+
+- The witness is of the same stage.
+- The evidence does not count for a program with `run.data` or a writable mount, whose migration is on the host itself.
+- One keeper is released at first, and four for each that has recovered. So wrong evidence costs one host, and one more for each new leader. 7,500 hosts take eight steps.
+
+Where no host is left on the stable release, as after the rollback of a success, there is no witness. Then only `rollback --stop-first` helps.
+
+On real processes (`rollback-in-the-way.txtar`), the program stayed while the earlier build started nowhere, and was replaced 2.3 s after a witness had started it. Before, that took five to eight minutes.
+
+## Wrong guesses
+
+- A challenge first got one spare. A failure that lasted a second then cost a whole round, which is `start_timeout` and at least 10 s. The witness now tries again every 5 s.
+- A witness first declined the challenge until it was ready, and so wrote two lines a second to its log. It is now silent.
+- The order was first to be a flag in the goal. That would have stayed set for later rollbacks. It names a sequence, and lapses when the release that hosts were to return to is withdrawn.
+
+## Cost
+
+A healthy bad build that holds a lock on every host serves until somebody gives the order. Two hosts run a second program for a moment. Agents of 0.2.0 still guess, and no longer have the
+leader's turns or its incident to hold them back, so they should be upgraded soon after the controllers.
+
+`explore` had allowed a stop after half of the deadline. It now asks for an order, or for another host's start that began after the failure and is under a minute old.
