@@ -244,12 +244,15 @@ func testFidelity(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 	private.Mode, private.Uid, private.Gid, private.ModTime = 0o640, 33, 34, time.Unix(1_000_000_000, 0)
 	private.PAXRecords = map[string]string{"SCHILY.xattr.user.colour": "green"}
 	image := imagetest.AddLayer(t, debian, private, setuidID(),
-		imagetest.Other(tar.TypeLink, "srv/twin", "srv/private"), imagetest.Other(tar.TypeSymlink, "srv/link", "/srv/twin"))
+		imagetest.Other(tar.TypeLink, "srv/twin", "srv/private"), imagetest.Other(tar.TypeSymlink, "srv/link", "/srv/twin"),
+		imagetest.File("srv/old/d\xe9j\xe0/caf\xe9", "in Latin-1\n"), imagetest.File("srv/old/d\xe9j\xe0/plain", "beside it\n"),
+		imagetest.Other(tar.TypeSymlink, "srv/old/l\xe9", "d\xe9j\xe0/caf\xe9"), imagetest.Other(tar.TypeLink, "srv/old/z\xe9", "srv/old/d\xe9j\xe0/caf\xe9"))
 	image = withScript(t, image, "www-data", `
 		echo $(id -un) in $PWD with $1 $A $B $HOME
 		stat -c '%n %a %u:%g %h %Y' private twin
 		test private -ef twin && echo one inode
 		cat link
+		(ls -Rb old; cat old/d*/* old/l* old/z*) | grep . | paste -sd ' '
 		touch $DATA/file && echo it owns its data
 		test "$(cat $KEY_FILE)" = hunter2-hunter2 && test $KEY = hunter2-hunter2 && echo it has its secrets
 		echo set-uid gives $(./id -u)
@@ -268,7 +271,8 @@ func testFidelity(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 		`data: files, replace: stop-first, health: {command: test -e /tmp/ready, interval: 2s, timeout: 1m}}`)
 	service.runScript(t, layout, "www-data in /srv with argument image file /var/www",
 		"private 640 33:34 2 1000000000", "twin 640 33:34 2 1000000000", "one inode", "mine", "set-uid gives 0", "srv is root's",
-		"it has its secrets", "it owns its data")
+		"it has its secrets", "it owns its data",
+		`old: d\351j\340 l\351 z\351 old/d\351j\340: caf\351 plain in Latin-1 beside it in Latin-1 in Latin-1`)
 
 	_, _, _, program := service.processes()
 	colour := make([]byte, 5)

@@ -80,6 +80,15 @@ type Entry struct {
 	ModTime int64             `json:"mtime,omitempty"` // in Unix seconds
 	Target  string            `json:"target,omitempty"`
 	Xattrs  map[string][]byte `json:"xattrs,omitempty"`
+	// JSON and builds have only UTF-8. In place of any other name or symlink's target, Path and Target have a stand-in, and these
+	// have what the container sees.
+	RawName   []byte `json:"raw_name,omitempty"`
+	RawTarget []byte `json:"raw_target,omitempty"`
+}
+
+// hasSoundRawName reports whether RawName, if it is set, is one name, which cannot be that of any Path.
+func (e Entry) hasSoundRawName() bool {
+	return len(e.RawName) == 0 || (!utf8.Valid(e.RawName) && len(e.RawName) <= maxNameLen && !bytes.ContainsAny(e.RawName, "/\x00"))
 }
 
 // A Description is everything about an image but the contents of its files.
@@ -123,6 +132,10 @@ func (d *Description) check() (map[string]Type, error) {
 			return nil, invalid("%q is not a clean relative path in UTF-8", e.Path)
 		case max(len(e.Path), len(e.Target)) > artifact.MaxPathBytes || len(path.Base(e.Path)) > maxNameLen:
 			return nil, invalid("the path %.100q, or its link, is too long", e.Path)
+		case !e.hasSoundRawName(), len(e.RawTarget) > artifact.MaxPathBytes, bytes.Contains(e.RawTarget, []byte{0}):
+			return nil, invalid("the raw name or target of %q is not one", e.Path)
+		case len(e.RawName) > 0 && slices.Contains(kernelFolders, e.Path):
+			return nil, invalid("/%s has another name", e.Path)
 		case types[e.Path] != "" || types[path.Dir(e.Path)] != Folder:
 			return nil, invalid("%q is repeated, or is not in a folder of the image", e.Path)
 		case !slices.Contains([]Type{File, Folder, Symlink, HardLink}, e.Type), e.Mode > 0o7777, e.UID > MaxID, e.GID > MaxID:

@@ -2,20 +2,29 @@ package image
 
 import (
 	"archive/tar"
+	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"log"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-containerregistry/pkg/name"
+	"github.com/google/go-containerregistry/pkg/registry"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/layout"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
+	"github.com/google/go-containerregistry/pkg/v1/remote"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/image/imagetest"
 )
@@ -123,6 +132,8 @@ func TestAHandWrittenDescriptionIsNotTrusted(t *testing.T) {
 		"another service's user":    {{Path: "x", Type: File, UID: MaxID + 1}},
 		"a device in the mode":      {{Path: "x", Type: File, Mode: 0o60666}},
 		"an overlayfs attribute":    {{Path: "x", Type: File, Xattrs: map[string][]byte{"trusted.overlay.redirect": nil}}},
+		"a raw name that climbs":    {{Path: "x", Type: File, RawName: []byte("../\xe9")}},
+		"a raw name that is proc":   {{Path: "x", Type: Symlink, Target: "/", RawName: []byte("proc")}},
 		"a root that is the host's": nil,
 	} {
 		build := t.TempDir()
@@ -165,5 +176,77 @@ func TestALayoutGivesTheImageOfThePlatformAndIsChecked(t *testing.T) {
 	check(t, os.Rename(blobs["arm64"], blobs["amd64"]))
 	if _, err := listing(t, dir); err == nil || !strings.Contains(err.Error(), "digest") {
 		t.Errorf("the wrong layer gave the error %v", err)
+	}
+}
+
+func TestTheImageForEveryHostIsChosenFromAnIndex(t *testing.T) {
+	amd64 := func(variant string) *v1.Platform {
+		return &v1.Platform{OS: "linux", Architecture: "amd64", Variant: variant}
+	}
+	index, dir := v1.ImageIndex(empty.Index), t.TempDir()
+	for i, d := range []v1.Descriptor{{Platform: amd64("v3")}, {ArtifactType: "application/spdx+json"}, {Platform: amd64("")}} {
+		index = mutate.AppendManifests(index, mutate.IndexAddendum{Add: imageOf(t, []imagetest.Entry{file("entry", fmt.Sprint(i))}), Descriptor: d})
+	}
+	_, err := layout.Write(dir, index)
+	check(t, err)
+	server := httptest.NewServer(registry.New(registry.Logger(log.New(io.Discard, "", 0))))
+	defer server.Close()
+	inRegistry := server.Listener.Addr().String() + "/web"
+	reference, err := name.ParseReference(inRegistry)
+	check(t, err)
+	check(t, remote.WriteIndex(reference, index))
+	for _, source := range []string{dir, inRegistry} {
+		if got, err := listing(t, source); err != nil || got[0] != "entry file 2" {
+			t.Errorf("%s gave %q and the error %v", source, got, err)
+		}
+	}
+}
+
+func TestACompressedArchiveIsRead(t *testing.T) {
+	path := imagetest.Save(t, imageOf(t, []imagetest.Entry{file("a", "text")}))
+	plain, err := os.ReadFile(path)
+	check(t, err)
+	var zipped bytes.Buffer
+	w := gzip.NewWriter(&zipped)
+	w.Write(plain)
+	w.Close()
+	encoder, _ := zstd.NewWriter(nil)
+	for _, packed := range [][]byte{zipped.Bytes(), encoder.EncodeAll(plain, nil)} {
+		check(t, os.WriteFile(path, packed, 0o644))
+		if got, err := listing(t, path); err != nil || got[0] != "a file text" {
+			t.Errorf("got %q and the error %v", got, err)
+		}
+		check(t, os.WriteFile(path, packed[:len(packed)/2], 0o644))
+		if _, err := listing(t, path); !errors.Is(err, ErrInvalid) {
+			t.Errorf("half of it gave the error %v", err)
+		}
+	}
+}
+
+func TestAnImageForAnotherProcessorIsRefused(t *testing.T) {
+	image := imageOf(t, []imagetest.Entry{file("a", "text")})
+	config, err := image.ConfigFile()
+	check(t, err)
+	config.OS, config.Architecture = "linux", "arm64"
+	image, err = mutate.ConfigFile(image, config)
+	check(t, err)
+	path := imagetest.Save(t, image)
+	if _, err := listing(t, path); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "linux/arm64") {
+		t.Errorf("got the error %v", err)
+	}
+	check(t, Unpack(t.Context(), path, "linux/arm64", t.TempDir()))
+}
+
+func TestAUserWithAHighIdKeepsItsFiles(t *testing.T) {
+	own := file("own", "text")
+	own.Uid = 1000650000
+	image, err := mutate.Config(imageOf(t, []imagetest.Entry{own}), v1.Config{User: "1000650000"})
+	check(t, err)
+	build := t.TempDir()
+	check(t, Unpack(t.Context(), imagetest.Save(t, image), "linux/amd64", build))
+	d, err := Read(build, MaxMemoryBytes)
+	check(t, err)
+	if d.Config.UID != Nobody || d.Entries[0].UID != Nobody {
+		t.Errorf("the user is %d, and its file's owner %d", d.Config.UID, d.Entries[0].UID)
 	}
 }

@@ -3,6 +3,7 @@ package image
 import (
 	"archive/tar"
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
@@ -168,14 +170,18 @@ func (f *fileSystem) link(parent *node, name, target string) error {
 	return nil
 }
 
-func inodeOf(header *tar.Header, t Type) *inode {
-	id := func(id int) uint32 {
-		if id < 0 || id > MaxID {
-			return Nobody
-		}
-		return uint32(id)
+// containerID returns the id that one of an image's users or groups has in a container.
+func containerID(id int) uint32 {
+	if id < 0 || id > MaxID {
+		return Nobody
 	}
-	e := Entry{Type: t, Mode: uint32(header.Mode & 0o7777), UID: id(header.Uid), GID: id(header.Gid), ModTime: header.ModTime.Unix()}
+	return uint32(id)
+}
+
+func inodeOf(header *tar.Header, t Type) *inode {
+	e := Entry{
+		Type: t, Mode: uint32(header.Mode & 0o7777), UID: containerID(header.Uid), GID: containerID(header.Gid), ModTime: header.ModTime.Unix(),
+	}
 	if t == Symlink {
 		e.Target = header.Linkname
 	}
@@ -227,6 +233,14 @@ func (f *fileSystem) addMissingFolders(workingDir string) error {
 	return nil
 }
 
+// standIn returns a name itself if it is in UTF-8, and otherwise one that is.
+func standIn(name string) string {
+	if utf8.ValidString(name) {
+		return name
+	}
+	return fmt.Sprintf("not-utf8-%.16x", sha256.Sum256([]byte(name)))
+}
+
 // moveTo moves the contents of the files to their paths in a folder, and returns every entry.
 func (f *fileSystem) moveTo(rootfs string) (entries []Entry, err error) {
 	firstNames := map[*inode]string{}
@@ -235,12 +249,18 @@ func (f *fileSystem) moveTo(rootfs string) (entries []Entry, err error) {
 		for _, name := range slices.Sorted(maps.Keys(folder.children)) {
 			n := folder.children[name]
 			e := n.Entry
-			e.Path = path.Join(dir, name)
+			e.Path = path.Join(dir, standIn(name))
 			if !fs.ValidPath(e.Path) || len(e.Path) >= artifact.MaxPathBytes-len(RootFS) {
-				return invalid("the path %q is too long, or is not in UTF-8", e.Path)
+				return invalid("the path %q is too long", e.Path)
 			}
 			if first := firstNames[n.inode]; first != "" {
 				e = Entry{Path: e.Path, Type: HardLink, Target: first}
+			}
+			if !utf8.ValidString(name) {
+				e.RawName = []byte(name)
+			}
+			if !utf8.ValidString(e.Target) {
+				e.Target, e.RawTarget = standIn(e.Target), []byte(e.Target)
 			}
 			entries = append(entries, e)
 

@@ -21,8 +21,11 @@ const (
 // memoryBytes estimates what a host spends on an entry: its name, inode and attributes in a tmpfs.
 func (e Entry) memoryBytes() int64 {
 	const inodeBytes, xattrBytes, pageBytes, maxInlineTarget = 1200, 128, 4096, 127
-	bytes := inodeBytes + len(e.Path) + len(e.Target)
-	if len(e.Target) > maxInlineTarget {
+	bytes := inodeBytes + len(e.Path) + len(e.Target) + len(e.RawTarget)
+	if len(e.RawName) > 0 {
+		bytes += inodeBytes + xattrBytes + len(e.Path) + len(e.RawName) // Its stand-in has to be hidden.
+	}
+	if max(len(e.Target), len(e.RawTarget)) > maxInlineTarget {
 		bytes += pageBytes
 	}
 	for name, value := range e.Xattrs {

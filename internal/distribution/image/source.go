@@ -2,15 +2,20 @@ package image
 
 import (
 	"archive/tar"
+	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,12 +24,17 @@ import (
 	"github.com/google/go-containerregistry/pkg/name"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
+	"github.com/google/go-containerregistry/pkg/v1/types"
+
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 )
 
 const (
 	maxJSONBytes  = 16 << 20
 	maxIndexDepth = 4
 )
+
+var archiveName = regexp.MustCompile(`\.(tar(\.gz|\.zst)?|tgz)$`)
 
 // A source is an image as it was found: its configuration, and a way to read each layer, compressed or not.
 type source struct {
@@ -43,14 +53,14 @@ func Unpack(ctx context.Context, reference, platform, build string) error {
 	local, err := filepath.EvalSymlinks(reference)
 	if err == nil {
 		return UnpackInside(ctx, filepath.Dir(local), filepath.Base(local), platform, build)
-	} else if filepath.IsAbs(reference) || strings.HasPrefix(reference, ".") || strings.HasSuffix(reference, ".tar") {
+	} else if filepath.IsAbs(reference) || strings.HasPrefix(reference, ".") || archiveName.MatchString(reference) {
 		return err
 	}
 	s, err := pull(ctx, reference, *wanted)
 	if err != nil {
 		return fmt.Errorf("there is no such file, and no registry gave the image: %w", err)
 	}
-	return s.unpack(ctx, build)
+	return s.unpack(ctx, *wanted, build)
 }
 
 // UnpackInside is Unpack for a layout or an archive inside a folder that a less trusted process can change. It reads
@@ -75,8 +85,13 @@ func UnpackInside(ctx context.Context, folder, name, platform, build string) err
 
 	files := opener(func(member string) (io.ReadCloser, error) { return root.OpenFile(path.Join(name, member), flags, 0) })
 	if info, err := file.Stat(); err != nil || !info.IsDir() {
-		if files, err = openArchive(file); err != nil {
-			return invalid("it is neither a folder nor an uncompressed tar file: %v", err)
+		plain, err := decompressArchive(ctx, file, build)
+		if err != nil {
+			return err
+		}
+		defer plain.Close()
+		if files, err = openArchive(plain); err != nil {
+			return invalid("it is neither a folder nor a tar file, plain or compressed with gzip or zstd: %v", err)
 		}
 	}
 	s, err := files.readLayout(*wanted)
@@ -86,7 +101,7 @@ func UnpackInside(ctx context.Context, folder, name, platform, build string) err
 	if err != nil {
 		return invalid("%v", err)
 	}
-	return s.unpack(ctx, build)
+	return s.unpack(ctx, *wanted, build)
 }
 
 func pull(ctx context.Context, reference string, platform v1.Platform) (*source, error) {
@@ -94,8 +109,12 @@ func pull(ctx context.Context, reference string, platform v1.Platform) (*source,
 	if err != nil {
 		return nil, err
 	}
-	image, err := remote.Image(parsed,
+	found, err := remote.Get(parsed,
 		remote.WithContext(ctx), remote.WithPlatform(platform), remote.WithAuthFromKeychain(authn.DefaultKeychain))
+	if err != nil {
+		return nil, err
+	}
+	image, err := imageIn(found, platform)
 	if err != nil {
 		return nil, err
 	}
@@ -110,8 +129,63 @@ func pull(ctx context.Context, reference string, platform v1.Platform) (*source,
 	return s, err
 }
 
+// imageIn returns the image that a registry has given, or the one that choose picks if it has given an index.
+func imageIn(found *remote.Descriptor, platform v1.Platform) (v1.Image, error) {
+	if !found.MediaType.IsIndex() {
+		return found.Image()
+	}
+	index, err := found.ImageIndex()
+	if err != nil {
+		return nil, err
+	}
+	listed, err := index.IndexManifest()
+	if err != nil {
+		return nil, err
+	}
+	chosen, err := choose(listed.Manifests, platform)
+	if err != nil {
+		return nil, err
+	}
+	return index.Image(chosen.Digest)
+}
+
 // An opener opens the members of a folder or of an archive.
 type opener func(name string) (io.ReadCloser, error)
+
+// decompressArchive returns the archive itself if it is not compressed, and otherwise a plain copy, which has no name, on a folder's disk.
+func decompressArchive(ctx context.Context, archive *os.File, folder string) (*os.File, error) {
+	blob := bufio.NewReaderSize(io.NewSectionReader(archive, 0, math.MaxInt64), 256<<10)
+	if magic, _ := blob.Peek(len(zstdMagic)); !bytes.HasPrefix(magic, gzipMagic) && !bytes.Equal(magic, zstdMagic) {
+		return archive, nil
+	}
+	plain, err := decompress(blob)
+	if err != nil {
+		return nil, invalid("%v", err)
+	}
+	defer plain.Close()
+	copied, err := os.CreateTemp(folder, "archive")
+	if err != nil {
+		return nil, err
+	}
+	err = os.Remove(copied.Name())
+	const stepBytes = 64 << 20
+	for size := int64(0); err == nil; size += stepBytes {
+		if size >= artifact.MaxBuildBytes {
+			err = fmt.Errorf("it holds over %d bytes", size)
+		} else if err = ctx.Err(); err == nil {
+			_, err = io.CopyN(copied, plain, stepBytes)
+		}
+	}
+	if err == io.EOF {
+		_, err = copied.Seek(0, io.SeekStart)
+		return copied, err
+	}
+	copied.Close()
+	if _, fromDisk := errors.AsType[*fs.PathError](err); fromDisk || ctx.Err() != nil {
+		return nil, err
+	}
+	return nil, invalid("%v", err)
+}
 
 // openArchive notes where each member of a tar file is, so that they can be read in any order.
 func openArchive(file *os.File) (opener, error) {
@@ -194,18 +268,36 @@ func (open opener) readLayout(platform v1.Platform) (*source, error) {
 			}
 			return open.source(blob(*document.Config), layers)
 		}
-		var choices []string
-		for _, d := range document.Manifests {
-			if (d.Platform == nil || d.Platform.Satisfies(platform)) && !slices.Contains(choices, blob(d)) {
-				choices = append(choices, blob(d))
-			}
+		chosen, err := choose(document.Manifests, platform)
+		if err != nil {
+			return nil, err
 		}
-		if len(choices) != 1 {
-			return nil, fmt.Errorf("it holds %d images for %s, and must hold one", len(choices), &platform)
-		}
-		name = choices[0]
+		name = blob(chosen)
 	}
 	return nil, errors.New("its indexes are nested too deeply")
+}
+
+// choose returns the one entry of an index that leads to an image for a platform. Of several variants, such as amd64 and amd64/v3, it
+// takes the lowest, which runs on every host.
+func choose(entries []v1.Descriptor, platform v1.Platform) (v1.Descriptor, error) {
+	variant := func(d v1.Descriptor) string { return d.Platform.Variant }
+	var fit []v1.Descriptor
+	for _, d := range entries {
+		// Some tools give an image's artifact type as that of its configuration. Any other is a signature, a bill of materials or the like.
+		isImage := d.ArtifactType == "" || types.MediaType(d.ArtifactType).IsConfig()
+		repeated := slices.ContainsFunc(fit, func(earlier v1.Descriptor) bool { return earlier.Digest == d.Digest })
+		if isImage && !repeated && (d.Platform == nil || d.Platform.Satisfies(platform)) {
+			fit = append(fit, d)
+		}
+	}
+	if len(fit) > 1 && !slices.ContainsFunc(fit, func(d v1.Descriptor) bool { return d.Platform == nil }) {
+		lowest := variant(slices.MinFunc(fit, func(a, b v1.Descriptor) int { return cmp.Compare(variant(a), variant(b)) }))
+		fit = slices.DeleteFunc(fit, func(d v1.Descriptor) bool { return variant(d) != lowest })
+	}
+	if len(fit) != 1 {
+		return v1.Descriptor{}, fmt.Errorf("it holds %d images for %s, and must hold one", len(fit), &platform)
+	}
+	return fit[0], nil
 }
 
 func (open opener) readDockerArchive() (*source, error) {

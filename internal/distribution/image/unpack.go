@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -14,13 +15,20 @@ import (
 	"path/filepath"
 	"slices"
 
+	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"github.com/moby/sys/user"
 )
 
 // unpack applies the layers in order, and writes the result as a build.
-func (s *source) unpack(ctx context.Context, build string) error {
+func (s *source) unpack(ctx context.Context, platform v1.Platform, build string) error {
+	// Some tools leave the platform out.
+	system, processor := cmp.Or(s.config.OS, platform.OS), cmp.Or(s.config.Architecture, platform.Architecture)
+	if system != platform.OS || processor != platform.Architecture {
+		return invalid("it is for %s/%s, and not for %s. If the hosts have that processor, name it with --platform, or in source.platform",
+			system, processor, &platform)
+	}
 	digests := s.config.RootFS.DiffIDs
 	if len(digests) != len(s.layers) {
 		return invalid("it has %d layers, and its configuration lists %d", len(s.layers), len(digests))
@@ -90,11 +98,13 @@ func applyLayer(ctx context.Context, files *fileSystem, open func() (io.ReadClos
 	return nil
 }
 
+var gzipMagic, zstdMagic = []byte{0x1f, 0x8b}, []byte{0x28, 0xb5, 0x2f, 0xfd}
+
 func decompress(blob *bufio.Reader) (io.ReadCloser, error) {
 	switch magic, _ := blob.Peek(4); {
-	case bytes.HasPrefix(magic, []byte{0x1f, 0x8b}):
+	case bytes.HasPrefix(magic, gzipMagic):
 		return gzip.NewReader(blob)
-	case bytes.Equal(magic, []byte{0x28, 0xb5, 0x2f, 0xfd}):
+	case bytes.Equal(magic, zstdMagic):
 		decoder, err := zstd.NewReader(blob)
 		if err != nil {
 			return nil, err
@@ -113,10 +123,10 @@ func (s *source) runConfig(files *fileSystem) (Config, error) {
 	}
 	config := Config{
 		Command: slices.Concat(c.Entrypoint, c.Cmd), Env: c.Env, WorkingDir: c.WorkingDir, StopSignal: c.StopSignal,
-		UID: uint32(account.Uid), GID: uint32(account.Gid), Home: account.Home,
+		UID: containerID(account.Uid), GID: containerID(account.Gid), Home: account.Home,
 	}
 	for _, gid := range account.Sgids {
-		config.Groups = append(config.Groups, uint32(gid))
+		config.Groups = append(config.Groups, containerID(gid))
 	}
 	return config, nil
 }

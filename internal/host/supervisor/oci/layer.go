@@ -8,6 +8,7 @@
 package oci
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -153,6 +154,14 @@ func (l layer) fill(entries []image.Entry) error {
 			return err
 		}
 	}
+	for _, e := range slices.Backward(entries) { // What is in a folder is renamed before the folder is.
+		if len(e.RawName) == 0 {
+			continue
+		}
+		if err := f.giveRawName(e); err != nil {
+			return fmt.Errorf("%w: naming /%s %q: %w", image.ErrInvalid, e.Path, e.RawName, err)
+		}
+	}
 	return nil
 }
 
@@ -207,7 +216,7 @@ func (f filler) statContents(path string) (stat unix.Stat_t, err error) {
 }
 
 func (f filler) createSymlink(e image.Entry) error {
-	if err := unix.Symlinkat(e.Target, f.names, e.Path); err != nil {
+	if err := unix.Symlinkat(cmp.Or(string(e.RawTarget), e.Target), f.names, e.Path); err != nil {
 		return err
 	}
 	uid, gid := f.owner(e)
@@ -216,8 +225,28 @@ func (f filler) createSymlink(e image.Entry) error {
 
 func (f filler) createHardLink(e image.Entry) error {
 	// The build has the contents under the file's first name only.
-	redirect := func(fd int) error { return unix.Fsetxattr(fd, "trusted.overlay.redirect", []byte("/"+e.Target), 0) }
-	return errors.Join(f.withOpen(e.Target, unix.O_RDONLY, redirect), unix.Linkat(f.names, e.Target, f.names, e.Path, 0))
+	return errors.Join(f.redirect(e.Target), unix.Linkat(f.names, e.Target, f.names, e.Path, 0))
+}
+
+// redirect makes a file or a folder take its contents from its present path in the build, whatever name it is reached by.
+func (f filler) redirect(path string) error {
+	return f.withOpen(path, unix.O_RDONLY, func(fd int) error { return unix.Fsetxattr(fd, "trusted.overlay.redirect", []byte("/"+path), 0) })
+}
+
+// giveRawName renames an entry whose name is a stand-in, and hides the stand-in that the build has.
+func (f filler) giveRawName(e image.Entry) error {
+	if e.Type == image.File || e.Type == image.Folder {
+		if err := f.redirect(e.Path); err != nil {
+			return err
+		}
+	}
+	dir := filepath.Dir(e.Path)
+	var before unix.Stat_t
+	if err := unix.Fstatat(f.names, dir, &before, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return err
+	}
+	err := unix.Renameat2(f.names, e.Path, f.names, filepath.Join(dir, string(e.RawName)), unix.RENAME_NOREPLACE|unix.RENAME_WHITEOUT)
+	return errors.Join(err, f.setTime(image.Entry{Path: dir, ModTime: before.Mtim.Sec}))
 }
 
 func (f filler) finishFolder(e image.Entry) error {
