@@ -252,7 +252,7 @@ func testFidelity(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 		stat -c '%n %a %u:%g %h %Y' private twin
 		test private -ef twin && echo one inode
 		cat link
-		(ls -Rb old; cat old/d*/* old/l* old/z*) | grep . | paste -sd ' '
+		printf '%s ' $(ls -Rb old; cat old/d*/* old/l* old/z*); echo end
 		touch $DATA/file && echo it owns its data
 		test "$(cat $KEY_FILE)" = hunter2-hunter2 && test $KEY = hunter2-hunter2 && echo it has its secrets
 		echo set-uid gives $(./id -u)
@@ -272,7 +272,7 @@ func testFidelity(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 	service.runScript(t, layout, "www-data in /srv with argument image file /var/www",
 		"private 640 33:34 2 1000000000", "twin 640 33:34 2 1000000000", "one inode", "mine", "set-uid gives 0", "srv is root's",
 		"it has its secrets", "it owns its data",
-		`old: d\351j\340 l\351 z\351 old/d\351j\340: caf\351 plain in Latin-1 beside it in Latin-1 in Latin-1`)
+		`old: d\351j\340 l\351 z\351 old/d\351j\340: caf\351 plain in Latin-1 beside it in Latin-1 in Latin-1 end`)
 
 	_, _, _, program := service.processes()
 	colour := make([]byte, 5)

@@ -33,5 +33,6 @@ func openBackend(ctx context.Context, name, dataDir string) (folder string, r *r
 	if err != nil {
 		return "", nil, fmt.Errorf("opening the bucket %s (give a folder, or s3://NAME?region=REGION): %w", name, err)
 	}
+	tuneS3(bucket)
 	return dataDir, &remoteBucket{bucket: bucket, requests: make(chan struct{}, maxRequests), claimed: make(chan struct{})}, nil
 }
