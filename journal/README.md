@@ -62,6 +62,10 @@ day and a 10 GB program.
 | [several-faults](several-faults.md) | Finding the sound commits among bad ones, and when a failed build is blamed. |
 | [reverts](reverts.md) | Reverting a culprit exactly once, with git as the only record; what goes with it; and building the rest without it. |
 | [git-as-people-use-it](git-as-people-use-it.md) | Which side of a merge is the branch, what counts as a refusal, reverts in a shared repository, and the commits that Fleetwave makes to build. |
+| [stale-tips](stale-tips.md) | Telling a git replica that is behind from a force push. |
+| [failing-lines](failing-lines.md) | Ending a build at its first failing line, where `sh -e` is not enough. |
+| [trusted-committers](trusted-committers.md) | A builder that cannot keep builds apart refuses to start, and a doubtful pointer of Git LFS fails no commit. |
+| [outside-systems](outside-systems.md) | Patterns of paths, Prometheus's answers, forges, images and S3, as they really are. |
 | [slowest-commit](slowest-commit.md) | What a slow commit waits for: reading ahead, and staging a build while it is stored. |
 | [after-a-culprit](after-a-culprit.md) | What a commit waits for on a bad day, once stores keep only deltas. Simulated. |
 | [chunks](chunks.md) | How a build is named and cut. |

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -32,7 +33,8 @@ func (c checkout) unpackImage(ctx context.Context, service *api.Service) (*artif
 	if err := errors.Join(os.RemoveAll(folder), os.MkdirAll(build, 0o700)); err != nil {
 		return nil, err
 	}
-	err := image.UnpackInside(ctx, c.dir, filepath.Clean(output), "linux/"+runtime.GOARCH, build)
+	platform := cmp.Or(service.Source.Platform, "linux/"+runtime.GOARCH)
+	err := image.UnpackInside(ctx, c.dir, filepath.Clean(output), platform, build)
 	if errors.Is(err, image.ErrInvalid) {
 		return nil, badCommit("the output %s is %v", output, err)
 	} else if err != nil {

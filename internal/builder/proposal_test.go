@@ -17,7 +17,7 @@ func (w revertWorld) propose(culprit string, known *api.Proposal) *api.Proposal 
 	w.t.Helper()
 	job := w.job(culprit)
 	job.Proposal = known
-	if err := w.builder(Config{}).runRevert(w.t.Context(), job); err != nil {
+	if err := w.handOut(job); err != nil {
 		w.t.Fatal(err)
 	}
 	return w.reverts[len(w.reverts)-1].Proposal

@@ -46,10 +46,20 @@ func (w revertWorld) job(culprit string) *api.RevertJob {
 	return &api.RevertJob{Service: w.service, Culprit: change, Because: "it crashed", ProvedBy: []string{"h1", "h2"}}
 }
 
+// handOut gives a job to a new builder and, as the controllers do, gives it again once they have been told of late fixes.
+func (w revertWorld) handOut(job *api.RevertJob) error {
+	b, told := w.builder(Config{}), len(w.reverts)
+	if err := b.runRevert(w.t.Context(), job); err != nil || len(w.reverts) == told || w.reverts[told].LateFixes == nil {
+		return err
+	}
+	job.LateFixes, w.reverts = w.reverts[told].LateFixes, append([]*api.FinishRevertRequest(nil), w.reverts[:told]...)
+	return b.runRevert(w.t.Context(), job)
+}
+
 // revert has a new builder revert a culprit, and returns what it told the controllers.
 func (w revertWorld) revert(culprit string) *api.FinishRevertRequest {
 	w.t.Helper()
-	if err := w.builder(Config{}).runRevert(w.t.Context(), w.job(culprit)); err != nil {
+	if err := w.handOut(w.job(culprit)); err != nil {
 		w.t.Fatal(err)
 	}
 	return w.reverts[len(w.reverts)-1]
@@ -278,7 +288,7 @@ func TestARevertWaitsWhileAConflictingCommitMayBeTheFix(t *testing.T) {
 	culprit := w.change("b.txt", "bad")
 	conflicts := w.change("b.txt", "perhaps fixed")
 	w.mustWait = true
-	if err := w.builder(Config{}).runRevert(t.Context(), w.job(culprit)); err != nil || w.reverts != nil {
+	if err := w.handOut(w.job(culprit)); err != nil || w.reverts != nil {
 		t.Errorf("the error is %v, and the controllers were told %v", err, w.reverts)
 	}
 	if !slices.Equal(w.extended.Conflicting, []string{conflicts}) {
@@ -474,6 +484,7 @@ func TestCommitsThatTouchOrNameACulpritAreReportedBeforeItIsReverted(t *testing.
 			t.Fatal(err)
 		}
 		last := w.reverts[len(w.reverts)-1]
+		job.LateFixes = last.LateFixes
 		if job.PossibleFixes = last.PossibleFixes; !slices.Equal(last.PossibleFixes, reported) || (last.Commit == "") != (reported != nil) {
 			t.Fatalf("the builder reported %v, want the possible fixes %v", last, reported)
 		}
@@ -486,7 +497,7 @@ func TestTheOldestCommitsAfterTheLastChanceThatTouchOrNameACulpritAreReportedToo
 	w.change("code", "sound"+between+"old")
 	culprit := w.change("code", "bad"+between+"old")
 	job := w.job(culprit)
-	job.LastChance, job.WantsLateFixes = w.change("b.txt", "last"), true
+	job.LastChance = w.change("b.txt", "last")
 	var touch []string
 	for _, word := range []string{"a", "b", "c", "d", "e"} {
 		touch = append(touch, w.change("code", "bad"+between+word))

@@ -68,9 +68,6 @@ func (m *mirror) commitsAfter(ctx context.Context, job *api.RevertJob, tip strin
 // The late ones are the oldest few of each kind, so that a file which everybody changes cannot put the revert off for ever.
 func (m *mirror) possibleFixes(ctx context.Context, job *api.RevertJob, later []commit) (fixes, late []string, err error) {
 	inTime := slices.IndexFunc(later, func(c commit) bool { return c.Id == job.LastChance }) + 1
-	if !job.WantsLateFixes {
-		later = later[:inTime]
-	}
 	if len(later) == 0 {
 		return nil, nil, nil
 	}

@@ -50,7 +50,7 @@ func (w revertWorld) revertAsReported(culprit string) {
 	for _, c := range w.line[i+1:] {
 		job.Later = append(job.Later, c.Id)
 	}
-	if err := w.builder(Config{}).runRevert(w.t.Context(), job); err != nil {
+	if err := w.handOut(job); err != nil {
 		w.t.Fatal(err)
 	}
 }

@@ -18,5 +18,9 @@ func FillInQuery(query string, values map[string]string) string {
 
 // tellsBuildsApart reports whether a query is not the same for the new hosts as for the old.
 func tellsBuildsApart(query string) bool {
-	return FillInQuery(query, nil) != FillInQuery(query, map[string]string{"build": "new", "hosts": "new"})
+	return hasVariable(query, "build") || hasVariable(query, "hosts")
+}
+
+func hasVariable(query, name string) bool {
+	return FillInQuery(query, nil) != FillInQuery(query, map[string]string{name: name})
 }

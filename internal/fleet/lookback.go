@@ -21,7 +21,7 @@ var queryRange = regexp.MustCompile(`\[\s*(\d\w*)`)
 var recordingRule, stringsAndRanges = regexp.MustCompile(`\w:\w`), regexp.MustCompile(`"(\\.|[^"\\])*"|'(\\.|[^'\\])*'|\[[^\]]*\]`)
 
 // SelectsByBuild reports whether a comparison tells builds apart by their labels, and not by the hosts that run them now.
-func SelectsByBuild(c *api.Comparison) bool { return strings.Contains(c.Query, "$build") }
+func SelectsByBuild(c *api.Comparison) bool { return hasVariable(c.Query, "build") }
 
 // LooksBack returns how far into the past a comparison sees, besides $window. A command does not show that, and nor does a series that
 // a recording rule may have made.

@@ -36,6 +36,8 @@ const (
 	minSilence = 10 * time.Second
 )
 
+var imagePlatform = regexp.MustCompile(`^linux/\w+(/[\w.]+)?$`)
+
 var folderName = regexp.MustCompile(`^\w[\w.-]{0,127}$`)
 
 // defaultRevertsPerHour is about three times what a branch needs that gets 600 commits an hour, 1.5% of them bad.
@@ -151,9 +153,8 @@ func CheckService(s *api.Service) error {
 		problems = append(problems, checkForge(src))
 		need(src.PushCredential == "" || filepath.IsAbs(src.PushCredential),
 			"source.push_credential must be the absolute path of a file on the builders, and not the secret itself")
-		for _, path := range src.Paths {
-			need(filepath.IsLocal(strings.TrimPrefix(path, "!")), "source.paths has %q, and must have paths inside the repository", path)
-		}
+		problems = append(problems, checkPaths(src.Paths))
+		need(src.Platform == "" || imagePlatform.MatchString(src.Platform), "source.platform must be such as linux/arm64")
 	}
 
 	run, health := s.GetRun(), s.GetRun().GetHealth()
@@ -249,7 +250,7 @@ func CheckService(s *api.Service) error {
 		}
 		need(isWebURL(c.Prometheus),
 			"%s.prometheus of %s must be the server's URL, unless there is a command", entry, c.Name)
-		need(strings.Contains(c.Query, "$build") || strings.Contains(c.Query, "$hosts"),
+		need(tellsBuildsApart(c.Query),
 			"%s.query of %s must use $build or $hosts, to tell the new from the old", entry, c.Name)
 		need(UnstatedLookBack(c) == 0, "%s.query of %s looks back for %v, and would see the builds that its hosts ran before: "+
 			"select by $build, or set looks_back to how long rollouts must pause after a bad build", entry, c.Name, UnstatedLookBack(c))

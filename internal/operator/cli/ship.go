@@ -105,7 +105,7 @@ type programFlags struct {
 
 func (f *programFlags) addTo(c *cobra.Command) {
 	c.Flags().StringVar(&f.image, "image", "", "instead of PATH, a container `image`: a name in a registry, an OCI layout or a docker save file")
-	c.Flags().StringVar(&f.platform, "platform", "linux/"+runtime.GOARCH, "the hosts' `platform`, for an image that has several")
+	c.Flags().StringVar(&f.platform, "platform", "linux/"+runtime.GOARCH, "the hosts' `platform`, which an image must be for")
 	c.Flags().StringVar(&f.base, "base", "", "the `path` of a program that was shipped earlier; only the differences from it are uploaded")
 	c.Flags().StringVar(&f.baseCache, "fetch-base", "",
 		"download the build that hosts run into this `folder`, or update it there, and upload only the differences from it")

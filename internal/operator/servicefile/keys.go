@@ -43,11 +43,13 @@ func sourceFields(s *api.Source) fields {
 		"output": text(&s.Output),
 		// Run once the output is hashed, such as `sha256sum -c out.sums`. After a failure the commit is built once more.
 		"verify": text(&s.VerifyCommand),
+		// What an image that the build leaves must be for, such as `linux/arm64`. Default: the builder's own.
+		"platform": text(&s.Platform),
 		// A longer build has failed. Default: `20m`.
 		"timeout": positiveMillis(&s.BuildTimeoutMs),
 		// How often builders look for commits. Default: `1s`.
 		"poll": positiveMillis(&s.PollMs),
-		// Everything that the build reads, with `*`, `**`, and `!` to exclude. Other commits are `ignored`, and nothing else is reverted. Default: all.
+		// Everything that the build reads, with `*`, `**`, `{a,b}`, and `!` to exclude. The last match decides. Other commits are `ignored`, and nothing else is reverted. Default: all.
 		"paths": func(v value) { s.Paths = v.texts() },
 		// For a bad commit: `wait` for a person, `revert` it, or `propose` the revert in a pull request. Default: `wait`.
 		"on_culprit": func(v value) {
@@ -83,7 +85,7 @@ func forgeFields(f *api.Forge) fields {
 		"dashboard": text(&f.Dashboard),
 		// `merge`, `squash` or `rebase` a proposed revert once its checks pass. Default: a person merges.
 		"auto_merge": func(v value) { f.AutoMerge = v.oneOf("merge", "squash", "rebase") },
-		// Shared by services with the same token, of which the lowest counts. Default: `3000`.
+		// Shared by services with the same token, of which the lowest counts. Default: `3000`, or `480` on GitHub's own sites.
 		"calls_per_hour": func(v value) { f.CallsPerHour = v.count() },
 	}
 }
@@ -292,7 +294,7 @@ func comparisonFields(c *api.Comparison) fields {
 		"name": text(&c.Name),
 		// The server to query.
 		"prometheus": text(&c.Prometheus),
-		// Gives one number, of which lower is better. `$build`, `$hosts` (a pattern for up to 200 names) and `$window` are filled in.
+		// Gives one number, of which lower is better. `$build`, `$hosts` (a pattern for up to 200 names) and `$window` are filled in, also as `${build}`.
 		"query": text(&c.Query),
 		// The new value is bad above this.
 		"max": func(v value) { c.Max = new(v.number()) },
