@@ -11,6 +11,12 @@ So git now lists the changed files, and `fleet.Paths` picks among them with doub
 A list that begins with an exclusion and goes on to include is refused: `["!docs", "docs/api"]` and `["!web/docs", "web"]` have the same shape, and their authors mean opposite things.
 A misspelt folder still matches nothing. Building every commit when an entry matches no file was considered, and would punish a list that names an optional file.
 
+## Tags
+
+A checkout had none, so `git describe --always` silently gave another version than its author got. They are now fetched with the branch, in the same request, and pruned.
+Git's own following of tags would spare those of other branches, but never moves or removes one, so an old builder and a new one would differ for good. Fetching them again before each build
+would see a tag that was pushed after its commit, and would stop builds while git is down. `source.tags: false` is for a repository with very many.
+
 ## Prometheus
 
 A warning means that a source was missing, except for those that begin with "PromQL info:", which some versions put in the same list for a counter whose name lacks `_total`. Taking all warnings as

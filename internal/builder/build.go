@@ -363,7 +363,7 @@ func (a attempt) makeOutputInSlot(ctx context.Context) (output *artifact.Source,
 // checkOut prepares the checkout, and returns what the build command has yet to fetch. If git fails although the mirror has every file
 // and the disk has room, the commit is at fault: it may have a name that Linux or git does not allow.
 func (a attempt) checkOut(ctx context.Context) ([]externalFile, error) {
-	if err := a.tree.recreate(ctx, objectFormat(a.commit)); err != nil {
+	if err := a.tree.recreate(ctx, objectFormat(a.commit), !a.service.Source.WithoutTags); err != nil {
 		return nil, err
 	}
 	stopWatching := watchDisk(a.tree.dir)

@@ -274,3 +274,29 @@ func TestABuilderThatCannotKeepBuildsApartStartsOnlyIfCommittersAreTrusted(t *te
 		}
 	}
 }
+
+func TestABuildSeesTheRepositorysTags(t *testing.T) {
+	w := newWorld(t)
+	b := w.isolatingBuilder(t.TempDir())
+	w.script("git describe --tags --abbrev=0 > out || echo none > out")
+	for _, step := range []struct {
+		commands []string
+		want     string
+	}{
+		{nil, "none"},
+		{[]string{"tag main", "commit --allow-empty -m next", "tag -a -m release v1"}, "v1"},
+		{[]string{"tag -d v1", "tag v1/fixed"}, "v1/fixed"},
+		{[]string{"tag -d v1/fixed"}, "main"},
+	} {
+		for _, command := range step.commands {
+			w.git(strings.Fields(command)...)
+		}
+		if got := w.buildAs(b, "web", w.commit("next")); got != step.want {
+			t.Errorf("after %q it saw %q", step.commands, got)
+		}
+	}
+	w.service.Source.WithoutTags = true
+	if got := w.buildAs(b, "web", w.commit("next")); got != "none" {
+		t.Errorf("without tags it saw %q", got)
+	}
+}

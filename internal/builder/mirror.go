@@ -142,7 +142,11 @@ func (m *mirror) fetch(ctx context.Context, src *api.Source) (tip string, err er
 	if err := m.open(ctx, src); err != nil {
 		return "", err
 	}
-	if err := m.fetchLocked(ctx, src, "+refs/heads/"+src.Branch+":"+tipRef); err != nil {
+	refspecs := []string{"+refs/heads/" + src.Branch + ":" + tipRef}
+	if !src.WithoutTags && src.BuildCommand != "" {
+		refspecs = append(refspecs, "+refs/tags/*:refs/tags/*")
+	}
+	if err := m.fetchLocked(ctx, src, refspecs...); err != nil {
 		return "", err
 	}
 	// This can be silent for long, so it is no part of the fetch. If it fails, the mirror only takes more room.
@@ -152,7 +156,7 @@ func (m *mirror) fetch(ctx context.Context, src *api.Source) (tip string, err er
 	return m.git(ctx, "rev-parse", "--verify", tipRef)
 }
 
-func (m *mirror) fetchLocked(ctx context.Context, src *api.Source, refspec string) error {
+func (m *mirror) fetchLocked(ctx context.Context, src *api.Source, refspecs ...string) error {
 	patience := cmp.Or(m.patience, m.stallAfter, stallTimeout)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -168,8 +172,8 @@ func (m *mirror) fetchLocked(ctx context.Context, src *api.Source, refspec strin
 
 	address, login := hideLogin(src.Repository)
 	said := tail.Buffer{MaxBytes: tailBytes}
-	_, err := m.account().with(login...).with("LC_ALL=C").watchGit(ctx, m.dir, io.MultiWriter(&m.fetching, &said), // It is read in English.
-		"fetch", "--progress", "--no-auto-gc", "--no-tags", "--no-write-fetch-head", "--", address, refspec)
+	args := append([]string{"fetch", "--progress", "--no-auto-gc", "--no-tags", "--prune", "--no-write-fetch-head", "--", address}, refspecs...)
+	_, err := m.account().with(login...).with("LC_ALL=C").watchGit(ctx, m.dir, io.MultiWriter(&m.fetching, &said), args...) // It is read in English.
 	m.opened, m.patience = err == nil, 0 // An interrupted fetch can leave lock files.
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
 		m.patience = min(2*patience, maxPatience)

@@ -134,8 +134,8 @@ func (w *workspace) takeCheckout(a account) (c checkout, release func()) {
 	}
 }
 
-// recreate leaves an empty repository, which borrows the mirror's objects.
-func (c checkout) recreate(ctx context.Context, objectFormat string) error {
+// recreate leaves an empty repository, which borrows the mirror's objects and may have its tags.
+func (c checkout) recreate(ctx context.Context, objectFormat string, withTags bool) error {
 	if os.RemoveAll(c.dir) != nil {
 		// Some tools, Go among them, make their caches read-only.
 		_ = c.account.run(ctx, c.dir, nil, nil, "chmod", "-R", "u+rwX", ".")
@@ -147,8 +147,11 @@ func (c checkout) recreate(ctx context.Context, objectFormat string) error {
 		return err
 	}
 	output := tail.Buffer{MaxBytes: tailBytes}
-	const script = `git init --quiet --template= --object-format="$1" && printf '%s\n' "$0" > .git/objects/info/alternates`
-	if err := c.preparer().run(ctx, c.dir, &output, &output, "sh", "-c", script, filepath.Join(c.mirror.dir, "objects"), objectFormat); err != nil {
+	script := `git init --quiet --template= --object-format="$1" && printf '%s\n' "$0/objects" > .git/objects/info/alternates`
+	if withTags { // One file holds them all, however many there are.
+		script += ` && git --git-dir="$0" for-each-ref --format='%(objectname) %(refname)' refs/tags > .git/packed-refs`
+	}
+	if err := c.preparer().run(ctx, c.dir, &output, &output, "sh", "-c", script, c.mirror.dir, objectFormat); err != nil {
 		return fmt.Errorf("making %s: %w: %s", c.dir, err, &output)
 	}
 	return nil

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"regexp"
-	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -29,7 +28,7 @@ func LooksBack(c *api.Comparison) time.Duration {
 	if c.LooksBackMs != nil {
 		return Millis(*c.LooksBackMs)
 	}
-	hasRange := strings.Contains(c.Query, "$window") || queryRange.MatchString(c.Query)
+	hasRange := hasVariable(c.Query, "window") || queryRange.MatchString(c.Query)
 	hidden := !hasRange || recordingRule.MatchString(stringsAndRanges.ReplaceAllString(c.Query, ""))
 	if hidden && !SelectsByBuild(c) {
 		return AssumedLookBack

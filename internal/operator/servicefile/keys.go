@@ -45,6 +45,8 @@ func sourceFields(s *api.Source) fields {
 		"verify": text(&s.VerifyCommand),
 		// What an image that the build leaves must be for, such as `linux/arm64`. Default: the builder's own.
 		"platform": text(&s.Platform),
+		// Whether a checkout has the repository's tags, as of the builder's last fetch. Default: `true`.
+		"tags": func(v value) { s.WithoutTags = v.oneOf("true", "false") == "false" },
 		// A longer build has failed. Default: `20m`.
 		"timeout": positiveMillis(&s.BuildTimeoutMs),
 		// How often builders look for commits. Default: `1s`.
