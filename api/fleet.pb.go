@@ -1638,9 +1638,13 @@ type Source struct {
 	MaxRevertsPerHour uint32 `protobuf:"varint,21,opt,name=max_reverts_per_hour,json=maxRevertsPerHour,proto3" json:"max_reverts_per_hour,omitempty"`
 	// A file on the builders with the token or the SSH key for pushing. If empty, builders push as they fetch.
 	PushCredential string `protobuf:"bytes,22,opt,name=push_credential,json=pushCredential,proto3" json:"push_credential,omitempty"`
-	// Git pathspecs, of which those that start with "!" exclude. If there are any, a commit that changes no matching file
-	// is not built.
+	// Patterns of files, of which those that start with "!" exclude, and the last that matches decides. If there are any, a commit
+	// that changes no matching file is not built.
 	Paths []string `protobuf:"bytes,23,rep,name=paths,proto3" json:"paths,omitempty"`
+	// What an image that the build leaves must be for, such as linux/arm64. Empty means the builder's own.
+	Platform string `protobuf:"bytes,660,opt,name=platform,proto3" json:"platform,omitempty"`
+	// Builders fetch no tags, and checkouts have none.
+	WithoutTags bool `protobuf:"varint,661,opt,name=without_tags,json=withoutTags,proto3" json:"without_tags,omitempty"`
 	// Absent unless commits are to get statuses.
 	Forge         *Forge `protobuf:"bytes,250,opt,name=forge,proto3" json:"forge,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1752,6 +1756,20 @@ func (x *Source) GetPaths() []string {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *Source) GetPlatform() string {
+	if x != nil {
+		return x.Platform
+	}
+	return ""
+}
+
+func (x *Source) GetWithoutTags() bool {
+	if x != nil {
+		return x.WithoutTags
+	}
+	return false
 }
 
 func (x *Source) GetForge() *Forge {
@@ -5692,7 +5710,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\vfrom_minute\x18\x02 \x01(\rR\n" +
 	"fromMinute\x12\x1b\n" +
 	"\tto_minute\x18\x03 \x01(\rR\btoMinute\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\x93\x04\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xd4\x04\n" +
 	"\x06Source\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -5707,7 +5725,9 @@ const file_fleet_proto_rawDesc = "" +
 	"on_culprit\x18\x14 \x01(\x0e2\x1e.fleetwave.v1.Source.OnCulpritR\tonCulprit\x12/\n" +
 	"\x14max_reverts_per_hour\x18\x15 \x01(\rR\x11maxRevertsPerHour\x12'\n" +
 	"\x0fpush_credential\x18\x16 \x01(\tR\x0epushCredential\x12\x14\n" +
-	"\x05paths\x18\x17 \x03(\tR\x05paths\x12*\n" +
+	"\x05paths\x18\x17 \x03(\tR\x05paths\x12\x1b\n" +
+	"\bplatform\x18\x94\x05 \x01(\tR\bplatform\x12\"\n" +
+	"\fwithout_tags\x18\x95\x05 \x01(\bR\vwithoutTags\x12*\n" +
 	"\x05forge\x18\xfa\x01 \x01(\v2\x13.fleetwave.v1.ForgeR\x05forge\"O\n" +
 	"\tOnCulprit\x12\x13\n" +
 	"\x0fON_CULPRIT_WAIT\x10\x00\x12\x15\n" +

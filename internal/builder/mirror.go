@@ -174,7 +174,7 @@ func (m *mirror) fetchLocked(ctx context.Context, src *api.Source, refspecs ...s
 	said := tail.Buffer{MaxBytes: tailBytes}
 	args := append([]string{"fetch", "--progress", "--no-auto-gc", "--no-tags", "--prune", "--no-write-fetch-head", "--", address}, refspecs...)
 	_, err := m.account().with(login...).with("LC_ALL=C").watchGit(ctx, m.dir, io.MultiWriter(&m.fetching, &said), args...) // It is read in English.
-	m.opened, m.patience = err == nil, 0 // An interrupted fetch can leave lock files.
+	m.opened, m.patience = err == nil, 0                                                                                    // An interrupted fetch can leave lock files.
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
 		m.patience = min(2*patience, maxPatience)
 		return errStalled
