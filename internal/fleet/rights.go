@@ -137,7 +137,9 @@ func CheckAccess(access *api.Access) error {
 // CheckProvider reports the first mistake in the provider with that index.
 func CheckProvider(access *api.Access, index int) error {
 	p := access.Providers[index]
-	clashes := func(other *api.Provider) bool { return other.Name == p.Name || other.Issuer == p.Issuer }
+	clashes := func(other *api.Provider) bool {
+		return other.Name == p.Name || (other.Issuer == p.Issuer && other.Audience == p.Audience)
+	}
 	switch {
 	case !isSafeIssuer(p.Issuer):
 		return fmt.Errorf("issuer %q must be an https URL (http is allowed only on loopback)", p.Issuer)
@@ -146,7 +148,7 @@ func CheckProvider(access *api.Access, index int) error {
 	case p.SessionMs < 1000 || Millis(p.SessionMs) > maxSession:
 		return fmt.Errorf("session must be from 1s to %v", maxSession)
 	case slices.ContainsFunc(access.Providers[:index], clashes):
-		return errors.New("an earlier provider has the same name or issuer")
+		return errors.New("an earlier provider has the same name, or the same issuer and audience")
 	}
 	return CheckName("name", p.Name)
 }
@@ -179,6 +181,15 @@ type Account struct {
 	Provider, User string
 	Groups         []string
 	Claims         map[string]string
+	// WhyNoGroups is set if the token does not say which groups its holder is in.
+	WhyNoGroups string
+}
+
+// MayLackGroups reports whether some grant of the account's provider goes by groups, and the token says nothing of those.
+func (a Account) MayLackGroups(access *api.Access) bool {
+	return a.WhyNoGroups != "" && slices.ContainsFunc(access.GetGrants(), func(grant *api.RoleGrant) bool {
+		return grant.Provider == a.Provider && len(grant.Groups) > 0
+	})
 }
 
 // Operator returns the node that an account signs in as, with the roles that the grants give it. Its role is

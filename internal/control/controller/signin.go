@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -51,6 +52,11 @@ func (m membership) SignIn(ctx context.Context, req *api.SignInRequest) (*api.Cr
 		return nil, wire.Refusal(connect.CodeFailedPrecondition, err)
 	} else if err != nil {
 		return nil, wire.Refusal(connect.CodeUnauthenticated, err)
+	}
+
+	if account.MayLackGroups(access) && account.Operator(access).Role == api.Role_ROLE_UNSPECIFIED {
+		return nil, wire.Refusal(connect.CodePermissionDenied, fmt.Errorf("%s knows you as %.200q, and no grant of this fleet matches that: %s",
+			provider.Name, account.User, account.WhyNoGroups))
 	}
 
 	authority := m.Identity.Authority()

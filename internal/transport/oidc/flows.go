@@ -129,12 +129,14 @@ func ByDeviceCode(ctx context.Context, provider *api.Provider, show func(link, c
 	if config.Endpoint.DeviceAuthURL == "" {
 		return "", fmt.Errorf("%s does not offer device codes: sign in on a machine that has a browser", provider.Name)
 	}
-	device, err := config.DeviceAuth(ctx)
+	// Some providers demand PKCE of device codes too. The others must ignore parameters that they do not know.
+	verifier := oauth2.GenerateVerifier()
+	device, err := config.DeviceAuth(ctx, oauth2.S256ChallengeOption(verifier))
 	if err != nil {
 		return "", fmt.Errorf("asking %s for a device code: %w", provider.Name, err)
 	}
 	show(cmp.Or(device.VerificationURIComplete, device.VerificationURI), device.UserCode)
-	return idTokenIn(config.DeviceAccessToken(ctx, device))
+	return idTokenIn(config.DeviceAccessToken(ctx, device, oauth2.VerifierOption(verifier)))
 }
 
 func clientConfig(provider *api.Provider, found *gooidc.Provider, redirectURL string) *oauth2.Config {

@@ -11,8 +11,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -29,6 +31,8 @@ const (
 	requestTimeout = 5 * time.Second
 	// keysLife is how long a provider's signing keys are cached. It bounds how long a key that it has withdrawn is accepted.
 	keysLife = 15 * time.Minute
+	// maxClaimDepth is how many parts the name of a nested claim may have.
+	maxClaimDepth = 4
 )
 
 // ErrProviderDown means that a token could not be checked, and may well be good.
@@ -61,8 +65,7 @@ func (v *Verifier) Verify(ctx context.Context, providers []*api.Provider, idToke
 		return fleet.Account{}, nil, explain(provider, err)
 	}
 	if !slices.Contains(token.Audience, provider.Audience) {
-		return fleet.Account{}, nil, fmt.Errorf("the ID token is for the audience %q, and this fleet is %q: ask %s for one with that audience",
-			strings.Join(token.Audience, ", "), provider.Audience, provider.Name)
+		return fleet.Account{}, nil, errors.New("the ID token is damaged: its audience can be read in two ways")
 	}
 	account, err := accountOf(provider, token)
 	// A token may name this fleet as an audience although the person signed in to another product, which then has it too.
@@ -74,9 +77,13 @@ func (v *Verifier) Verify(ctx context.Context, providers []*api.Provider, idToke
 	return account, provider, err
 }
 
-// claimedProvider reads a token's issuer without verifying it, to learn whose keys to verify it with.
+// claimedProvider reads a token's issuer without verifying it, to learn whose keys to verify it with. Providers that share an issuer
+// are told apart by the audience.
 func claimedProvider(providers []*api.Provider, idToken string) (*api.Provider, error) {
-	var claims struct{ Iss string }
+	var claims struct {
+		Iss string
+		Aud json.RawMessage
+	}
 	parts := strings.Split(idToken, ".")
 	if len(parts) != 3 {
 		return nil, errors.New("that is not an ID token, which has three parts separated by dots")
@@ -85,12 +92,61 @@ func claimedProvider(providers []*api.Provider, idToken string) (*api.Provider, 
 	if json.Unmarshal(payload, &claims) != nil {
 		return nil, errors.New("the ID token is damaged: its claims cannot be read")
 	}
+	var wanted []string
+	audience := texts(claims.Aud)
 	for _, provider := range providers {
-		if provider.Issuer == claims.Iss {
+		if provider.Issuer != claims.Iss {
+			continue
+		}
+		if slices.Contains(audience, provider.Audience) {
 			return provider, nil
 		}
+		wanted = append(wanted, strconv.Quote(provider.Audience))
+	}
+	if len(wanted) > 0 {
+		return nil, fmt.Errorf("the ID token is for the audience %.200q, and this fleet is %s: ask for one with that audience",
+			strings.Join(audience, ", "), strings.Join(wanted, " or "))
 	}
 	return nil, fmt.Errorf("the ID token is from %.200q, which is not a provider of this fleet: see `fleetwave access`", claims.Iss)
+}
+
+// texts reads a claim that is a list of strings, or a single value.
+func texts(claim json.RawMessage) (list []string) {
+	if len(claim) > 0 && json.Unmarshal(claim, &list) != nil {
+		return []string{text(claim)}
+	}
+	return list
+}
+
+// text reads a claim that is a string. A number or a truth value is taken as it is written.
+func text(claim json.RawMessage) string {
+	text := string(claim)
+	_ = json.Unmarshal(claim, &text)
+	return text
+}
+
+// addNested gives each member of a claim that is an object a name of its own, such as realm_access.roles. A claim that really has
+// such a name keeps it.
+func addNested(claims map[string]json.RawMessage, prefix string, object map[string]json.RawMessage, depth int) {
+	for _, key := range slices.Sorted(maps.Keys(object)) {
+		if _, taken := claims[prefix+key]; !taken {
+			claims[prefix+key] = object[key]
+		}
+		var members map[string]json.RawMessage
+		if depth < maxClaimDepth && json.Unmarshal(object[key], &members) == nil {
+			addNested(claims, prefix+key+".", members, depth+1)
+		}
+	}
+}
+
+// whyNoGroups explains a token that lacks the provider's groups claim.
+func whyNoGroups(provider *api.Provider, claims map[string]json.RawMessage) string {
+	if claims["_claim_names."+provider.GroupsClaim] != nil || claims["hasgroups"] != nil {
+		return "you are in too many groups for the ID token, so the provider has left them all out: " +
+			"an admin must have it send only the groups that are assigned to this client, or name you under users"
+	}
+	return fmt.Sprintf("the ID token has no claim %q, so an admin may have to change the provider's scopes or groups_claim; its claims are %.1000s",
+		provider.GroupsClaim, strings.Join(slices.Sorted(maps.Keys(claims)), ", "))
 }
 
 func (v *Verifier) verifierFor(ctx context.Context, provider *api.Provider) (*gooidc.IDTokenVerifier, error) {
@@ -105,7 +161,7 @@ func (v *Verifier) verifierFor(ctx context.Context, provider *api.Provider) (*go
 	if err != nil {
 		return nil, err
 	}
-	// Verify checks the audience itself, to give a clearer message.
+	// Verify checks the audience itself, since several providers may share the issuer.
 	verifier := found.Verifier(&gooidc.Config{SkipClientIDCheck: true, Now: clock.Wall})
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -157,14 +213,14 @@ func accountOf(provider *api.Provider, token *gooidc.IDToken) (fleet.Account, er
 		return fleet.Account{}, fmt.Errorf("reading the ID token's claims: %w", err)
 	}
 	account := fleet.Account{Provider: provider.Name, Claims: map[string]string{}}
+	addNested(claims, "", maps.Clone(claims), 1)
 	for name, raw := range claims {
-		// A number or a truth value is compared as it is written.
-		text := string(raw)
-		_ = json.Unmarshal(raw, &text)
-		account.Claims[name] = text
+		account.Claims[name] = text(raw)
 	}
-	if group, ok := account.Claims[provider.GroupsClaim]; ok && json.Unmarshal(claims[provider.GroupsClaim], &account.Groups) != nil {
-		account.Groups = []string{group}
+	if groups, ok := claims[provider.GroupsClaim]; ok {
+		account.Groups = texts(groups)
+	} else {
+		account.WhyNoGroups = whyNoGroups(provider, claims)
 	}
 
 	// Many providers let people type in any address. One that is not verified must match no grant, as a user or as a claim.
