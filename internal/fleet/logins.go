@@ -20,14 +20,23 @@ func hideLogin(address string) string { return loginInURL.ReplaceAllString(addre
 // HasLogin reports whether an address has a user or a password.
 func HasLogin(address string) bool { return hideLogin(address) != address }
 
-// SpecWithoutLogins returns a copy of a service's file in which the login of every address is hidden.
+// HostOfWebhook hides all of a webhook's address but its host. Most receivers take the path or the query as their password.
+func HostOfWebhook(address string) string {
+	u, err := url.Parse(hideLogin(address))
+	if err != nil || u.Host == "" {
+		return "***"
+	}
+	return u.Scheme + "://" + u.Host + "/***"
+}
+
+// SpecWithoutLogins returns a copy of a service's file in which the login of every address is hidden, and the path of every webhook.
 func SpecWithoutLogins(spec *api.Service) *api.Service {
 	spec = proto.CloneOf(spec)
 	if spec.GetSource() != nil {
 		spec.Source.Repository = hideLogin(spec.Source.Repository)
 	}
 	for i, address := range spec.GetNotify() {
-		spec.Notify[i] = hideLogin(address)
+		spec.Notify[i] = HostOfWebhook(address)
 	}
 	if spec.GetPolicy() != nil {
 		spec.Policy = PolicyWithoutLogins(spec.Policy)

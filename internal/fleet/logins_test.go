@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 func TestOnlyTheLoginOfAnAddressIsHidden(t *testing.T) {
@@ -23,5 +25,18 @@ func TestOnlyTheLoginOfAnAddressIsHidden(t *testing.T) {
 func TestAFailedRequestIsDescribedWithoutItsAddress(t *testing.T) {
 	if _, err := http.Get("http://hunter2@127.0.0.1:1/hunter2"); strings.Contains(WithoutURL(err).Error(), "hunter2") {
 		t.Error(WithoutURL(err))
+	}
+}
+
+func TestOnlyTheHostOfAWebhookIsShown(t *testing.T) {
+	for address, want := range map[string]string{
+		"https://hooks.example.com/services/T1/hunter2": "https://hooks.example.com/***",
+		"https://hooks.example.com:8443?key=hunter2":    "https://hooks.example.com:8443/***",
+		"https://hunter2:12/34@hooks.example.com/":      "https://hooks.example.com/***",
+		"hunter2": "***",
+	} {
+		if got := SpecWithoutLogins(&api.Service{Notify: []string{address}}).Notify[0]; got != want {
+			t.Errorf("%s is shown as %s", address, got)
+		}
 	}
 }
