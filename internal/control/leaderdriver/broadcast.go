@@ -2,6 +2,7 @@ package leaderdriver
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -98,8 +99,8 @@ func (t *Term) updateBroadcast(goals []*api.Goal) {
 		// The version rises even if the catalogue is the same, since relays may have new hosts to hear of.
 		b.serial = serial
 		version, catalogue := b.nextVersion(), t.state.Catalogue()
-		same := func(a, b *api.CatalogueEntry) bool { return proto.Equal(a, b) }
-		if b.catalogue.value == nil || !slices.EqualFunc(catalogue.Builds, b.catalogue.value.Builds, same) {
+		catalogue.Hosts = t.hostsOfServices()
+		if b.catalogue.value == nil || !sameCatalogue(catalogue, b.catalogue.value) {
 			b.catalogue = item[*api.Catalogue]{proto.CloneOf(catalogue), version}
 		}
 	}
@@ -114,6 +115,23 @@ func (t *Term) updateBroadcast(goals []*api.Goal) {
 			b.absent = item[[]byte]{encoded, b.nextVersion()}
 		}
 	}
+}
+
+// hostsOfServices leaves out the services that are for every host.
+func (t *Term) hostsOfServices() map[string]*api.Selector {
+	hosts := map[string]*api.Selector{}
+	for _, svc := range t.state.Services() {
+		if svc.Spec.Hosts != nil {
+			hosts[svc.Name()] = svc.Spec.Hosts
+		}
+	}
+	return hosts
+}
+
+// sameCatalogue ignores the version.
+func sameCatalogue(a, b *api.Catalogue) bool {
+	return slices.EqualFunc(a.Builds, b.Builds, func(a, b *api.CatalogueEntry) bool { return proto.Equal(a, b) }) &&
+		maps.EqualFunc(a.Hosts, b.Hosts, func(a, b *api.Selector) bool { return proto.Equal(a, b) })
 }
 
 // PublishStatus sends a service's status to the relays, which serve it to operators.

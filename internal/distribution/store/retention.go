@@ -41,6 +41,8 @@ type seen struct {
 	Forgotten []string `json:"forgotten"`
 	// Services has, by build, the services that last listed it.
 	Services map[string][]string `json:"services"`
+	// Hosts has the encoded selector of each service that a catalogue has listed.
+	Hosts map[string][]byte `json:"hosts"`
 }
 
 // A need says why a build is kept.
@@ -92,6 +94,7 @@ func (r *retention) onMessage(term uint64, c *api.Catalogue, now time.Duration) 
 	broken := c.History != r.seen.History || c.Version < r.seen.Version
 	r.term, r.catalogue, r.broken = term, c, r.broken || broken
 	r.seen.History, r.seen.Version = c.History, c.Version
+	r.seen.noteHosts(c)
 	for _, n := range r.builds {
 		if n.listed {
 			n.listed, n.dropped, n.last = false, !broken, now
@@ -132,7 +135,7 @@ func (r *retention) kept() []string { return slices.Sorted(maps.Keys(r.builds)) 
 
 // toSave returns what the next process must know. Every build in the bucket must have been found first.
 func (r *retention) toSave() seen {
-	s := seen{History: r.seen.History, Version: r.seen.Version, Services: map[string][]string{}}
+	s := seen{History: r.seen.History, Version: r.seen.Version, Services: map[string][]string{}, Hosts: maps.Clone(r.seen.Hosts)}
 	for build, n := range r.builds {
 		if n.forgotten {
 			s.Forgotten = append(s.Forgotten, build)

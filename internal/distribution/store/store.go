@@ -221,6 +221,7 @@ func (s *store) onLeaderMessage(ctx context.Context, term uint64, catalogue *api
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.retention.onMessage(term, catalogue, clock.Boot()) {
+		s.updateReaders()
 		s.fetch(ctx, catalogue)
 		s.catalogued.Fire()
 	}
@@ -276,6 +277,7 @@ func (s *store) adopt(ctx context.Context, builds []string) {
 		s.retention.found(build, clock.Boot())
 		s.startWorker(ctx, build)
 	}
+	s.updateReaders()
 }
 
 // openRemote claims the remote bucket, if there is one, and adopts the builds in it. It waits for a bucket that is out of reach.

@@ -21,7 +21,7 @@ const (
 	// maxClaims bounds the claims remembered for one peer. Ignoring a claim costs at most a duplicate piece.
 	maxClaims = 2 * MaxRequests
 	// maxDownloads leaves peers room for as many watches again, of downloads whose end they have yet to hear of.
-	maxDownloads = maxWatches / 2
+	maxDownloads = MaxWatches / 2
 )
 
 // A download is the fetching of one build.

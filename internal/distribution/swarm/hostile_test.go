@@ -82,7 +82,7 @@ func FuzzAHostilePeerCannotStopADownload(f *testing.F) {
 				n.Holds(now, someBuild, int(store.requests[0].piece), true)
 				n.Answered(now+time.Millisecond, store, store.requests[0].number, Stored, 1<<16)
 			}
-			if len(n.builds) > 1+maxWatches {
+			if len(n.builds) > 1+MaxWatches {
 				t.Fatalf("it remembers %d builds", len(n.builds))
 			}
 		}

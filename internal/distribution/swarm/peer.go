@@ -12,8 +12,8 @@ import (
 const (
 	// MaxRequests is how many requests may be outstanding at one peer.
 	MaxRequests = 512
-	// maxWatches is how many builds a peer may watch at once. A node downloads at most half as many.
-	maxWatches = 128
+	// MaxWatches is how many builds a peer may watch at once. A node downloads at most half as many.
+	MaxWatches = 128
 )
 
 // A tier is the distance between two nodes. A store belongs to no rack, so it is never nearer than sameRegion.
@@ -134,6 +134,9 @@ func (p *Peer) Measured(roundTrip time.Duration) {
 // Idle reports whether we have no request outstanding at the peer, and it watches no build.
 func (p *Peer) Idle() bool { return len(p.requests) == 0 && len(p.watchers) == 0 }
 
+// Watches reports whether the peer has a watch in this slot.
+func (p *Peer) Watches(slot uint32) bool { return p.watcher(slot) != nil }
+
 // Receive handles a message from a peer. After an error the caller must disconnect the peer.
 func (n *Node) Receive(now Time, p *Peer, msg Message) error {
 	switch msg.Kind {
@@ -167,8 +170,8 @@ func (n *Node) Receive(now Time, p *Peer, msg Message) error {
 func (n *Node) watch(now Time, p *Peer, msg Message) error {
 	w := p.watcher(msg.Slot)
 	if w == nil {
-		if len(p.watchers) == maxWatches {
-			return fmt.Errorf("the peer watches more than %d builds", maxWatches)
+		if len(p.watchers) == MaxWatches {
+			return fmt.Errorf("the peer watches more than %d builds", MaxWatches)
 		}
 		w = &watcher{peer: p, build: n.build(msg.Subject.Build), slot: msg.Slot, interest: allStripes}
 		p.watchers = append(p.watchers, w)

@@ -74,6 +74,7 @@ func (f *testFleet) start(m *member, id *identity.Identity, address string) {
 		Identity: id, Cache: must(cache.Open(m.dir, m.disk)), Listener: server.Stream(wire.Swarm),
 		Log: slog.New(slog.NewTextHandler(f.t.Output(), nil)).With("node", m.node.Name),
 	})
+	m.SetHosts(service, nil)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { m.Run(ctx) })
@@ -132,7 +133,7 @@ func (f *testFleet) buildOf(content []byte) *testBuild {
 func (f *testFleet) buildAt(path string, content []byte) *testBuild {
 	source := must(artifact.Cut(path))
 	id := source.Manifest.ID()
-	return &testBuild{source, content, f.Sign(&api.BuildSignature{Build: id}), &api.Stage{Build: id, SizeBytes: source.Manifest.Size()}}
+	return &testBuild{source, content, f.Sign(&api.BuildSignature{Build: id, Service: service}), &api.Stage{Build: id, SizeBytes: source.Manifest.Size()}}
 }
 
 // put stores the chunks from first up to end in the member's cache, as an upload does.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
-	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -37,14 +36,16 @@ type link struct {
 	// The node's lock guards the rest.
 	peer                    *swarm.Peer
 	outbox                  outbox
-	incomingLanes           int    // how many lanes the peer has added
-	encoded                 []byte // scratch space for messages
+	withheld                map[uint32]withheldWatch // by slot
+	incomingLanes           int                      // how many lanes the peer has added
+	encoded                 []byte                   // scratch space for messages
 	lastReadAt, lastWriteAt swarm.Time
 	pingedAt                swarm.Time
 }
 
 func newLink(now swarm.Time, id uint64, control, data *wire.Conn, outgoing bool) *link {
 	l := &link{id: id, control: wire.Bulk(control), data: wire.Bulk(data), outgoing: outgoing, madeAt: now, lastReadAt: now}
+	l.withheld = map[uint32]withheldWatch{}
 	l.life, l.end = context.WithCancel(context.Background())
 	l.outbox.idle = []*lane{{conn: l.data}}
 	return l
@@ -110,9 +111,9 @@ func (n *Node) takeMessage(now swarm.Time, l *link, msg swarm.Message) error {
 			l.peer.Measured(now - l.pingedAt)
 		}
 	case swarm.Watch:
-		if n.builds[msg.Subject.Build] == nil {
-			wait.Nudge(n.nudge)
-		}
+		return n.takeWatch(now, l, msg)
+	case swarm.Unwatch:
+		delete(l.withheld, msg.Slot)
 	}
 	return n.core.Receive(now, l.peer, msg)
 }

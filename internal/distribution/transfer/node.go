@@ -1,9 +1,9 @@
 // Package transfer moves builds between the caches of hosts and stores. It carries out the decisions of package swarm
 // over TLS connections and a disk.
 //
-// A Node keeps its connections open between builds, so that a download starts without a handshake. It serves every
-// build in its cache, and verifies all that it receives: a manifest must have the build's hash and the fleet's
-// signature, and a piece must decode to the chunk that the manifest names.
+// A Node keeps its connections open between builds, so that a download starts without a handshake. It serves a build
+// to stores and to the hosts of its services, and verifies all that it receives: a manifest must have the build's hash
+// and the fleet's signature, and a piece must decode to the chunk that the manifest names.
 package transfer
 
 import (
@@ -54,6 +54,11 @@ type Node struct {
 	contacts map[string]*contact      // by name
 	storing  int                      // how many pieces are being written to disk; each write ends with a call of update
 	stopped  bool
+
+	// These say who may read what. See readersOf.
+	hosts     map[string]*api.Selector // by service
+	services  map[string][]string      // by build
+	signedFor map[string]string        // by build on the disk; only Run changes it
 }
 
 // New returns a node that wants nothing yet.
@@ -65,7 +70,8 @@ func New(c Config) *Node {
 		Config: c, started: time.Now(), changed: make(chan struct{}, 1), nudge: make(chan struct{}, 1),
 		helpers: semaphore.NewWeighted(maxHelpers),
 		core:    swarm.NewNode(c.Identity.Node()), timerAt: swarm.Never,
-		wants: map[string][]*api.Stage{}, builds: map[string]*trackedBuild{}, contacts: map[string]*contact{},
+		wants: map[string][]*api.Stage{}, hosts: map[string]*api.Selector{},
+		builds: map[string]*trackedBuild{}, contacts: map[string]*contact{},
 	}
 	n.timer = time.AfterFunc(swarm.Never, func() { n.update(func(swarm.Time) { n.timerAt = swarm.Never }) })
 	return n
@@ -79,8 +85,11 @@ func (n *Node) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		memberListChanged := n.Identity.MemberListChanged()
 		stores, onDisk := n.Identity.Servers(api.Role_ROLE_STORE), n.Cache.List()
+		signedFor := n.readSignatures(onDisk, n.signedFor)
 		n.update(func(now swarm.Time) {
+			n.signedFor = signedFor
 			n.core.SetStores(stores)
+			n.reviewWatches(now)
 			n.syncBuilds(now, onDisk)
 			n.syncContacts(ctx, now)
 		})

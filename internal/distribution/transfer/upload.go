@@ -73,6 +73,7 @@ func (n *Node) queueUpload(now swarm.Time, l *link, u swarm.Upload) {
 		l.control.Close() // Its reader fails, and unlinks it.
 		return
 	}
+	u.Base = n.baseFor(l, u)
 	owed := upload{Upload: u, baseManifest: n.manifestOf(u.Base)}
 	if tracked := n.builds[u.Build]; tracked != nil {
 		owed.manifest, owed.signature, owed.copy = tracked.manifest, tracked.signature, tracked.copy

@@ -115,6 +115,7 @@ func newRigOn(t *testing.T, data string) *rig {
 		Identity: storeID, Cache: must(cache.Open(t.TempDir(), cache.Options{Seed: true})),
 		Listener: server.Stream(wire.Swarm), Log: slog.New(slog.DiscardHandler),
 	})
+	r.store.SetHosts("web", nil)
 	var running sync.WaitGroup
 	running.Go(func() { _ = r.store.Run(t.Context()) })
 	store := identitytest.At(storeID, server.Addr().String())
@@ -191,7 +192,7 @@ func (r *rig) publish(name string, habits ...string) *api.Release {
 
 	source := must(artifact.Cut(dir))
 	build := source.Manifest.ID()
-	held := must(r.store.Cache.Begin(source.Manifest, r.fleet.Sign(&api.BuildSignature{Build: build}), ""))
+	held := must(r.store.Cache.Begin(source.Manifest, r.fleet.Sign(&api.BuildSignature{Build: build, Service: "web"}), ""))
 	r.store.Added(build)
 	for i := range source.Manifest.NumChunks() {
 		check(held.PutPiece(i, must(source.ReadChunk(i, nil))))

@@ -50,6 +50,8 @@ type Supervisor interface {
 type Builds interface {
 	// Want replaces the builds to be fetched for a service.
 	Want(service string, stages []*api.Stage)
+	// SetHosts says which other hosts may fetch those builds from this one.
+	SetHosts(service string, hosts *api.Selector)
 	// Drop takes the host out of a service's swarm.
 	Drop(service string)
 	// Keep removes every build but these.
@@ -136,6 +138,7 @@ func New(cfg Config, memories []*api.HostMemory) *Agent {
 			continue
 		}
 		a.addService(goal.Service, memory, goal)
+		a.Builds.SetHosts(goal.Service, goal.Hosts)
 		if a.Tracer != nil {
 			a.Tracer.GoalAdopted(goal)
 		}
@@ -258,6 +261,7 @@ func (a *Agent) adoptGoal(signed *api.Signed) error {
 		return nil
 	}
 	s.goal = signed
+	a.Builds.SetHosts(s.name, goal.Hosts)
 	s.log.Debug("new goal", "epoch", goal.Epoch)
 	if a.Tracer != nil {
 		a.Tracer.GoalAdopted(goal)

@@ -30,6 +30,7 @@ func (inert) Want(string, []*api.Stage)                 {}
 func (inert) Drop(string)                               {}
 func (inert) Keep([]string)                             {}
 func (inert) SetLimits(*api.Limits)                     {}
+func (inert) SetHosts(string, *api.Selector)            {}
 func (inert) SetNeighbourhood(*api.Neighbourhood)       {}
 func (inert) Holding(string) reconcile.Holding          { return reconcile.Holding{Whole: true} }
 func (inert) Send(*api.SupervisorOrder)                 {}

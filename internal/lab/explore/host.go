@@ -125,6 +125,7 @@ func (h *host) finishFetch(build string) {
 func (h *host) Drop(service string)                 { h.Want(service, nil) }
 func (h *host) Flow(string) *api.Flow               { return nil }
 func (h *host) SetLimits(*api.Limits)               {}
+func (h *host) SetHosts(string, *api.Selector)      {}
 func (h *host) SetNeighbourhood(*api.Neighbourhood) {}
 
 // A store is a world.Store, and its world.StoreDisk. It copies every build that the other store has.

@@ -74,6 +74,7 @@ func (d *disk) Flow(build string) *api.Flow {
 
 func (d *disk) Keep([]string)                        {}
 func (d *disk) Drop(string)                          {}
+func (d *disk) SetHosts(string, *api.Selector)       {}
 func (d *disk) SetNeighbourhood(*api.Neighbourhood)  {}
 func (d *disk) SetLimits(*api.Limits)                {}
 func (d *disk) Changed() <-chan struct{}             { return d.changed }

@@ -57,6 +57,7 @@ func (h *host) Save(service string, memory *api.HostMemory) { h.saved[service] =
 func (h *host) Verify(string) error                         { return nil }
 func (h *host) Want(service string, stages []*api.Stage)    { h.bytes.WantStages(service, stages) }
 func (h *host) Drop(service string)                         { h.bytes.WantStages(service, nil) }
+func (h *host) SetHosts(string, *api.Selector)              {}
 func (h *host) SetNeighbourhood(place *api.Neighbourhood)   { h.bytes.SetNeighbourhood(place) }
 
 // No scenario sets limits, and flows are only ever shown in a status.
