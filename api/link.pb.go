@@ -2081,7 +2081,9 @@ type Catalogue struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Builds  []*CatalogueEntry      `protobuf:"bytes,2,rep,name=builds,proto3" json:"builds,omitempty"`
 	// See Snapshot.history. A catalogue says nothing about the builds of another history.
-	History       string `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	History string `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	// By service: the hosts that may fetch its builds. A service that is not here is for every host.
+	Hosts         map[string]*Selector `protobuf:"bytes,600,rep,name=hosts,proto3" json:"hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2135,6 +2137,13 @@ func (x *Catalogue) GetHistory() string {
 		return x.History
 	}
 	return ""
+}
+
+func (x *Catalogue) GetHosts() map[string]*Selector {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
 }
 
 type CatalogueEntry struct {
@@ -2485,11 +2494,16 @@ const file_link_proto_rawDesc = "" +
 	"ProofBatch\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\rR\x05hosts\x12\x12\n" +
-	"\x04macs\x18\x03 \x03(\fR\x04macs\"u\n" +
+	"\x04macs\x18\x03 \x03(\fR\x04macs\"\x82\x02\n" +
 	"\tCatalogue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\x06builds\x18\x02 \x03(\v2\x1c.fleetwave.v1.CatalogueEntryR\x06builds\x12\x18\n" +
-	"\ahistory\x18\x03 \x01(\tR\ahistory\"\x87\x01\n" +
+	"\ahistory\x18\x03 \x01(\tR\ahistory\x129\n" +
+	"\x05hosts\x18\xd8\x04 \x03(\v2\".fleetwave.v1.Catalogue.HostsEntryR\x05hosts\x1aP\n" +
+	"\n" +
+	"HostsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.fleetwave.v1.SelectorR\x05value:\x028\x01\"\x87\x01\n" +
 	"\x0eCatalogueEntry\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12)\n" +
 	"\x05stage\x18\x02 \x01(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
@@ -2517,7 +2531,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_link_proto_goTypes = []any{
 	(Fact_Kind)(0),          // 0: fleetwave.v1.Fact.Kind
 	(*HostToRelay)(nil),     // 1: fleetwave.v1.HostToRelay
@@ -2550,31 +2564,33 @@ var file_link_proto_goTypes = []any{
 	(*CatalogueEntry)(nil),  // 28: fleetwave.v1.CatalogueEntry
 	(*Inventory)(nil),       // 29: fleetwave.v1.Inventory
 	nil,                     // 30: fleetwave.v1.Aggregate.TroublesEntry
-	(*RequestCounts)(nil),   // 31: fleetwave.v1.RequestCounts
-	(*Signed)(nil),          // 32: fleetwave.v1.Signed
-	(*Neighbourhood)(nil),   // 33: fleetwave.v1.Neighbourhood
-	(*Flow)(nil),            // 34: fleetwave.v1.Flow
-	(*Node)(nil),            // 35: fleetwave.v1.Node
-	(*ServiceStatus)(nil),   // 36: fleetwave.v1.ServiceStatus
-	(*Stage)(nil),           // 37: fleetwave.v1.Stage
-	(*Build)(nil),           // 38: fleetwave.v1.Build
+	nil,                     // 31: fleetwave.v1.Catalogue.HostsEntry
+	(*RequestCounts)(nil),   // 32: fleetwave.v1.RequestCounts
+	(*Signed)(nil),          // 33: fleetwave.v1.Signed
+	(*Neighbourhood)(nil),   // 34: fleetwave.v1.Neighbourhood
+	(*Flow)(nil),            // 35: fleetwave.v1.Flow
+	(*Node)(nil),            // 36: fleetwave.v1.Node
+	(*ServiceStatus)(nil),   // 37: fleetwave.v1.ServiceStatus
+	(*Stage)(nil),           // 38: fleetwave.v1.Stage
+	(*Build)(nil),           // 39: fleetwave.v1.Build
+	(*Selector)(nil),        // 40: fleetwave.v1.Selector
 }
 var file_link_proto_depIdxs = []int32{
 	4,  // 0: fleetwave.v1.HostToRelay.report:type_name -> fleetwave.v1.Report
 	7,  // 1: fleetwave.v1.HostToRelay.ask:type_name -> fleetwave.v1.Ask
 	14, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
 	2,  // 3: fleetwave.v1.HostToRelay.traffic:type_name -> fleetwave.v1.HostTraffic
-	31, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	31, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
-	32, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
-	32, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
-	33, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
+	32, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	32, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
+	33, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
+	33, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
+	34, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
 	12, // 9: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
 	13, // 10: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
 	5,  // 11: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
 	6,  // 12: fleetwave.v1.Report.facts:type_name -> fleetwave.v1.Fact
 	6,  // 13: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
-	34, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
+	35, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
 	0,  // 15: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
 	8,  // 16: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
 	8,  // 17: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
@@ -2582,19 +2598,19 @@ var file_link_proto_depIdxs = []int32{
 	8,  // 19: fleetwave.v1.Grant.revoking:type_name -> fleetwave.v1.Activation
 	11, // 20: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
 	10, // 21: fleetwave.v1.Grant.starts_elsewhere:type_name -> fleetwave.v1.StartsElsewhere
-	32, // 22: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	33, // 22: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
 	16, // 23: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
 	18, // 24: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
 	24, // 25: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
 	26, // 26: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
 	29, // 27: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	32, // 28: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
-	32, // 29: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	35, // 30: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	32, // 31: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	33, // 28: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
+	33, // 29: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	36, // 30: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	33, // 31: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
 	25, // 32: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
 	13, // 33: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	36, // 34: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	37, // 34: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
 	27, // 35: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
 	22, // 36: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
 	19, // 37: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
@@ -2603,18 +2619,20 @@ var file_link_proto_depIdxs = []int32{
 	21, // 40: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
 	23, // 41: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
 	30, // 42: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	34, // 43: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	35, // 43: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
 	6,  // 44: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
 	8,  // 45: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	32, // 46: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	33, // 46: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
 	28, // 47: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	37, // 48: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	38, // 49: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	31, // 48: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
+	38, // 49: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	39, // 50: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	40, // 51: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2633,7 +2651,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,7 +40,9 @@ func TestAStoreKnowsWhoMayFetchABuildAfterARestartWithoutALeader(t *testing.T) {
 	r.catalogue.Builds[0].Service = "vault"
 	r.catalogue.Hosts = map[string]*api.Selector{"vault": {Labels: map[string]*api.Values{"region": {AnyOf: []string{"east"}}}}}
 	r.mu.Unlock()
-	await(t, "the store to save the hosts", func() bool { return len(loadSeen(filepath.Join(s.path(private), "../../../..", seenName)).Hosts["vault"]) > 0 })
+	await(t, "the store to save the hosts", func() bool {
+		return len(loadSeen(filepath.Join(s.path(private), "../../../..", seenName)).Hosts["vault"]) > 0
+	})
 
 	s.stop()
 	r.mu.Lock()
