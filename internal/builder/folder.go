@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/support/filelock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -42,7 +42,7 @@ func lockFolder(ctx context.Context, dataDir string) (*os.File, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, lockWait)
 	defer cancel()
-	for errors.Is(syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+	for errors.Is(filelock.TryLock(lock), filelock.ErrHeld) {
 		if !wait.Sleep(ctx, lookEvery) {
 			lock.Close()
 			return nil, fmt.Errorf("another builder is using %s: give each a --data of its own", dataDir)

@@ -11,7 +11,7 @@ import (
 	"os"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/fleetwave/fleetwave/internal/support/filelock"
 )
 
 // Bolt has a checksum only on its two meta pages, and trusts the rest. Damage to a page's structure can leave every entry readable,
@@ -53,7 +53,7 @@ func checkPages(path string) error {
 		return err
 	}
 	defer file.Close()
-	for began := time.Now(); unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB) == unix.EWOULDBLOCK; time.Sleep(retryEvery) {
+	for began := time.Now(); filelock.TryShare(file) == filelock.ErrHeld; time.Sleep(retryEvery) {
 		if time.Since(began) > lockTimeout {
 			return errInUse
 		}

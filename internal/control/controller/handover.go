@@ -8,6 +8,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -77,7 +78,7 @@ func (h *handovers) due(now time.Time, outreached bool) bool {
 	case h.since.IsZero():
 		h.since = now
 	case now.Sub(h.since) >= h.patience:
-		h.since, h.last, h.patience = time.Time{}, now, min(2*h.patience, maxPatience)
+		h.since, h.last, h.patience = time.Time{}, now, backoff.Doubled(h.patience, 1, maxPatience)
 		return true
 	}
 	return false

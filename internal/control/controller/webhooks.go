@@ -16,6 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -65,7 +66,7 @@ func (t *term) keepNotifying() {
 
 // deliver returns once the notice has left the outbox, or the term is over.
 func (t *term) deliver(svc *state.Service, notice *api.Notice) {
-	for pause := firstWebhookPause; ; pause = min(2*pause, maxWebhookPause) {
+	for pause := firstWebhookPause; ; pause = backoff.Next(pause, firstWebhookPause, maxWebhookPause) {
 		body, pending := t.notification(svc, notice)
 		if !pending {
 			return

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 )
 
 // This file gives each proposal one pull request, and follows that to its end. Every step begins by asking the forge for the
@@ -78,7 +79,7 @@ func (r *Reporter) follow(ctx context.Context, p *proposal) error {
 	if err != nil {
 		return during("look for the pull request of "+p.Branch, err)
 	}
-	p.polledAt, p.pollEvery = time.Now(), min(max(2*p.pollEvery, firstPoll), slowestPoll)
+	p.polledAt, p.pollEvery = time.Now(), backoff.Next(p.pollEvery, firstPoll, slowestPoll)
 	switch {
 	case pr != nil && pr.closed || p.ObsoleteBecause != "":
 		return r.finish(ctx, p, pr)

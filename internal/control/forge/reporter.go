@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -93,7 +94,7 @@ type retry struct {
 }
 
 func (r *retry) fail(trouble string, longest time.Duration) {
-	r.notBefore = time.Now().Add(min(firstBackoff<<min(r.failures, 20), longest))
+	r.notBefore = time.Now().Add(backoff.Doubled(firstBackoff, r.failures, longest))
 	// One failure is no news. Later ones keep the first description, since each new one would take an entry in the log.
 	if r.failures++; r.failures > 1 {
 		r.trouble = cmp.Or(r.trouble, trouble)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 )
 
 // The pause after a rejection doubles from the first of these to the second.
@@ -37,7 +38,7 @@ func (r rejections) note(now time.Duration, p *Proposal, reason error) {
 		delete(r, kind)
 		return
 	}
-	pause := min(max(2*r[kind].pause, firstRejectionPause), longestRejectionPause)
+	pause := backoff.Next(r[kind].pause, firstRejectionPause, longestRejectionPause)
 	r[kind] = rejection{decidedOn: p.decidedOn, pause: pause, until: now + pause, reason: reason}
 }
 

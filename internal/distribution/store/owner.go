@@ -11,13 +11,13 @@ import (
 
 	"gocloud.dev/blob"
 	"gocloud.dev/gcerrors"
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/distribution/cache"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+	"github.com/fleetwave/fleetwave/internal/support/filelock"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -80,7 +80,7 @@ func openFolder(id *identity.Identity, folder string, options cache.Options) (*c
 		return nil, err
 	}
 	defer dir.Close()
-	_ = unix.Flock(int(dir.Fd()), unix.LOCK_EX) // Without locks, the second of two stores that start together is refused only at its next start.
+	_ = filelock.Lock(dir) // Without locks, the second of two stores that start together is refused only at its next start.
 
 	path := filepath.Join(folder, ownerName)
 	found, err := os.ReadFile(path)

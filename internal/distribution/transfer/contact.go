@@ -11,6 +11,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/swarm"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
@@ -110,7 +111,7 @@ func (n *Node) dial(ctx context.Context, to *api.Node, c *contact) {
 	both.Wait()
 
 	n.update(func(now swarm.Time) {
-		c.backoff = min(max(2*c.backoff, firstRedial), lastRedial)
+		c.backoff = backoff.Next(c.backoff, firstRedial, lastRedial)
 		c.dialling, c.dialAt = false, now+c.backoff/2+rand.N(c.backoff/2)
 		if err := errors.Join(errs[:]...); err != nil {
 			n.Log.Debug("cannot reach a neighbour", "neighbour", to.Name, "error", err)

@@ -15,6 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/reconcile"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
@@ -141,7 +142,7 @@ func (s *secretStore) maintain(svc *serviceSecrets) {
 		switch {
 		case err != nil:
 			wait.SleepUnless(s.ctx, pause/2+rand.N(pause), svc.wake)
-			pause = min(2*pause, maxSecretPause)
+			pause = backoff.Doubled(pause, 1, maxSecretPause)
 		case len(upcoming) > 0:
 			wait.SleepUnless(s.ctx, time.Until(fetchUpcomingAt), svc.wake)
 		default:

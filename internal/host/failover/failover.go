@@ -13,6 +13,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 )
 
 const (
@@ -368,7 +369,7 @@ func (l *Link) backoff() time.Duration {
 
 // doubled doubles base the given number of times, up to limit, and adds up to half as much again at random.
 func (l *Link) doubled(base time.Duration, times int, limit time.Duration) time.Duration {
-	d := min(base<<min(times, 16), limit)
+	d := backoff.Doubled(base, times, limit)
 	return d + l.upTo(d/2)
 }
 

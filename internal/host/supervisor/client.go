@@ -23,6 +23,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
+	"github.com/fleetwave/fleetwave/internal/support/filelock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -280,8 +281,8 @@ func dialIn(path string) (*net.UnixConn, error) {
 	defer dir.Close()
 	conn, err := net.DialUnix("unix", nil, socketPath(dir))
 	// A supervisor holds a lock on its folder for as long as it lives.
-	if err != nil && unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
-		_ = unix.Flock(int(dir.Fd()), unix.LOCK_UN)
+	if err != nil && filelock.TryLock(dir) == nil {
+		_ = filelock.Unlock(dir)
 		return nil, errNoSupervisor
 	}
 	return conn, err
@@ -296,7 +297,7 @@ func lockFolder(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := filelock.TryLock(dir); err != nil {
 		dir.Close()
 		return nil, fmt.Errorf("another supervisor has locked %s: %w", path, err)
 	}

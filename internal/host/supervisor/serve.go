@@ -20,6 +20,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+	"github.com/fleetwave/fleetwave/internal/support/filelock"
 )
 
 // The file descriptors that a supervisor inherits from the agent. The socket is already listening, so the agent can
@@ -137,7 +138,7 @@ func (s *supervisor) offerIn(path string) {
 	}
 	defer dir.Close()
 	// This fails if the folder is the one that the agent has locked for this supervisor.
-	if unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
+	if filelock.TryLock(dir) == nil {
 		_, _ = unix.FcntlInt(dir.Fd(), unix.F_DUPFD_CLOEXEC, 0) // The copy keeps the lock until this process exits.
 	}
 	if listener, err := listenIn(dir); err == nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
@@ -177,7 +178,7 @@ func (c *Client) retry(send connect.UnaryFunc) connect.UnaryFunc {
 			if fateUnknown && isOrder || best.founding && c.knowsOnlyFounders() {
 				patience *= longWaitFactor
 			}
-			if time.Since(began) >= patience || !pause(ctx, min(firstPause<<min(round, 10), maxPause)) {
+			if time.Since(began) >= patience || !pause(ctx, backoff.Doubled(firstPause, round, maxPause)) {
 				if !best.answered && !c.pinned {
 					best.err = fmt.Errorf("no controller answers, so check that they run and that their ports are open (%w)",
 						best.err)

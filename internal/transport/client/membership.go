@@ -13,6 +13,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
@@ -129,7 +130,7 @@ func keepRenewed(ctx context.Context, id *identity.Identity, every time.Duration
 		}
 		gap := every/2 + rand.N(every)
 		if id.Superseded() || id.Expired() {
-			gap, retry = retry/2+rand.N(retry), min(2*retry, maxRenewalPause)
+			gap, retry = retry/2+rand.N(retry), backoff.Doubled(retry, 1, maxRenewalPause)
 		}
 		select {
 		case <-ctx.Done():

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
@@ -66,7 +67,7 @@ type Client struct {
 
 // Keep connects, and connects again whenever it must, until the context ends.
 func (client *Client) Keep(ctx context.Context, id *identity.Identity, dial Dialer, protocol string) {
-	for pause := minRedialWait; ; pause = min(2*pause, maxRedialWait) {
+	for pause := minRedialWait; ; pause = backoff.Next(pause, minRedialWait, maxRedialWait) {
 		dialing, cancel := context.WithTimeout(ctx, MaxSilence)
 		c, err := dial(dialing, client.To, protocol)
 		cancel()

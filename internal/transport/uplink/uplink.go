@@ -17,6 +17,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
@@ -113,7 +114,7 @@ func keep(ctx context.Context, cfg Config, controller *api.Node, handle Handler)
 		if !wait.Sleep(ctx, pause/2+rand.N(pause/2)) {
 			return
 		}
-		pause = min(2*pause, maxRedial)
+		pause = backoff.Doubled(pause, 1, maxRedial)
 	}
 }
 

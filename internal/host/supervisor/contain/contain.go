@@ -22,6 +22,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -152,7 +153,7 @@ const firstPause, longestPause = 200 * time.Microsecond, 50 * time.Millisecond
 
 // killAll kills the processes that list returns, again and again, until there are none and finish succeeds.
 func killAll(ctx context.Context, list func() []int, finish func() bool) error {
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+	for pause := firstPause; ; pause = backoff.Next(pause, firstPause, longestPause) {
 		pids, complete := completely(list)
 		if len(pids) == 0 && complete && finish() {
 			return nil
