@@ -4,8 +4,10 @@ export GOFLAGS := $(shell go env GOFLAGS) -trimpath
 
 .PHONY: build deb release freeze freeze-api freeze-data breaking demo test test-gitea test-all race check known-bugs planted lint generate docs clean
 
+# Without git's history there is no fleetwave-migrate, which only an upgrade from 0.2.0 or before needs.
 build:
 	go build -o bin/ ./cmd/...
+	migrate/build bin || test $$? = 3
 
 deb:
 	deploy/debian/build out
@@ -90,6 +92,7 @@ lint:
 	@test -z "$$(gofmt -l .)" || { echo "run gofmt -w on:"; gofmt -l .; exit 1; }
 	go vet -tags gitea ./...
 	go tool staticcheck ./...
+	migrate/build --go vet ./cmd/fleetwave-migrate ./internal/control/consensus ./internal/control/controller || test $$? = 3
 
 # Needs protoc. Its output is committed, so building does not.
 generate:

@@ -253,7 +253,11 @@ type Standing struct {
 	// Absent if it has heard of no leader's clock since its process started.
 	Clock *ClockBounds `protobuf:"bytes,11,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The relays and stores that are connected to it.
-	Links         []string `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
+	Links []string `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
+	// The highest Snapshot.version that it supports.
+	StateVersion uint32 `protobuf:"varint,500,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	// It stores the log and votes, but would step down if it were elected.
+	CannotLead    bool `protobuf:"varint,501,opt,name=cannot_lead,json=cannotLead,proto3" json:"cannot_lead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +374,20 @@ func (x *Standing) GetLinks() []string {
 		return x.Links
 	}
 	return nil
+}
+
+func (x *Standing) GetStateVersion() uint32 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
+}
+
+func (x *Standing) GetCannotLead() bool {
+	if x != nil {
+		return x.CannotLead
+	}
+	return false
 }
 
 // The least and the most that the clock of this term's leader would read now.
@@ -584,7 +602,7 @@ const file_guard_proto_rawDesc = "" +
 	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\x125\n" +
 	"\vmember_list\x18\a \x01(\v2\x14.fleetwave.v1.SignedR\n" +
 	"memberList\x12:\n" +
-	"\x19saved_member_list_version\x18\xd8\x04 \x01(\x04R\x16savedMemberListVersion\"\xce\x02\n" +
+	"\x19saved_member_list_version\x18\xd8\x04 \x01(\x04R\x16savedMemberListVersion\"\x96\x03\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -600,7 +618,10 @@ const file_guard_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"openIntent\x12/\n" +
 	"\x05clock\x18\v \x01(\v2\x19.fleetwave.v1.ClockBoundsR\x05clock\x12\x14\n" +
-	"\x05links\x18\x14 \x03(\tR\x05links\"U\n" +
+	"\x05links\x18\x14 \x03(\tR\x05links\x12$\n" +
+	"\rstate_version\x18\xf4\x03 \x01(\rR\fstateVersion\x12 \n" +
+	"\vcannot_lead\x18\xf5\x03 \x01(\bR\n" +
+	"cannotLead\"U\n" +
 	"\vClockBounds\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x19\n" +
 	"\bleast_ns\x18\x02 \x01(\x03R\aleastNs\x12\x17\n" +

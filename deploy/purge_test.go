@@ -29,6 +29,7 @@ var (
 		builder/data/builder.lock builder/data/build-tmp/12.passwd builder/data/services/web/checkout-0.reusable
 		controller/identity/authority.pem controller/identity/.key.pem.tmp1 controller/data/raft/log.db controller/data/overruling-ID
 		controller/data/raft/snapshots/2-139-1798840729473/state.bin controller/data/raft/damaged/log.db
+		controller/data/raft.old/log.db controller/data/raft.new/snapshots/2-139-1798840729473/meta.json
 		controller/data/raft/damaged/snapshots/2-139-1798840729473.tmp/meta.json
 		store/data/builds/HASH/link store/data/builds/trash-12 store/data/logs/1a9e66e941ccebd38ca76da7bfe10690 store/data/witness/mark
 		store/data/fleetwave-store store/data/fleetwave-catalogue.json relay/identity/cert.pem`)

@@ -57,6 +57,11 @@ func TestTheDataOfEveryReleaseStillOpens(t *testing.T) {
 	if len(fixtures) == 0 {
 		t.Fatal("there is no fixture")
 	}
+	self, err := exec.LookPath("fleetwave")
+	if err != nil {
+		t.Fatal(err)
+	}
+	devtest.Run(t, "../../migrate/build", filepath.Dir(self))
 	for _, fixture := range fixtures {
 		t.Run(strings.TrimSuffix(filepath.Base(fixture), ".tar.zst"), func(t *testing.T) { playReleased(t, "open.txtar", fixture) })
 	}

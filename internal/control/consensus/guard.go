@@ -182,6 +182,7 @@ func (n *Node) standing() *api.Standing {
 	s := &api.Standing{Term: n.disk.term.Load(), LastTerm: last.term, LastIndex: last.index,
 		Stuck: n.disk.writeError() != nil, OpenIntent: n.disk.openIntent()}
 	s.Clock, _ = n.bounds.read()
+	s.StateVersion, s.CannotLead = n.stateVersion, n.mayLead() != nil
 	if n.connected != nil {
 		s.Links = n.connected()
 	}

@@ -19,11 +19,31 @@ const (
 
 // FollowersLinks returns the Config.Links of each other voter that answers, and that could take over as leader.
 func (t *Term) FollowersLinks(ctx context.Context) map[string][]string {
+	links := map[string][]string{}
+	for name, s := range t.followers(ctx) {
+		if s.GetSound() && !s.Stuck && !s.CannotLead {
+			links[name] = s.Links
+		}
+	}
+	return links
+}
+
+// CommonVersion returns the highest version of the state that every voter supports. It is zero unless they all answer.
+func (t *Term) CommonVersion(ctx context.Context) uint32 {
+	version := t.r.stateVersion
+	for _, s := range t.followers(ctx) {
+		version = min(version, s.GetStateVersion())
+	}
+	return version
+}
+
+// followers asks each other voter for its standing, which is nil if it does not answer.
+func (t *Term) followers(ctx context.Context) map[string]*api.Standing {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	links := map[string][]string{}
+	standings := map[string]*api.Standing{}
 	voters, _ := t.r.members()
 	for _, name := range voters {
 		if name == t.r.name {
@@ -31,15 +51,13 @@ func (t *Term) FollowersLinks(ctx context.Context) map[string][]string {
 		}
 		asking.Go(func() {
 			reply, _ := t.r.link(name, wire.Guard).Call(ctx, &api.GuardCall{Probe: true})
-			if s := reply.GetStanding(); s.GetSound() && !s.Stuck {
-				mu.Lock()
-				defer mu.Unlock()
-				links[name] = s.Links
-			}
+			mu.Lock()
+			defer mu.Unlock()
+			standings[name] = reply.GetStanding()
 		})
 	}
 	asking.Wait()
-	return links
+	return standings
 }
 
 // MakeWay ends the term once a follower has the whole log, and leaves the next election to that one.
@@ -54,7 +72,7 @@ func (t *Term) MakeWay(ctx context.Context, follower string) error {
 		return fmt.Errorf("waiting for %s to have the whole log: %w", follower, err)
 	}
 	t.askToAbstain(ctx, follower)
-	return t.stepDown(ctx)
+	return t.StepDown(ctx)
 }
 
 // askToAbstain asks the followers to leave the next election to one of them. One that does not hear may win it all the same.
@@ -73,7 +91,8 @@ func (t *Term) askToAbstain(ctx context.Context, except string) {
 
 func (r *replica) abstain(d time.Duration) { r.abstainsUntil.Store(new(time.Now().Add(d))) }
 
-func (t *Term) stepDown(ctx context.Context) error {
+// StepDown ends the term, and leaves the next election to the others.
+func (t *Term) StepDown(ctx context.Context) error {
 	t.r.abstain(abstainFor)
 	return t.r.raiseTerm(ctx, t.Number+1)
 }

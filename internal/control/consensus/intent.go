@@ -54,8 +54,8 @@ func (t *Term) closeInheritedIntent() {
 	}
 }
 
-// settleIntent makes a change, and commits an entry that says whether an intent is now open. Proposals can reach the log in
-// any order, so it first waits for those that were flagged the other way.
+// settleIntent makes a change, and commits an entry that says whether an intent is now open. It first waits for the
+// proposals that were flagged the other way.
 func (t *Term) settleIntent(ctx context.Context, change func()) (index uint64, err error) {
 	if err := t.settling.Lock(ctx); err != nil {
 		return 0, err

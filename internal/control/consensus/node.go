@@ -41,6 +41,10 @@ type Config struct {
 	// Foreign, if set, reports whether a store of the member list belongs to another log, as when this one was founded by mistake.
 	// A leader leaves such a store's mark alone, since that is what tells the controllers to wait for the other log.
 	Foreign func(store *api.Node) bool
+	// StateVersion is the highest that the FSM supports. See Term.CommonVersion.
+	StateVersion uint32
+	// MayLead, if set, says why the FSM is unfit for a leader, and must not block. A node that is elected all the same steps down.
+	MayLead func() error
 	// ToBackup, if set, changes a snapshot of the FSM as it goes into a backup. FromBackup undoes that.
 	ToBackup, FromBackup func(state []byte) ([]byte, error)
 }
@@ -77,7 +81,9 @@ type resources struct {
 	bounds *bounds
 	// foreign is Config.Foreign.
 	foreign func(store *api.Node) bool
-	// These are Config.ToBackup and Config.FromBackup.
+	// These are as in Config.
+	stateVersion         uint32
+	mayLead              func() error
 	toBackup, fromBackup rewrite
 
 	mu    sync.Mutex
@@ -140,6 +146,9 @@ func newNode(cfg Config, d *disk, dial guardcall.Dialer, tune tuning) (*Node, er
 	n.resources = &resources{name: cfg.Identity.Node().Name, id: cfg.Identity, log: cfg.Log, disk: d, tuning: tune,
 		terms: make(chan *Term), foreign: cfg.Foreign, toBackup: cfg.ToBackup, fromBackup: cfg.FromBackup,
 		bounds: &bounds{boot: tune.boot}, links: map[linkKey]*guardcall.Client{}}
+	if n.stateVersion, n.mayLead = cfg.StateVersion, cfg.MayLead; n.mayLead == nil {
+		n.mayLead = func() error { return nil }
+	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.configuration.Store(d.configuration())
 	n.waiting.Store(new("asking the other controllers what this one may have forgotten"))

@@ -29,7 +29,9 @@ const (
 	catchUpTimeout = 4 * time.Second
 	watchEvery     = 100 * time.Millisecond
 
+	// One call carries up to maxBatchEntries, and no further entry once it has maxBatchBytes.
 	maxBatchEntries = 256
+	maxBatchBytes   = 16 << 20
 )
 
 var errNoCatchUp = errors.New("no leader has brought this controller")
@@ -97,7 +99,7 @@ func (r *replica) config() *raft.Config {
 	c := raft.DefaultConfig()
 	c.LocalID, c.Logger = raft.ServerID(r.name), raftLogger(r.log)
 	c.HeartbeatTimeout, c.LeaderLeaseTimeout, c.ElectionTimeout = heartbeatTimeout, heartbeatTimeout, electionTimeout
-	c.MaxAppendEntries = maxBatchEntries
+	c.MaxAppendEntries, c.BatchApplyCh = maxBatchEntries, true
 	c.SnapshotInterval, c.SnapshotThreshold, c.TrailingLogs = 5*time.Second, r.snapshotEvery, r.trailingLogs
 	c.ShutdownOnRemove, c.NoLegacyTelemetry = false, true
 	return c

@@ -16,9 +16,8 @@ import (
 )
 
 const (
-	// MaxCommandBytes is the most that Commit takes. After a restore, a term's first command carries a whole member list, so
-	// this has room for any list that can reach a controller.
-	MaxCommandBytes = guardcall.MaxFrameBytes + 1<<20
+	// MaxCommandBytes is the most that one entry can hold. Nearly all are tiny, but a migration may rewrite much of the state.
+	MaxCommandBytes = guardcall.MaxBodyBytes / 2
 	// maxProposals bounds the uncommitted tail that a deposed leader can be left with.
 	maxProposals = 1024
 
@@ -56,7 +55,8 @@ type Term struct {
 	ctx      context.Context
 	end      context.CancelCauseFunc
 	slots    chan struct{}
-	changing wait.Mutex // held during a change of membership
+	outgoing chan raft.Log // in the order of the proposals; it has room for every slot
+	changing wait.Mutex    // held during a change of membership
 
 	mu         sync.Mutex
 	lastSerial uint64
@@ -80,6 +80,7 @@ type round struct {
 // lead begins a Term, and delivers it once its barrier has been applied.
 func (r *replica) lead(number uint64) {
 	t := &Term{Number: number, r: r, slots: make(chan struct{}, maxProposals), changing: wait.NewMutex(),
+		outgoing:   make(chan raft.Log, maxProposals),
 		proposals:  map[uint64]chan outcome{},
 		durability: durability{held: map[string]uint64{}, marked: map[string]uint64{}, refused: map[string]string{}, changed: make(chan struct{})}}
 	inherited := r.disk.openIntent()
@@ -87,9 +88,16 @@ func (r *replica) lead(number uint64) {
 	t.ctx, t.end = context.WithCancelCause(r.ctx)
 	r.term.Store(t)
 	r.tasks.Go(t.keepWitnesses)
+	r.tasks.Go(t.keepAppending)
 	r.tasks.Go(func() {
 		barrier, err := t.propose(t.ctx, nil, true)
 		if err != nil {
+			return
+		}
+		// Such a controller still stands for election, since it may have entries that no other can be elected without.
+		if err := r.mayLead(); err != nil {
+			r.log.Warn("elected, but making way for another", "because", err)
+			_ = t.StepDown(t.ctx) // It fails only if the term is over.
 			return
 		}
 		t.Start, t.lastCommandTerm = barrier.index, barrier.result.(uint64)
@@ -109,44 +117,82 @@ func (t *Term) Context() context.Context { return t.ctx }
 // Commit appends a command to the log, and returns what the FSM made of it. The command is applied as an entry of this
 // term, or not at all.
 func (t *Term) Commit(ctx context.Context, command []byte) (result any, index uint64, err error) {
-	if len(command) > MaxCommandBytes {
-		return nil, 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrTooLarge, len(command), MaxCommandBytes)
+	p, err := t.Propose(ctx, command)
+	if err != nil {
+		return nil, 0, err
 	}
-	o, err := t.propose(ctx, command, false)
-	return o.result, o.index, err
+	return p.Wait(ctx)
 }
 
-// propose appends an entry and waits until it is applied. The outcome comes from the fsmAdapter and not from Raft's
-// future, which may never complete if Raft shuts down.
-func (t *Term) propose(ctx context.Context, command []byte, barrier bool) (outcome, error) {
+// A Proposal is an entry on its way to the log.
+type Proposal struct {
+	term    *Term
+	applied chan outcome
+}
+
+// Propose is the first half of Commit. Commands enter the log in the order in which their calls return.
+func (t *Term) Propose(ctx context.Context, command []byte) (Proposal, error) {
+	if len(command) > MaxCommandBytes {
+		return Proposal{}, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrTooLarge, len(command), MaxCommandBytes)
+	}
+	return t.enqueue(ctx, command, false)
+}
+
+// Wait is the second half of Commit. The outcome comes from the fsmAdapter and not from Raft's future, which may never complete
+// if Raft shuts down.
+func (p Proposal) Wait(ctx context.Context) (result any, index uint64, err error) {
+	select {
+	case o := <-p.applied:
+		return o.result, o.index, nil
+	case <-ctx.Done():
+	case <-p.term.ctx.Done():
+	}
+	return nil, 0, p.term.stopped(ctx)
+}
+
+// propose appends an entry and waits until it is applied.
+func (t *Term) propose(ctx context.Context, command []byte, barrier bool) (o outcome, err error) {
+	p, err := t.enqueue(ctx, command, barrier)
+	if err == nil {
+		o.result, o.index, err = p.Wait(ctx)
+	}
+	return o, err
+}
+
+func (t *Term) enqueue(ctx context.Context, command []byte, barrier bool) (Proposal, error) {
 	select {
 	case t.slots <- struct{}{}:
 		if err := t.stopped(ctx); err != nil {
 			<-t.slots
-			return outcome{}, fmt.Errorf("%w: %w", ErrNotProposed, err)
+			return Proposal{}, fmt.Errorf("%w: %w", ErrNotProposed, err)
 		}
 	case <-ctx.Done():
-		return outcome{}, fmt.Errorf("%w: %w", ErrNotProposed, ctx.Err())
+		return Proposal{}, fmt.Errorf("%w: %w", ErrNotProposed, ctx.Err())
 	case <-t.ctx.Done():
-		return outcome{}, fmt.Errorf("%w: %w", ErrNotProposed, ErrDeposed)
+		return Proposal{}, fmt.Errorf("%w: %w", ErrNotProposed, ErrDeposed)
 	}
-	applied := make(chan outcome, 1)
+	p := Proposal{t, make(chan outcome, 1)}
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.lastSerial++
-	t.proposals[t.lastSerial] = applied
+	t.proposals[t.lastSerial] = p.applied
 	extensions, _ := binary.Append(nil, binary.BigEndian, tag{t.Number, t.lastSerial, barrier})
 	if t.flagsEntries {
 		extensions = append(extensions, intentFlag)
 	}
-	t.mu.Unlock()
-	go t.r.raft.ApplyLog(raft.Log{Data: command, Extensions: extensions}, 0)
-	select {
-	case o := <-applied:
-		return o, nil
-	case <-ctx.Done():
-	case <-t.ctx.Done():
+	t.outgoing <- raft.Log{Data: command, Extensions: extensions}
+	return p, nil
+}
+
+// keepAppending hands the proposals to Raft one after another, and waits for none to be committed.
+func (t *Term) keepAppending() {
+	for {
+		entry, ok := wait.Receive(t.ctx, t.outgoing)
+		if !ok {
+			return
+		}
+		t.r.raft.ApplyLog(entry, 0)
 	}
-	return outcome{}, t.stopped(ctx)
 }
 
 func (t *Term) noteApplied(serial uint64, o outcome) {

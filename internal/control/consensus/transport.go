@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,17 @@ func encode(v any) (body []byte) {
 
 func decode(body []byte, into any) error { return codec.NewDecoderBytes(body, msgpack).Decode(into) }
 
+// requestFormat opens every request. No msgpack does, so controllers whose log holds commands take no entry from one whose log holds
+// records, nor vote for it, and the other way round.
+const requestFormat = 0xc1
+
+func encodeRequest(req request) []byte { return append([]byte{requestFormat}, encode(req)...) }
+
 func decodeRequest(body []byte) (req request, err error) {
+	body, known := bytes.CutPrefix(body, []byte{requestFormat})
+	if !known {
+		return req, errors.New("the sender's log has an earlier format: upgrade it")
+	}
 	if err = decode(body, &req); err == nil && req.Append != nil && slices.Contains(req.Append.Entries, nil) {
 		err = errors.New("an entry is missing")
 	}
@@ -51,7 +62,22 @@ func (r *replica) send(ctx context.Context, to raft.ServerID, protocol string, r
 	if err := errors.Join(r.disk.writeError(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	return r.link(string(to), protocol).Start(ctx, &api.GuardCall{Raft: encode(req)})
+	if req.Append != nil {
+		shorten(req.Append)
+	}
+	return r.link(string(to), protocol).Start(ctx, &api.GuardCall{Raft: encodeRequest(req)})
+}
+
+// shorten leaves out the entries beyond maxBatchBytes. Raft reads from the request how far it has got, and sends the rest next.
+func shorten(req *raft.AppendEntriesRequest) {
+	size := 0
+	for i, entry := range req.Entries {
+		if size >= maxBatchBytes {
+			req.Entries = req.Entries[:i]
+			return
+		}
+		size += len(entry.Data)
+	}
 }
 
 func (r *replica) ask(ctx context.Context, to raft.ServerID, protocol string, req request, resp any) error {

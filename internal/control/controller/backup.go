@@ -11,12 +11,29 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/statelog"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // A backup is kept far from the controllers, so the addresses in it that may have a password or a token are encrypted. Each is
-// replaced where it stands, by an address that leads nowhere, and the backup keeps the format of a snapshot.
+// replaced where it stands, by an address that leads nowhere.
 const encryptedPrefix = "https://encrypted.invalid/"
+
+func (c *controller) toBackup(snapshot []byte) ([]byte, error) {
+	backup, err := statelog.ToBackup(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	return c.encryptAddresses(backup)
+}
+
+func (c *controller) fromBackup(backup []byte) ([]byte, error) {
+	backup, err := c.decryptAddresses(backup)
+	if err != nil {
+		return nil, err
+	}
+	return statelog.FromBackup(backup)
+}
 
 func (c *controller) encryptAddresses(snapshot []byte) ([]byte, error) {
 	return rewriteAddresses(snapshot, func(address string, isWebhook bool) (string, error) {

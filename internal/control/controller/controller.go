@@ -1,7 +1,7 @@
 // Package controller runs the controller role. It connects the replicated state and the leader's decisions to Raft, to
 // the links with relays and stores, and to the public API.
 //
-// Every controller applies the log. The leader also runs a term, which sends all goals and permits and answers all
+// Every controller applies the log. The leader also runs a term, which evaluates all commands, sends all goals and permits and answers all
 // calls; the other controllers forward calls to it. Three rules keep its answers true:
 //
 //   - An answer or a goal is sent only once the log entries that it depends on are durable.
@@ -21,6 +21,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/consensus"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
@@ -88,13 +89,13 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 		return err
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	c := &controller{Config: cfg, started: time.Now(), machine: newMachine()}
+	c := &controller{Config: cfg, started: time.Now(), machine: newMachine(cfg.Log)}
 
 	var err error
 	c.raft, err = consensus.Open(consensus.Config{
 		Identity: cfg.Identity, Dir: filepath.Join(cfg.DataDir, "raft"), RuntimeDir: cfg.RuntimeDir,
 		Server: server, FSM: c.machine, Log: cfg.Log, Links: c.linked.names, Foreign: c.machine.foreign,
-		ToBackup: c.encryptAddresses, FromBackup: c.decryptAddresses,
+		ToBackup: c.toBackup, FromBackup: c.fromBackup, StateVersion: state.SupportedVersion(), MayLead: c.machine.mayLead,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the log in %s: %w", cfg.DataDir, err)

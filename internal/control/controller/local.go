@@ -36,7 +36,7 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 	}
 	c.machine.Lock()
 	defer c.machine.Unlock()
-	d.StateBytes = uint64(c.machine.snapshotBytes)
+	d.StateBytes = c.machine.snapshotBytes.Load()
 	d.HostCount = uint32(c.machine.current().AllHosts().GetCardinality())
 	if t != nil && t.past != nil {
 		d.WaitingBecause = t.past.whyNobodyIsServed()

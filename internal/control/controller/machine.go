@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -12,44 +14,39 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/consensus"
-	"github.com/fleetwave/fleetwave/internal/control/legacy"
+	"github.com/fleetwave/fleetwave/internal/control/records"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/statelog"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
-// A machine is Raft's state machine. It holds the replicated state, and this controller's estimate of the fleet's clock.
+// A machine is Raft's state machine. It holds the replica, and this controller's estimate of the fleet's clock.
 type machine struct {
+	log *slog.Logger
+	// snapshotBytes is the size of the last snapshot that was taken or restored.
+	snapshotBytes atomic.Uint64
+	// unfit has what the replica's MayLead last returned.
+	unfit atomic.Pointer[error]
+
 	// The lock also covers the term's Leader, which reads the state.
 	sync.Mutex
-	// legacy is the state until the first entry that a leader newer than 0.1.0 wrote, and is nil from then on. Meanwhile state is
-	// only a copy of it, which current brings up to date.
-	legacy *legacy.State
-	state  *state.State
-	clock  state.Clock
-	// snapshotBytes is the size of the last snapshot that was taken or restored.
-	snapshotBytes int
-	// leading is the context of the last term in which this controller led.
+	replica *statelog.Replica
+	// lastEntry is the position in Raft's log of the last batch applied.
+	lastEntry uint64
+	clock     state.Clock
+	// leading is the context of the last term in which this controller led. derives is set until all that term's work has stopped.
 	leading context.Context
+	derives bool
 }
 
-func newMachine() *machine {
-	return &machine{legacy: legacy.New(), state: state.New(), clock: state.StartClock(clock.Boot())}
+func newMachine(log *slog.Logger) *machine {
+	m := &machine{log: log, replica: statelog.NewReplica(), clock: state.StartClock(clock.Boot())}
+	m.unfit.Store(new(error))
+	return m
 }
 
 // current returns the replicated state. The caller holds the lock.
-func (m *machine) current() *state.State {
-	if m.legacy == nil || m.legacy.Index() == m.state.Index() {
-		return m.state
-	}
-	data, err := m.legacy.Snapshot()
-	if err == nil {
-		m.state, err = state.Restore(data)
-	}
-	if err != nil {
-		panic(fmt.Sprintf("the state of version 0.1.0 cannot be taken over: %v", err))
-	}
-	return m.state
-}
+func (m *machine) current() *state.State { return m.replica.State() }
 
 // now returns the fleet's time and the wall clock. The caller holds the lock.
 func (m *machine) now() *api.Stamp {
@@ -59,13 +56,13 @@ func (m *machine) now() *api.Stamp {
 func (m *machine) memberListVersion() uint64 {
 	m.Lock()
 	defer m.Unlock()
-	if m.legacy != nil {
-		return m.legacy.MemberList().GetVersion() // This is asked too often to copy the state for it.
-	}
-	return m.state.MemberList().GetVersion()
+	return m.current().MemberList().GetVersion()
 }
 
-// Apply applies one committed log entry, and returns a state.Result.
+// mayLead is consensus.Config.MayLead.
+func (m *machine) mayLead() error { return *m.unfit.Load() }
+
+// Apply applies one committed log entry. It returns an error if the batch is refused, and otherwise nil.
 func (m *machine) Apply(entry *raft.Log) any { return m.ApplyAsOf(entry, clock.Boot()) }
 
 var _ consensus.TimedFSM = (*machine)(nil)
@@ -73,45 +70,45 @@ var _ consensus.TimedFSM = (*machine)(nil)
 // ApplyAsOf takes a reading of the boot clock by which the entry had arrived. The fleet's clock has run since, through any election,
 // and while the entries before it were applied.
 func (m *machine) ApplyAsOf(entry *raft.Log, arrived time.Duration) any {
-	cmd := &api.Command{}
-	if err := proto.Unmarshal(entry.Data, cmd); err != nil {
-		// Going on without the entry would let this controller disagree with the others.
-		panic(fmt.Sprintf("entry %d of the log is damaged (%v): empty this controller's data folder, "+
-			"and it will catch up", entry.Index, err))
-	}
-	if err := state.CheckKnown(cmd); err != nil {
-		panic(fmt.Sprintf("entry %d of the log was written by a newer controller (%v): upgrade this one", entry.Index, err))
-	}
+	batch := &api.Batch{}
+	err := proto.Unmarshal(entry.Data, batch)
 	m.Lock()
 	defer m.Unlock()
-	if m.legacy != nil && cmd.Rules == 0 {
-		m.legacy.Apply(entry.Index, cmd)
-		m.followClock(arrived, m.legacy)
-		return state.Result{} // Only the leader that wrote an entry waits for its result.
+	defer m.noteFitness()
+	if err != nil {
+		return m.replica.Fail(err)
 	}
-	m.state, m.legacy = m.current(), nil
-	result := m.state.Apply(entry.Index, cmd)
-	m.followClock(arrived, m.state)
-	return result
+	if err := m.replica.Apply(batch); err != nil {
+		return err
+	}
+	m.lastEntry = entry.Index
+	if m.derives {
+		m.current().Derive()
+	}
+	m.followClock(arrived)
+	return nil
+}
+
+func (m *machine) noteFitness() {
+	err := m.replica.MayLead()
+	if before := *m.unfit.Swap(&err); err != nil && before == nil {
+		m.log.Error("this controller goes on storing the log and voting, but will not lead", "because", err)
+	}
 }
 
 // followClock adjusts a follower's estimate of the fleet's clock to the log. A leader's own clock is the fleet's.
-func (m *machine) followClock(arrived time.Duration, applied state.Stamped) {
+func (m *machine) followClock(arrived time.Duration) {
 	if m.leading == nil || m.leading.Err() != nil {
-		m.clock.Follow(arrived, applied)
+		m.clock.Follow(arrived, m.current())
 	}
 }
 
+// Snapshot fails if the replica has stopped, so that the entries which it has not applied are kept.
 func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
 	m.Lock()
 	defer m.Unlock()
-	take := m.state.Snapshot
-	if m.legacy != nil {
-		take = m.legacy.Snapshot
-	}
-	data, err := take()
-	m.snapshotBytes = len(data)
-	return snapshot(data), err
+	table, err := m.replica.Table()
+	return snapshot{m, table}, err
 }
 
 func (m *machine) Restore(from io.ReadCloser) error {
@@ -120,30 +117,34 @@ func (m *machine) Restore(from io.ReadCloser) error {
 	if err != nil {
 		return fmt.Errorf("reading a snapshot: %w", err)
 	}
-	state, err := state.Restore(data)
+	replica, err := statelog.Restore(data)
 	if err != nil {
 		return err
 	}
-	var old *legacy.State
-	if state.Rules() == 0 {
-		if old, err = legacy.Restore(data); err != nil {
-			return err
-		}
-	}
 	m.Lock()
 	defer m.Unlock()
-	m.state, m.legacy, m.snapshotBytes = state, old, len(data)
-	m.followClock(clock.Boot(), state)
+	m.replica, m.lastEntry = replica, 0
+	m.snapshotBytes.Store(uint64(len(data)))
+	m.followClock(clock.Boot())
+	m.noteFitness()
 	return nil
 }
 
-type snapshot []byte
+type snapshot struct {
+	of    *machine
+	table *records.Table
+}
 
 func (s snapshot) Persist(sink raft.SnapshotSink) error {
-	if _, err := sink.Write(s); err != nil {
+	data, err := proto.Marshal(s.table.Whole())
+	if err == nil {
+		_, err = sink.Write(data)
+	}
+	if err != nil {
 		sink.Cancel()
 		return fmt.Errorf("writing a snapshot: %w", err)
 	}
+	s.of.snapshotBytes.Store(uint64(len(data)))
 	return sink.Close()
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/statelog"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/rights"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
@@ -168,6 +169,9 @@ var rejectionCodes = map[state.RejectionKind]connect.Code{
 func refusal(err error) error {
 	if rejection, ok := errors.AsType[*state.Rejection](err); ok {
 		return wire.Refusal(rejectionCodes[rejection.Kind], rejection)
+	}
+	if fault, ok := errors.AsType[*statelog.Fault](err); ok {
+		return wire.Refusal(connect.CodeFailedPrecondition, fault)
 	}
 	if !errors.Is(err, rollout.ErrBusy) && !errors.Is(err, rollout.ErrStuck) && !errors.Is(err, errNotDurable) {
 		err = fmt.Errorf("this controller cannot reach a majority of the controllers (%w): `fleetwave doctor` shows which are down", err)

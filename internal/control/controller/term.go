@@ -1,10 +1,8 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"sync"
 	"time"
 
@@ -43,8 +41,8 @@ type term struct {
 	enrolments chan *enrolment
 	// changingControllers keeps one order from giving back the vote that another is taking away.
 	changingControllers sync.Mutex
-	// oversized spaces out the lines about commands that the log cannot take.
-	oversized rate.Sometimes
+	// decided wakes keepProposing.
+	decided chan struct{}
 
 	// The rest is under the machine's lock.
 	state    *state.State
@@ -52,6 +50,8 @@ type term struct {
 	leader   *rollout.Leader
 	statuses *statuses
 	moves    map[string]*rate.Limiter // by node
+	// unproposed has the decisions that Raft has yet to be given, oldest first.
+	unproposed []unproposed
 	// buildersLack has, by name, the last word of each builder on what it lacks.
 	buildersLack map[string]string
 	// past is set once a relay or a store has shown that the fleet ran before this log began.
@@ -68,7 +68,8 @@ type term struct {
 func newTerm(c *controller, elected *consensus.Term) *term {
 	c.machine.Lock()
 	defer c.machine.Unlock()
-	c.machine.leading = elected.Context()
+	c.machine.leading, c.machine.derives = elected.Context(), true
+	c.machine.current().Derive()
 	begin := &api.BeginTerm{LostEntries: elected.LostEntries, ByStores: elected.ByStores, Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER)}
 	begin.QuestionsBuilds = elected.LostEntries
 	if own := c.Identity.MemberList(); elected.LostEntries && fleet.Outranks(own, c.machine.current().MemberList()) {
@@ -84,15 +85,17 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 		step: make(chan struct{}, 1), enrolments: make(chan *enrolment), statuses: newStatuses(),
 		moves: map[string]*rate.Limiter{}, totals: startTotals(c.machine.current()), forges: map[string]*forgeWorker{},
 		buildersLack: map[string]string{},
-		oversized:    rate.Sometimes{Interval: time.Minute},
+		decided:      make(chan struct{}, 1),
 	}
-	t.driver = leaderdriver.New(environment{t}, elected.Number, t.state, cfg)
+	t.driver = leaderdriver.New(environment{t}, elected.Number, c.machine.replica, cfg)
 	t.leader = t.driver.Leader
 	return t
 }
 
 // run returns when the controller has been deposed.
 func (t *term) run() {
+	t.work.Go(t.keepProposing)
+	t.work.Go(t.keepRaisingVersion)
 	t.work.Go(t.keepEnrolling)
 	t.work.Go(t.keepNotifying)
 	t.work.Go(t.keepComparingReach)
@@ -109,8 +112,12 @@ func (t *term) run() {
 		case <-t.step:
 		}
 	}
-	t.locked(t.driver.End)
+	t.locked(func() {
+		t.driver.End()
+		t.dropUnproposed()
+	})
 	t.work.Wait()
+	t.locked(func() { t.machine.derives = false })
 }
 
 func (t *term) takeStep() {
@@ -170,44 +177,13 @@ func (e environment) CloseIntent(done func()) {
 	})
 }
 
-func (e environment) Commit(cmd *api.Command, done func(leaderdriver.Outcome)) {
-	e.work.Go(func() {
-		proposedAt := time.Now()
-		out := e.appendToLog(cmd)
-		e.locked(func() {
-			if out.Err == nil {
-				e.majorityAt, e.proposedAt = time.Now(), proposedAt
-				e.logDecision(cmd, out.Result)
-			}
-			done(out)
-		})
-	})
-}
-
-func (t *term) appendToLog(cmd *api.Command) leaderdriver.Outcome {
-	cmd = fleet.ShallowCopy(cmd)
-	cmd.Rules = state.Rules
-	data, err := proto.Marshal(cmd)
-	// An entry that this version cannot read would stop every controller.
-	if err = cmp.Or(err, state.CheckKnown(cmd)); err != nil {
-		return leaderdriver.Outcome{Err: err}
-	}
-	applied, index, err := t.raft.Commit(t.ctx, data)
-	if errors.Is(err, consensus.ErrTooLarge) {
-		t.oversized.Do(func() { t.Log.Error("cannot propose a command", "service", cmd.Service, "err", err) })
-	}
-	result, _ := applied.(state.Result)
-	return leaderdriver.Outcome{
-		Result: result, Index: index, Err: err, InDoubt: err != nil && !errors.Is(err, consensus.ErrNotProposed),
-	}
-}
-
 // MakeDurable also issues the member list as of that index, since only a durable one may be signed.
-func (e environment) MakeDurable(index uint64, done func()) {
+func (e environment) MakeDurable(_ uint64, done func()) {
 	// The list of a log that was founded by mistake must not replace the old fleet's, or the stores would be sent it.
 	memberList, mistaken := e.state.MemberList(), e.state.ForeignList(e.Identity.MemberList())
+	entry := max(e.machine.lastEntry, e.raft.Start) // The index is always that of the last batch.
 	e.work.Go(func() {
-		for e.raft.MakeDurable(e.ctx, index) != nil {
+		for e.raft.MakeDurable(e.ctx, entry) != nil {
 			if !wait.Sleep(e.ctx, makeDurableRetry) {
 				return
 			}
@@ -218,7 +194,7 @@ func (e environment) MakeDurable(index uint64, done func()) {
 			}
 		}
 		e.locked(func() {
-			if index > e.raft.Start {
+			if entry > e.raft.Start {
 				e.raft.ShareClock(e.machine.clock.Read)
 			}
 			e.leader.SetSecrets(e.secrets())
@@ -237,7 +213,7 @@ func (t *term) await(ctx context.Context, ready func() bool) error {
 	look := func() (bool, <-chan struct{}) {
 		t.machine.Lock()
 		defer t.machine.Unlock()
-		return t.leader.Begun() && ready(), t.durableChanged.Next()
+		return t.ctx.Err() == nil && t.leader.Begun() && ready(), t.durableChanged.Next()
 	}
 	for {
 		ok, changed := look()
@@ -256,26 +232,4 @@ func (t *term) await(ctx context.Context, ready func() bool) error {
 			return ctx.Err()
 		}
 	}
-}
-
-// logDecision logs a command that has been applied. The caller holds the lock.
-func (t *term) logDecision(cmd *api.Command, result state.Result) {
-	kind := cmd.ProtoReflect().WhichOneof(cmd.ProtoReflect().Descriptor().Oneofs().ByName("kind"))
-	if kind == nil {
-		return
-	}
-	log := t.Log.With("command", string(kind.Name()))
-	for _, field := range [][2]string{
-		{"service", cmd.Service}, {"by", cmd.By}, {"rollout", result.Rollout},
-		{"reason", cmd.GetFail().GetReason() + cmd.GetDepart().GetBecause() + cmd.GetPrefetchNext().GetBecause()},
-	} {
-		if field[1] != "" {
-			log = log.With(field[0], field[1])
-		}
-	}
-	if result.Err != nil {
-		log.Info("rejected", "err", result.Err)
-		return
-	}
-	log.Info("committed")
 }

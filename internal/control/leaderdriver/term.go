@@ -16,6 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/statelog"
 )
 
 // SerialsPerTerm ties the epochs of goals to Raft's terms, which leap after an overruling or a restore.
@@ -26,8 +27,9 @@ var ErrTermOver = errors.New("this controller no longer leads")
 
 // A Log is the replicated log, as one term sees it. No method blocks, and none calls back before it has returned.
 type Log interface {
-	// Commit appends a command, and calls done once it has been applied to the replicated state or has failed.
-	Commit(cmd *api.Command, done func(Outcome))
+	// Commit appends a decision's batch after those of earlier calls, and calls done once the replica has applied it. If that fails,
+	// the term is over, and done gets the error and whether a later leader may still commit the batch.
+	Commit(d *statelog.Decision, done func(err error, inDoubt bool))
 	// MakeDurable calls done once the entries up to index would survive the loss of a controller's disk. It keeps
 	// trying for as long as the term lasts.
 	MakeDurable(index uint64, done func())
@@ -44,6 +46,8 @@ type Environment interface {
 	Now() *api.Stamp
 	// Wake asks for a call of Term.Step soon.
 	Wake()
+	// Faulted reports a bug in the rules. If the command was the term's first, the term must end.
+	Faulted(cmd *api.Command, fault *statelog.Fault)
 	// Compare makes a comparison in the background.
 	Compare(request *rollout.Analysis, done func(rollout.Finding))
 	Sign(m proto.Message) *api.Signed
@@ -71,6 +75,7 @@ type Term struct {
 	env    Environment
 	number uint64
 	state  *state.State
+	writer *statelog.Writer
 	over   bool
 
 	// queued has the callback of each order that the Leader has accepted and not yet proposed.
@@ -83,13 +88,15 @@ type Term struct {
 	links     map[string]*Link // by the peer's name
 }
 
-// New starts a term. The replicated state must hold every entry of earlier terms. The caller must then call Step at
-// least every rollout.StepEvery, and whenever the Environment is woken.
-func New(env Environment, number uint64, current *state.State, cfg rollout.Config) *Term {
+// New starts a term. The replica must hold every entry of earlier terms. The caller must then call its state's Derive after each
+// batch, and Step at least every rollout.StepEvery and whenever the Environment is woken.
+func New(env Environment, number uint64, replica *statelog.Replica, cfg rollout.Config) *Term {
+	current := replica.State()
+	current.Derive()
 	cfg.Begin.MinSerial = number * SerialsPerTerm
 	t := &Term{
 		Leader: rollout.NewLeader(current, env.Now(), cfg), env: env, number: number, state: current,
-		queued: map[*rollout.Proposal]func(Outcome){}, links: map[string]*Link{},
+		writer: statelog.NewWriter(replica), queued: map[*rollout.Proposal]func(Outcome){}, links: map[string]*Link{},
 	}
 	for _, server := range current.MemberList().GetServers() {
 		if server.Role == api.Role_ROLE_STORE {
@@ -175,19 +182,32 @@ func (t *Term) dequeue(p *rollout.Proposal) func(Outcome) {
 }
 
 func (t *Term) commit(p *rollout.Proposal, done func(Outcome)) {
-	t.env.Commit(p.Command, func(out Outcome) {
-		if out.Err == nil {
+	decision, fault := t.writer.Decide(p.Command)
+	if fault != nil {
+		t.env.Faulted(p.Command, fault)
+		t.Leader.Applied(p, fault) // so that it is not tried again at once
+		t.Leader.Resolved(p, false)
+		done(Outcome{Err: fault})
+		return
+	}
+	t.env.Commit(decision, func(err error, inDoubt bool) {
+		out := Outcome{Err: err, InDoubt: inDoubt}
+		if err == nil {
+			out.Result, out.Index = decision.Result, decision.Batch.Number
 			t.Leader.Applied(p, out.Result.Err)
 		}
 		// The Leader holds back permits for a proposal, and they must not flow again while its fate is in doubt.
-		if !out.InDoubt {
-			t.Leader.Resolved(p, out.Err == nil)
+		if !inDoubt {
+			t.Leader.Resolved(p, err == nil)
 			t.MakeDurable()
 			t.env.Wake()
 		}
 		done(out)
 	})
 }
+
+// Writer returns the term's Writer, for a simulation to audit, or to set a fleet up with.
+func (t *Term) Writer() *statelog.Writer { return t.writer }
 
 // MakeDurable has the log make every applied entry durable, and tells the Leader when it has.
 func (t *Term) MakeDurable() {

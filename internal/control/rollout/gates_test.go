@@ -51,8 +51,7 @@ func (r *rig) bringToLastGate(ids ...string) {
 // forgetFloor restarts the controllers on a snapshot such as version 0.1.0 wrote.
 func (r *rig) forgetFloor() {
 	r.Svc().FloorSeq, r.Svc().FloorSettlesMs = 0, 0
-	snapshot, _ := r.Snapshot()
-	r.State, _ = state.Restore(snapshot)
+	r.RestartAsReleased()
 	r.elect()
 }
 

@@ -105,6 +105,7 @@ func (s *State) noteDisputes(build string) {
 			rival := other.Build(build)
 			return rival != nil && !rival.Unproven && rival.RegisteredBy != b.RegisteredBy
 		})
+		svc.ChangedIndex = s.data.Index
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 )
 
 // Floor returns the seq of the oldest commit that may ship.
-func (svc *Service) Floor() uint64 { return max(svc.FloorSeq, svc.unrecordedFloor) }
+func (svc *Service) Floor() uint64 { return svc.FloorSeq }
 
 // FloorSettles returns the fleet time until which the floor may yet rise. Nothing should start before then.
 func (svc *Service) FloorSettles() time.Duration {
@@ -48,7 +48,7 @@ func (svc *Service) startFloor() {
 
 // settleFloor follows a thaw.
 func (s *State) settleFloor(svc *Service) {
-	if svc.FloorSettlesMs != untilThawed && svc.unrecordedFloor == 0 {
+	if svc.FloorSettlesMs != untilThawed {
 		return
 	}
 	svc.FloorSettlesMs = (s.now() + min(fleet.Millis(svc.Spec.Source.GetPollMs()), longestPoll) + fetchMargin).Milliseconds()
@@ -65,20 +65,6 @@ func (svc *Service) belowFloor(c *api.Commit) bool {
 // mayBeTheFix reports whether a waiting commit could be what the operator thawed the service for.
 func (svc *Service) mayBeTheFix(c *api.Commit) bool {
 	return c.Seq > svc.ShippedSeq && c.Seq <= svc.Floor()
-}
-
-// deriveUnrecordedFloor finds the floor after a withdrawal by version 0.1.0, which recorded only the bar and the thaw.
-func (svc *Service) deriveUnrecordedFloor() {
-	if svc.unrecordedFloor = 0; svc.FloorSettlesMs != 0 {
-		return
-	}
-	for _, e := range svc.line {
-		if e.Seq > svc.ShippedSeq && (e.bar.GetCause() == api.Cause_CAUSE_OPERATOR || e.bar.GetStage() > 0) {
-			svc.unrecordedFloor = e.Seq + 1
-		} else if svc.unrecordedFloor > 0 && e.Seq <= svc.ThawedSeq {
-			svc.unrecordedFloor = e.Seq
-		}
-	}
 }
 
 // A reversal says that a commit has been reverted.

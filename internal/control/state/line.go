@@ -193,7 +193,6 @@ func (svc *Service) deriveLine() {
 		svc.line = (&walk{svc: svc, earlier: svc.line}).along()
 	}
 	svc.agenda = svc.line.order(svc.ShippedSeq, svc.revertsCulprits())
-	svc.deriveUnrecordedFloor()
 	svc.deriveReversals()
 	svc.markNeeded()
 }

@@ -130,7 +130,11 @@ func distinct(names []string) []string { return slices.Compact(slices.Sorted(sli
 // setCanaryRuns replaces the list of ended runs, and its index.
 func (svc *Service) setCanaryRuns(runs []*api.CanaryRun) {
 	svc.CanaryRuns = runs[max(0, len(runs)-keptCanaryRuns):]
-	svc.runsOf = make(map[string][]*api.CanaryRun, len(runs))
+	svc.indexCanaryRuns()
+}
+
+func (svc *Service) indexCanaryRuns() {
+	svc.runsOf = make(map[string][]*api.CanaryRun, len(svc.CanaryRuns))
 	for _, run := range svc.CanaryRuns {
 		svc.runsOf[run.Build] = append(svc.runsOf[run.Build], run)
 	}

@@ -93,6 +93,9 @@ func (svc *Service) liveSettings() []*api.Run {
 	if svc == nil {
 		return nil
 	}
+	if svc.next == nil { // A follower derives nothing beforehand.
+		svc.next = svc.settingsWith(svc.waitingChanges())
+	}
 	runs := []*api.Run{svc.Spec.Run, svc.next, svc.Running().GetRelease().GetRun()}
 	for _, release := range slices.Concat(svc.Good(), fleet.Releases(svc.Goal)) {
 		runs = append(runs, release.Run)

@@ -35,24 +35,28 @@ type Service struct {
 	nextDigest string
 	line       Line
 	agenda     []*Entry
-	// unrecordedFloor stands in for FloorSeq in a record of version 0.1.0.
-	unrecordedFloor uint64
-	reversals       []reversal
+	reversals  []reversal
 }
 
 func newService(record *api.ServiceRecord) *Service {
 	svc := &Service{ServiceRecord: record}
-	for _, r := range record.Rollouts {
-		svc.hideLogins(r) // Version 0.1.0 did not.
-	}
 	svc.forgetMembers()
-	svc.setCanaryRuns(record.CanaryRuns)
-	svc.indexBars()
-	svc.indexCommits()
-	svc.restoreEarlierSuccesses()
-	svc.deriveLine()
+	svc.index()
+	svc.derive()
 	return svc
 }
+
+// index makes the lookups into the service's record. Every controller does so, so no rule belongs here.
+func (svc *Service) index() {
+	svc.indexCanaryRuns()
+	svc.indexBars()
+	svc.indexCommits()
+	svc.next = nil
+}
+
+// derive works out what the rules make of the record, and does not change it. Only a leader does so. The record may not have been
+// migrated yet.
+func (svc *Service) derive() { svc.deriveLine() }
 
 func (svc *Service) indexBars() {
 	svc.bars = make(map[string]*api.Bar, len(svc.Bars))

@@ -457,23 +457,6 @@ func (svc *Service) trimGoodReleases() {
 	}
 }
 
-// restoreEarlierSuccesses gives each stage the successes that the next one has or waits for. It changes only a record of version 0.1.0,
-// in which a stage forgot a success as soon as it had repeated the release.
-func (svc *Service) restoreEarlierSuccesses() {
-	for i := svc.lastStage(); i > 0; i-- {
-		earlier, needed := svc.Stages[i-1], slices.Clone(svc.goodIn(i))
-		for _, w := range svc.Stages[i].Waiting {
-			needed = append(needed, w.Release)
-		}
-		for _, r := range needed {
-			place, found := slices.BinarySearchFunc(earlier.Good, r, func(a, b *api.Release) int { return cmp.Compare(b.Sequence, a.Sequence) })
-			if !found && slices.ContainsFunc(earlier.Good[:place], sameRelease(r)) {
-				earlier.Good = slices.Insert(earlier.Good, place, r)
-			}
-		}
-	}
-}
-
 // laterReleases returns what the stages after the first run or are waiting for, oldest first.
 func (svc *Service) laterReleases() (releases []*api.Release) {
 	for stage := svc.lastStage(); stage > 0; stage-- {

@@ -1,5 +1,5 @@
-// Package state is the state machine that the controllers replicate: the fleet's hosts, services, builds, commits,
-// rollouts and goals.
+// Package state is what the controllers replicate, and the rules by which it changes: the fleet's hosts, services, builds, commits,
+// rollouts and goals. Only the leader applies commands. Every controller follows the records that those have changed: see follow.go.
 //
 // Apply is a pure function of the state and one command. It rejects any command that would break one of these
 // invariants, so a leader that is mistaken or out of date cannot break them:
@@ -17,8 +17,12 @@
 // The log keeps results and operators' orders. Suspects, culprits, reverts and the order of work are derived from those after
 // every command: start at line.go.
 //
-// Callers may read the messages that a State hands out, until the next Apply, and must not change them. Nodes, goals,
-// releases and member lists are replaced rather than changed, so those may be kept.
+// A rule that changes any service but the command's own must set its ChangedIndex, as refresh does. It replaces, and never changes,
+// nodes, goals, releases, member lists, bars, receipts, audit records, canary runs that have ended and rollouts whose ending is final.
+// Otherwise the change does not reach the log.
+//
+// Callers may read the messages that a State hands out until it next changes, and must not change them. They may keep a Service, and
+// the messages that are only ever replaced.
 package state
 
 import (
@@ -32,10 +36,6 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
-
-// Rules is the version of the rules by which this package applies commands. Raise it if a command comes to have another result than
-// in the last release, whose rules must then be kept for its entries, as package legacy keeps those of 0.1.0.
-const Rules = 1
 
 const (
 	// format is the version of the snapshot's layout.
@@ -60,6 +60,8 @@ type State struct {
 	revoked  *revocations
 	services map[string]*Service
 	receipts map[receiptKey]*api.OrderReceipt
+	// underived has the services whose records have been replaced since the last Derive.
+	underived map[string]bool
 
 	// recorded says that the command that is being applied has added to the audit record.
 	recorded bool
@@ -76,12 +78,21 @@ type Result struct {
 }
 
 // New returns the state before any command.
-func New() *State {
-	return index(&api.Snapshot{Format: format, Now: &api.Stamp{}, MemberList: &api.MemberList{}})
-}
+func New() *State { return Load(&api.Snapshot{}) }
 
 // Restore reads what Snapshot wrote.
 func Restore(snapshot []byte) (*State, error) {
+	data, err := Parse(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	s := Load(data)
+	s.Derive()
+	return s, nil
+}
+
+// Parse reads what Snapshot wrote, in this version or an earlier one.
+func Parse(snapshot []byte) (*api.Snapshot, error) {
 	data := &api.Snapshot{}
 	if err := proto.Unmarshal(snapshot, data); err != nil {
 		return nil, fmt.Errorf("reading a snapshot: %w", err)
@@ -90,28 +101,10 @@ func Restore(snapshot []byte) (*State, error) {
 		return nil, fmt.Errorf("the snapshot has format %d and this program reads format %d: "+
 			"run the version that wrote it", data.Format, format)
 	}
-	if err := CheckKnown(data); err != nil {
+	if err := cmp.Or(checkVersion(data.Version), CheckKnown(data)); err != nil {
 		return nil, fmt.Errorf("the snapshot was written by a newer controller (%w): upgrade this one", err)
 	}
-	return index(data), nil
-}
-
-func index(data *api.Snapshot) *State {
-	s := &State{
-		data:      data,
-		directory: newDirectory(data.Nodes),
-		revoked:   newRevocations(data),
-		services:  map[string]*Service{},
-		receipts:  map[receiptKey]*api.OrderReceipt{},
-	}
-	data.Nodes = nil
-	for _, record := range data.Services {
-		s.services[record.GetSpec().GetName()] = newService(record)
-	}
-	for _, r := range data.Receipts {
-		s.receipts[receiptKey{r.By, r.Key}] = r
-	}
-	return s
+	return data, nil
 }
 
 // Snapshot serialises the state. Equal states give equal bytes.
@@ -121,27 +114,24 @@ func (s *State) Snapshot() ([]byte, error) {
 	return proto.MarshalOptions{Deterministic: true}.Marshal(s.data)
 }
 
-// Index is the position in the log of the last command applied.
+// Index is the number of the last command applied.
 func (s *State) Index() uint64 { return s.data.Index }
 
-// DecidedIndex is the position of the last command that did more than carry the clock forward.
+// DecidedIndex is the number of the last command that did more than carry the clock forward.
 func (s *State) DecidedIndex() uint64 { return s.data.DecidedIndex }
-
-// Rules returns the newest rules that a command has asked for. It is zero while every entry is version 0.1.0's.
-func (s *State) Rules() uint32 { return s.data.Rules }
 
 // Now is the time of the last command.
 func (s *State) Now() *api.Stamp { return s.data.Now }
 
-// JumpedAt is the position of the last command that began a term which may have lost entries.
+// JumpedAt is the number of the last command that began a term which may have lost entries.
 func (s *State) JumpedAt() uint64 { return s.data.JumpedAt }
 
 // Serial rises with every change.
 func (s *State) Serial() uint64 { return s.data.Serial }
 
-// Apply carries out the command at the given position in the log, or rejects it and changes nothing.
+// Apply carries out the command with this number, or rejects it and changes nothing.
 func (s *State) Apply(index uint64, cmd *api.Command) Result {
-	s.data.Index, s.data.Rules = index, max(s.data.Rules, cmd.Rules)
+	s.data.Index = index
 	s.advanceClock(cmd.At)
 	if cmd.Kind == nil {
 		s.data.StoresAway = cmp.Or(cmd.StoresAway, s.data.StoresAway)
@@ -210,6 +200,8 @@ func (s *State) carryOut(cmd *api.Command) Result {
 		err = s.deleteSecret(cmd.By, kind.DeleteSecret)
 	case *api.Command_ExtendPermits:
 		s.data.ExtendsPermits = kind.ExtendPermits
+	case *api.Command_RaiseVersion:
+		err = s.migrateTo(kind.RaiseVersion)
 	case *api.Command_Note:
 		s.record(cmd.By, "%s", kind.Note)
 	default:
@@ -352,10 +344,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 			s.introduce(founder)
 		}
 	}
-	s.listAdmins() // Version 0.1.0 listed none.
-	for _, svc := range s.Services() {
-		s.noteSuccess(svc) // Nor did it note any.
-	}
+	_ = s.migrateTo(leastVersion) // This controller supports it.
 	if !begin.GetLostEntries() {
 		return
 	}

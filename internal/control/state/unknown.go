@@ -7,15 +7,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// CheckKnown returns an error if a message has rules, a field or an enum value that this version does not know. Protobuf
-// ignores those silently, and a controller that applied the rest of the command would permanently diverge from a newer
-// one.
-func CheckKnown(m proto.Message) error {
-	if versioned, ok := m.(interface{ GetRules() uint32 }); ok && versioned.GetRules() > Rules {
-		return fmt.Errorf("it follows rules of version %d, and this version of Fleetwave knows those up to %d", versioned.GetRules(), Rules)
-	}
-	return checkKnown(m.ProtoReflect())
-}
+// CheckKnown returns an error if a message has a field or an enum value that this version does not know. Protobuf ignores those
+// silently, and the rest of an order could then be carried out without them.
+func CheckKnown(m proto.Message) error { return checkKnown(m.ProtoReflect()) }
 
 func checkKnown(m protoreflect.Message) (err error) {
 	if len(m.GetUnknown()) > 0 {

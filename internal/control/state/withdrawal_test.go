@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -131,8 +130,7 @@ func TestARecordThatLacksAnEarlierSuccessGetsItBack(t *testing.T) {
 	shipped(l, "v1")
 	first := l.Svc().Stages[0]
 	first.Good = slices.DeleteFunc(first.Good, func(r *api.Release) bool { return r.Sequence == 1 }) // Version 0.1.0 did this.
-	snapshot, _ := l.Snapshot()
-	l.State, _ = state.Restore(snapshot)
+	l.RestartAsReleased()
 
 	l.Must(fail(entered(l, 1, 2), api.Cause_CAUSE_VERDICT))
 	if first, last := l.Svc().StableIn(0), l.Svc().StableIn(1); first.GetSequence() != 1 || last.GetSequence() != 1 {

@@ -88,7 +88,7 @@ func newRun(seed uint64, pace pace, trace io.Writer) *run {
 	w.people, w.checker = &people{run: w}, newChecker(w)
 	w.World = world.New(world.Config{
 		Model: w, Observer: w.checker, Clock: &swarmsim.Clock{}, Random: rand.New(rand.NewChaCha8(key)),
-		StepEvery: tendEvery, LosesEntries: true, AgentLog: w.agentLog(),
+		StepEvery: tendEvery, LosesEntries: true, AuditEvery: 16, AgentLog: w.agentLog(),
 	})
 	w.every(tendEvery, w.Tend)
 	return w

@@ -1,14 +1,14 @@
 package world
 
 import (
+	"fmt"
 	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/statelog"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -32,7 +32,10 @@ type Log struct {
 	Current *Term
 
 	w       *World
-	entries []*api.Command
+	entries []*statelog.Decision
+	// replica holds Truth. director decides what is inserted while nobody leads, and is nil once anything else has been appended.
+	replica  *statelog.Replica
+	director *statelog.Writer
 	// electAt is when the next election can succeed. It is zero while the leader has a majority.
 	electAt time.Duration
 	// lostEntries stays set from a loss until a term has committed an entry.
@@ -56,7 +59,7 @@ type sharedClock struct {
 type tail struct {
 	of      *Controller
 	after   int
-	entries []*api.Command
+	entries []*statelog.Decision
 }
 
 // A Controller is one replica.
@@ -67,7 +70,7 @@ type Controller struct {
 	// WallOffset is how wrong its wall clock is.
 	WallOffset time.Duration
 
-	state      *state.State
+	replica    *statelog.Replica
 	fleetClock state.Clock
 }
 
@@ -79,17 +82,28 @@ func (w *World) AddController(p *Process) {
 	w.Log.Controllers = append(w.Log.Controllers, c)
 }
 
-func (c *Controller) forget() { c.state, c.fleetClock = state.New(), state.StartClock(c.boot()) }
+func (c *Controller) forget() {
+	c.replica, c.fleetClock = statelog.NewReplica(), state.StartClock(c.boot())
+}
 
-// catchUp applies the entries that the controller lacks, and returns the result of the last.
-func (c *Controller) catchUp(entries []*api.Command) (last state.Result) {
-	for i := c.state.Index(); i < uint64(len(entries)); i++ {
-		last = c.state.Apply(i+1, proto.CloneOf(entries[i]))
+// catchUp applies the entries that the controller lacks.
+func (c *Controller) catchUp(entries []*statelog.Decision) {
+	current := c.replica.State()
+	for _, entry := range entries[current.Index():] {
+		apply(c.replica, entry)
 		if c.Term == nil {
-			c.fleetClock.Follow(c.boot(), c.state)
+			c.fleetClock.Follow(c.boot(), current)
+		} else {
+			current.Derive()
 		}
 	}
-	return last
+}
+
+// apply panics if a batch is refused, since no fault of the world's may lead to that.
+func apply(r *statelog.Replica, entry *statelog.Decision) {
+	if err := r.Apply(entry.Batch); err != nil {
+		panic(fmt.Sprintf("the batch of a committed %T is refused: %v", entry.Command.Kind, err))
+	}
 }
 
 func (c *Controller) stamp() *api.Stamp {
@@ -116,23 +130,46 @@ func (l *Log) Leader() *Term {
 func (l *Log) Insert(cmd *api.Command) error {
 	t := l.Leader()
 	cmd.At = &api.Stamp{FleetMs: l.Truth.Now().GetFleetMs(), WallUnixMs: (wallClockStart + l.w.Clock.Now()).Milliseconds()}
+	var writer *statelog.Writer
 	if t != nil {
-		cmd.At = t.stamp()
+		cmd.At, writer = t.stamp(), t.driver.Writer()
+		t.commitUpTo(len(t.pending))
+	} else if writer = l.director; writer == nil {
+		writer = statelog.NewWriter(l.replica)
 	}
-	result := l.append(cmd)
+	decision, fault := writer.Decide(cmd)
+	if fault != nil {
+		return fault
+	}
+	l.append(decision)
 	l.Durable = l.Truth.Index()
 	if t != nil {
 		t.catchUp(l.entries)
 		t.driver.MakeDurable()
+		return decision.Result.Err
 	}
-	return result.Err
+	l.director, l.stranded = writer, nil
+	if l.Current != nil {
+		l.Current.pending = nil // They were decided on another state.
+	}
+	return decision.Result.Err
 }
 
-func (l *Log) append(cmd *api.Command) state.Result {
-	l.entries = append(l.entries, proto.CloneOf(cmd))
-	result := l.Truth.Apply(uint64(len(l.entries)), proto.CloneOf(cmd))
-	l.w.Observer.Committed(cmd, result)
-	return result
+func (l *Log) append(entry *statelog.Decision) {
+	l.entries, l.director = append(l.entries, entry), nil
+	apply(l.replica, entry)
+	l.Truth.Derive()
+	l.w.Observer.Committed(entry.Command, entry.Result)
+}
+
+// replay builds Truth anew from the entries.
+func (l *Log) replay() {
+	l.replica, l.director = statelog.NewReplica(), nil
+	for _, entry := range l.entries {
+		apply(l.replica, entry)
+	}
+	l.Truth = l.replica.State()
+	l.Truth.Derive()
 }
 
 // Majority is the number of controllers that makes one.
@@ -190,12 +227,12 @@ func (l *Log) elect(c *Controller) {
 		// Some of what the old leader had proposed may have reached the winner.
 		reached := random.IntN(len(old.pending) + 1)
 		for _, p := range old.pending[:reached] {
-			l.append(p.cmd)
+			l.append(p.Decision)
 		}
 		if reached < len(old.pending) && old.Controller != c {
 			l.stranded = &tail{of: old.Controller, after: len(l.entries)}
 			for _, p := range old.pending[reached:] {
-				l.stranded.entries = append(l.stranded.entries, p.cmd)
+				l.stranded.entries = append(l.stranded.entries, p.Decision)
 			}
 		}
 	}
@@ -207,14 +244,14 @@ func (l *Log) elect(c *Controller) {
 	lost := 0
 	if unsafe := len(l.entries) - int(l.Durable); unsafe > 0 && l.storesMayVouch(c) && random.IntN(2) == 0 {
 		lost = 1 + random.IntN(unsafe)
-		var revived []*api.Command
+		var revived []*statelog.Decision
 		if s := l.stranded; s != nil && int(l.Durable) <= s.after && s.after < len(l.entries) && l.storesMayVouch(s.of) {
 			c, lost, revived = s.of, len(l.entries)-s.after, s.entries
 			c.Term.End()
 		}
 		l.truncate(len(l.entries) - lost)
-		for _, cmd := range revived {
-			l.append(cmd)
+		for _, entry := range revived {
+			l.append(entry)
 		}
 		c.forget()
 		number += termLeap
@@ -246,13 +283,10 @@ func (l *Log) storesMayVouch(c *Controller) bool {
 func (l *Log) truncate(keep int) {
 	l.entries, l.lostEntries, l.stranded = l.entries[:keep:keep], true, nil
 	l.shared.entries = min(l.shared.entries, keep)
-	l.Truth = state.New()
-	for i, cmd := range l.entries {
-		l.Truth.Apply(uint64(i+1), proto.CloneOf(cmd))
-	}
+	l.replay()
 	for _, c := range l.Controllers {
-		if c.state.Index() > uint64(keep) {
-			c.state = state.New()
+		if c.replica.State().Index() > uint64(keep) {
+			c.replica = statelog.NewReplica()
 		}
 	}
 }

@@ -2,6 +2,7 @@ package world
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/leaderdriver"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/statelog"
 )
 
 // durableRetry is how often a leader tries again to make entries durable.
@@ -30,16 +32,16 @@ type Term struct {
 	// woken says that a step has been scheduled.
 	woken bool
 
-	// pending are the proposals that are not committed yet, in order.
+	// pending are the batches that are not committed yet, in order. Each was decided on top of those before it.
 	pending []proposal
 	// answers are those to committed orders. Each is given when its entry is durable.
 	answers []answer
 }
 
 type proposal struct {
-	cmd  *api.Command
+	*statelog.Decision
 	due  time.Duration
-	done func(leaderdriver.Outcome)
+	done func(err error, inDoubt bool)
 }
 
 type answer struct {
@@ -48,9 +50,9 @@ type answer struct {
 }
 
 func newTerm(c *Controller, number uint64, cfg rollout.Config) *Term {
-	t := &Term{Controller: c, Number: number, state: c.state}
+	t := &Term{Controller: c, Number: number, state: c.replica.State()}
 	c.Term = t
-	t.driver = leaderdriver.New(environment{t}, number, t.state, cfg)
+	t.driver = leaderdriver.New(environment{t}, number, c.replica, cfg)
 	t.While(t.World.StepEvery, func() bool {
 		t.commitDue()
 		t.step()
@@ -111,14 +113,21 @@ func (t *Term) step() {
 }
 
 func (t *Term) commitDue() {
+	for len(t.pending) > 0 && t.pending[0].due <= t.Now() && t.World.Log.backs(t) {
+		t.commitUpTo(1)
+	}
+}
+
+// commitUpTo commits the oldest n pending batches.
+func (t *Term) commitUpTo(n int) {
 	log := t.World.Log
-	for len(t.pending) > 0 && t.pending[0].due <= t.Now() && log.backs(t) {
+	for range n {
 		p := t.pending[0]
 		t.pending = t.pending[1:]
-		log.append(p.cmd)
+		log.append(p.Decision)
 		log.lostEntries = false
-		result := t.catchUp(log.entries)
-		p.done(leaderdriver.Outcome{Result: result, Index: t.state.Index()})
+		t.catchUp(log.entries)
+		p.done(nil, false)
 	}
 }
 
@@ -163,10 +172,20 @@ func (e environment) Compare(request *rollout.Analysis, done func(rollout.Findin
 	e.later(e.delay(Comparison), func() { done(e.World.Model.Compare(request)) })
 }
 
-func (e environment) Commit(cmd *api.Command, done func(leaderdriver.Outcome)) {
-	e.World.Observer.Proposed(e.Term, cmd)
+// Faulted panics, since a simulation is there to find such bugs.
+func (e environment) Faulted(cmd *api.Command, fault *statelog.Fault) {
+	panic(fmt.Sprintf("deciding on %T: %v\n%s", cmd.Kind, fault.Cause, fault.Stack))
+}
+
+func (e environment) Commit(d *statelog.Decision, done func(err error, inDoubt bool)) {
+	if every := e.World.AuditEvery; every > 0 && d.Batch.Number%every == 0 {
+		if err := e.driver.Writer().Audit(); err != nil {
+			panic(fmt.Sprintf("the leader's state has a change that the log lacks: %v", err))
+		}
+	}
+	e.World.Observer.Proposed(e.Term, d.Command)
 	takes := e.delay(Commit)
-	e.pending = append(e.pending, proposal{cmd, e.Clock.Now() + takes, done})
+	e.pending = append(e.pending, proposal{d, e.Clock.Now() + takes, done})
 	e.later(takes, e.commitDue)
 }
 

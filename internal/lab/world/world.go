@@ -92,6 +92,8 @@ type Config struct {
 	PlansSwarm bool
 	// LosesEntries lets an election lose entries that were not yet durable.
 	LosesEntries bool
+	// AuditEvery, unless it is zero, is how many batches pass between two checks that the log has all of the leader's state.
+	AuditEvery uint64
 	// AgentLog gets the logs of all the agents.
 	AgentLog *slog.Logger
 }
@@ -117,7 +119,8 @@ type World struct {
 // New returns a world with no nodes.
 func New(cfg Config) *World {
 	w := &World{Config: cfg, Cuts: map[[2]string]int{}, outages: map[Outage]int{}}
-	w.Log = &Log{w: w, Truth: state.New()}
+	w.Log = &Log{w: w}
+	w.Log.replay()
 	return w
 }
 

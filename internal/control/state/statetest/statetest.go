@@ -25,6 +25,8 @@ type Log struct {
 	WallOffset time.Duration
 	// OtherService, if set, takes the place of ServiceName.
 	OtherService string
+
+	mirror mirror
 }
 
 // New returns a fleet with stores in two regions and one service. Its hosts are h1, h2 and so on, dealt round three
@@ -84,6 +86,20 @@ func (l *Log) Must(cmd *api.Command) state.Result {
 		l.T.Fatalf("%v was rejected: %v", cmd, result.Err)
 	}
 	return result
+}
+
+// RestartAsReleased restarts the controllers on the state as an earlier release would have left it, and has them migrate it.
+func (l *Log) RestartAsReleased() {
+	l.T.Helper()
+	l.Data().Version = 0
+	snapshot, err := l.Snapshot()
+	if err == nil {
+		l.State, err = state.Restore(snapshot)
+	}
+	if err != nil {
+		l.T.Fatal(err)
+	}
+	l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{}}})
 }
 
 // Enrol adds nodes, each with the key that its name stands for.

@@ -1,2 +1,0 @@
-// Package state is frozen as it was in version 0.1.0. Package legacy says why.
-package state

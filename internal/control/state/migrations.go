@@ -1,0 +1,120 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// A change to a rule needs nothing here, and nor does a new field. A migration is for stored records that the new rules would misread,
+// or new records that the old rules would. The leader makes it like any other command, so it reaches the log as one batch.
+//
+// A migration may change any message in place, but for nodes, which need putNode. A goal that it changes needs a higher epoch, and a final
+// ending cannot be changed. It must not call refresh, since no permits have been waited for.
+
+// migrations has at place i the step from version i to the next. Add only at the end.
+var migrations = []func(*State){
+	completeFirstRelease,
+}
+
+// leastVersion is supported by every controller that can read the log, so a term's first command migrates that far. Any later migration
+// waits until all voters support it, and until then the rules must go by State.Version.
+//
+// Before a release, replace this by its value.
+var leastVersion = SupportedVersion()
+
+// SupportedVersion is the highest version of the state that this program understands.
+func SupportedVersion() uint32 { return uint32(len(migrations)) }
+
+// Version is the number of migrations that have been made.
+func (s *State) Version() uint32 { return s.data.Version }
+
+// CheckVersion returns an error if this program must not apply commands to the state.
+func (s *State) CheckVersion() error { return checkVersion(s.data.Version) }
+
+func checkVersion(version uint32) error {
+	if version > SupportedVersion() {
+		return fmt.Errorf("the state has version %d, and this program supports those up to %d", version, SupportedVersion())
+	}
+	return nil
+}
+
+func (s *State) migrateTo(version uint32) error {
+	if err := checkVersion(version); err != nil {
+		return reject(Invalid, "%v", err)
+	}
+	if version <= s.data.Version {
+		return nil
+	}
+	s.data = proto.CloneOf(s.data) // It shares messages with the state that has been committed.
+	for ; s.data.Version < version; s.data.Version++ {
+		s.reload()
+		migrations[s.data.Version](s)
+	}
+	s.reload()
+	return nil
+}
+
+func (s *State) reload() {
+	s.revoked = newRevocations(s.data)
+	s.indexReceipts()
+	for _, record := range s.data.Services {
+		record.ChangedIndex = s.data.Index
+		s.follow(record, true)
+	}
+	s.Derive()
+}
+
+// completeFirstRelease adds what version 0.1.0 did not record.
+func completeFirstRelease(s *State) {
+	s.listAdmins()
+	for _, svc := range s.Services() {
+		for _, r := range svc.Rollouts {
+			svc.hideLogins(r)
+		}
+		svc.restoreEarlierSuccesses()
+		svc.recordFloor()
+		s.noteSuccess(svc)
+	}
+}
+
+// restoreEarlierSuccesses gives each stage the successes that the next one has or waits for.
+func (svc *Service) restoreEarlierSuccesses() {
+	for i := svc.lastStage(); i > 0; i-- {
+		earlier, needed := svc.Stages[i-1], slices.Clone(svc.goodIn(i))
+		for _, w := range svc.Stages[i].Waiting {
+			needed = append(needed, w.Release)
+		}
+		for _, r := range needed {
+			place, found := slices.BinarySearchFunc(earlier.Good, r, func(a, b *api.Release) int { return cmp.Compare(b.Sequence, a.Sequence) })
+			if !found && slices.ContainsFunc(earlier.Good[:place], sameRelease(r)) {
+				earlier.Good = slices.Insert(earlier.Good, place, r)
+			}
+		}
+	}
+}
+
+// recordFloor finds the floor after a withdrawal of which only the bar and the thaw are on record.
+func (svc *Service) recordFloor() {
+	if svc.FloorSettlesMs != 0 {
+		return
+	}
+	var floor uint64
+	for _, c := range svc.Queue() {
+		switch bar := svc.Barred(c.Build); {
+		case c.Dropped || c.Ignored:
+		case bar.GetCause() == api.Cause_CAUSE_OPERATOR || bar.GetStage() > 0:
+			floor = c.Seq + 1
+		case floor > 0 && c.Seq <= svc.ThawedSeq:
+			floor = c.Seq
+		}
+	}
+	svc.FloorSeq = max(svc.FloorSeq, floor)
+	if floor > 0 && svc.FrozenBecause != "" {
+		svc.startFloor()
+	}
+}

@@ -1,0 +1,120 @@
+// Command fleetwave-migrate turns a controller's log of commands, as versions 0.1.0 and 0.2.0 kept it, into a log of records.
+//
+// It can be killed at any point, and run again. The marks in the data folder say how far it has got:
+//
+//	format-2 alone       raft is the old log, and raft.new may be half written
+//	format-2 and -3      raft.new was whole, and the two folders are being renamed; the old versions refuse to start
+//	format-3 alone       raft is the new log, and raft.old the old one
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/fleetwave/fleetwave/internal/control/consensus"
+	"github.com/fleetwave/fleetwave/internal/control/controller"
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
+)
+
+const (
+	oldMark, newMark    = "format-2", "format-3"
+	live, coming, aside = "raft", "raft.new", "raft.old"
+)
+
+func main() {
+	flag.Usage = func() {
+		fmt.Fprintln(os.Stderr, "Usage: fleetwave-migrate FOLDER\n\nConverts the --data folder of a stopped controller of Fleetwave 0.1.0 or 0.2.0. "+
+			"The old log is kept in FOLDER/"+aside+".")
+	}
+	if flag.Parse(); flag.NArg() != 1 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	if err := migrate(flag.Arg(0)); err != nil {
+		fmt.Fprintf(os.Stderr, "fleetwave-migrate: %s: %v\n", flag.Arg(0), err)
+		os.Exit(1)
+	}
+}
+
+func migrate(dir string) error {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	if err := errors.Join(folder.Chdir(), becomeOwner(folder)); err != nil {
+		return err
+	}
+	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX); err != nil { // An earlier run may have outlived its controller.
+		return err
+	}
+	switch {
+	case exists(newMark):
+		return swap()
+	case !exists(oldMark) || !exists(live):
+		return errors.New("this is not the data folder of a controller of version 0.1.0 or 0.2.0")
+	case exists(aside):
+		return fmt.Errorf("%s is in the way: move it elsewhere", filepath.Join(dir, aside))
+	}
+	if err := os.RemoveAll(coming); err != nil {
+		return err
+	}
+	return consensus.Translate(live, coming, controller.NewTranslator(), slog.Default(), func() error {
+		if err := atomicfile.SyncDir("."); err != nil {
+			return err
+		}
+		if err := atomicfile.WriteFile(newMark, nil, 0o644); err != nil {
+			return err
+		}
+		return swap()
+	})
+}
+
+// swap takes the steps that are left once the new log is whole.
+func swap() error {
+	if !exists(oldMark) {
+		return nil
+	}
+	if exists(coming) && exists(live) {
+		if err := synced(os.Rename(live, aside)); err != nil {
+			return err
+		}
+	}
+	if exists(coming) {
+		if err := synced(os.Rename(coming, live)); err != nil {
+			return err
+		}
+	}
+	return synced(os.Remove(oldMark))
+}
+
+func synced(err error) error {
+	if err != nil {
+		return err
+	}
+	return atomicfile.SyncDir(".")
+}
+
+func exists(name string) bool {
+	_, err := os.Lstat(name)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// becomeOwner keeps root from making files that the controller's own user could not open.
+func becomeOwner(folder *os.File) error {
+	info, err := folder.Stat()
+	if err != nil || os.Geteuid() != 0 {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	if owner.Uid == 0 {
+		return nil
+	}
+	return errors.Join(syscall.Setgroups(nil), syscall.Setgid(int(owner.Gid)), syscall.Setuid(int(owner.Uid)))
+}
