@@ -2,12 +2,14 @@
 package devtest
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"os/user"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/internal/operator/dev"
@@ -54,12 +56,37 @@ func StartWith(t *testing.T, binary string) Fleet {
 	return Fleet{fleet}
 }
 
-// Build puts one of the programs of cmd/ in a folder, and returns its path. It uses `go run`, which keeps the programs that it
-// has linked, whereas `go build` would take seconds to link the same one again for each test.
+// built has the programs that this process has built, by name. Each file stays open after its folder has been removed.
+var built = struct {
+	sync.Mutex
+	files map[string]*os.File
+}{files: map[string]*os.File{}}
+
+// Build puts one of the programs of cmd/ in a folder, and returns its path.
 func Build(t *testing.T, name, dir string) string {
 	t.Helper()
-	Run(t, "env", "CGO_ENABLED=0", "go", "run", "-exec", "install -t '"+dir+"'", "github.com/fleetwave/fleetwave/cmd/"+name)
-	return filepath.Join(dir, name)
+	// A copy that this process wrote could be open in a child of another test just when it is to be run, so `install` writes it.
+	source := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), buildOnce(t, name).Fd())
+	program := filepath.Join(dir, name)
+	Run(t, "install", source, program)
+	return program
+}
+
+// buildOnce uses `go run`, which keeps the programs that it has linked. Even so it needs a second to find that nothing has changed.
+func buildOnce(t *testing.T, name string) *os.File {
+	t.Helper()
+	built.Lock()
+	defer built.Unlock()
+	if built.files[name] == nil {
+		dir := t.TempDir()
+		Run(t, "env", "CGO_ENABLED=0", "go", "run", "-exec", "install -t '"+dir+"'", "github.com/fleetwave/fleetwave/cmd/"+name)
+		file, err := os.Open(filepath.Join(dir, name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		built.files[name] = file
+	}
+	return built.files[name]
 }
 
 // Command is a fleetwave command, given as the admin.
