@@ -2,7 +2,7 @@ export CGO_ENABLED ?= 0
 # With one set of flags for the package, the tests and the programs that tests build, everything is compiled only once.
 export GOFLAGS := $(shell go env GOFLAGS) -trimpath
 
-.PHONY: build deb release freeze freeze-api freeze-data breaking demo test test-gitea test-all race check known-bugs planted lint generate docs clean
+.PHONY: build deb release freeze freeze-api freeze-data breaking demo test test-slow premerge test-gitea test-all race check known-bugs planted faults lint generate docs clean
 
 # Without git's history there is no fleetwave-migrate, which only an upgrade from 0.2.0 or before needs.
 build:
@@ -39,15 +39,30 @@ demo: build
 
 # Most tests spend their time waiting for a fleet, so the number that run at once does not depend on the number of cores.
 # Vetting is left to lint.
-TEST = go test -timeout 30m -vet=off -p 8 -parallel 16 $(TESTFLAGS)
+AT_ONCE = -p 8 -parallel 16
+TEST = go test -timeout 30m -vet=off $(AT_ONCE) $(TESTFLAGS)
 
-# These are left out of `make test`, and so is any test that calls devtest.Long.
+# These are left to `make test-all`, and so is any test that calls devtest.Long.
 LONG_PACKAGES = /model|/lab/(explore|load|outage|verdicts)
-LONG_TESTS = TestTheNewestSoundCommitShipsWhateverThePattern
+LONG_TESTS = TestTheNewestSoundCommitShipsWhateverThePattern|TestWhateverCIPublishesTheNewestSoundBuildShips|TestNothingGrowsWithoutBound|TestTheHistoryOfAllServicesStaysWithinItsBudget
+# These are left to `make test-slow`. Nearly each of their tests starts or simulates a whole fleet.
+SLOW_PACKAGES = /deploy|/examples|/cmd/fleetwave-lab|/lab/(breakin|sim|sim/swarmsim)
 
-# Needs no root, and takes under five minutes on four cores. Many tests build the programs, and would otherwise all compile them at once.
+# Needs no root. A fleet has about 200 threads, so few run at once.
+# Many tests build the programs, and would otherwise all compile them at once.
+test: AT_ONCE = -p 4 -parallel 5
 test: build
-	$(TEST) -short -skip '$(LONG_TESTS)' $$(go list ./... | grep -vE '($(LONG_PACKAGES))$$')
+	$(TEST) -short -skip '$(LONG_TESTS)' $$(go list ./... | grep -vE '($(LONG_PACKAGES)|$(SLOW_PACKAGES))$$')
+
+# The other tests that need no root.
+test-slow: AT_ONCE = -p 2 -parallel 5
+test-slow: build
+	$(TEST) -short $$(go list ./... | grep -E '($(SLOW_PACKAGES))$$')
+
+# For use before each merge. No result is reused, since Go's cache does not know of the programs that tests build.
+premerge: lint
+	$(MAKE) test TESTFLAGS=-count=1
+	bin/fleetwave-lab explore --seeds 16
 
 # Adds the long tests: most scripts, the runs of the lab, and the package under a real systemd. Many of them need root.
 PACKAGES ?= ./...
@@ -88,11 +103,16 @@ known-bugs:
 planted: build
 	bin/fleetwave-lab planted $(PLANTED)
 
+# Needs root. Plays every fault scenario and then every planted bug, even if a scenario fails.
+faults: build
+	scripts/faults.sh $(SCENARIOS); scenarios=$$?; $(MAKE) planted && exit $$scenarios
+
 lint:
 	@test -z "$$(gofmt -l .)" || { echo "run gofmt -w on:"; gofmt -l .; exit 1; }
 	go vet -tags gitea ./...
 	go tool staticcheck ./...
 	migrate/build --go vet ./cmd/fleetwave-migrate ./internal/control/consensus ./internal/control/controller || test $$? = 3
+	.ci/lint-python
 
 # Needs protoc. Its output is committed, so building does not.
 generate:
