@@ -33,6 +33,7 @@ type Log struct {
 // regions in racks of ten.
 func New(t testing.TB, hosts int, policy *api.Policy) *Log {
 	l := &Log{State: state.New(), T: t}
+	l.Data().Version = state.SupportedVersion()
 	l.Enrol(api.Role_ROLE_STORE, &api.Node{Name: "store-a", Region: "a"}, &api.Node{Name: "store-a2", Region: "a"},
 		&api.Node{Name: "store-b", Region: "b"})
 	var nodes []*api.Node
