@@ -3516,6 +3516,7 @@ type CreateTokenRequest struct {
 	Role  Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=fleetwave.v1.Role" json:"role,omitempty"`
 	TtlMs int64                  `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// If set, the token enrols this name only, and may replace its key. No other token can take a name that is in use.
+	// A token for a relay or a store needs one.
 	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	// If set, a node must match this selector, and may have no label that it does not name.
 	Labels *Selector `protobuf:"bytes,90,opt,name=labels,proto3" json:"labels,omitempty"`
@@ -3523,8 +3524,10 @@ type CreateTokenRequest struct {
 	Services []string `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
 	// The hosts that it enrols may retire themselves.
 	MayLeave bool `protobuf:"varint,160,opt,name=may_leave,json=mayLeave,proto3" json:"may_leave,omitempty"`
-	// The most hosts that it may have in the fleet at a time. The default is 198, not counting those that enrol before the fleet's first success.
-	MaxHosts      uint32 `protobuf:"varint,6,opt,name=max_hosts,json=maxHosts,proto3" json:"max_hosts,omitempty"`
+	// The most hosts that it may have in the fleet at a time. The default is 198.
+	MaxHosts uint32 `protobuf:"varint,6,opt,name=max_hosts,json=maxHosts,proto3" json:"max_hosts,omitempty"`
+	// A token for hosts needs either labels or this. Its hosts may then have any labels, and so get any secret.
+	AnyHost       bool `protobuf:"varint,600,opt,name=any_host,json=anyHost,proto3" json:"any_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3613,6 +3616,13 @@ func (x *CreateTokenRequest) GetMaxHosts() uint32 {
 		return x.MaxHosts
 	}
 	return 0
+}
+
+func (x *CreateTokenRequest) GetAnyHost() bool {
+	if x != nil {
+		return x.AnyHost
+	}
+	return false
 }
 
 type CreateTokenResponse struct {
@@ -7222,7 +7232,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_LABEL\x10\x05\x12\x16\n" +
 	"\x12ACTION_ALLOW_LEAVE\x10\x06\"'\n" +
 	"\x13RevokeTokensRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\x80\x02\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\x9c\x02\n" +
 	"\x12CreateTokenRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x15\n" +
@@ -7231,7 +7241,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\x12\x1a\n" +
 	"\bservices\x18\x05 \x03(\tR\bservices\x12\x1c\n" +
 	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\x12\x1b\n" +
-	"\tmax_hosts\x18\x06 \x01(\rR\bmaxHosts\"S\n" +
+	"\tmax_hosts\x18\x06 \x01(\rR\bmaxHosts\x12\x1a\n" +
+	"\bany_host\x18\xd8\x04 \x01(\bR\aanyHost\"S\n" +
 	"\x13CreateTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"R\n" +

@@ -148,11 +148,11 @@ func TestThePackageMakesAFleet(t *testing.T) {
 	supervisortest.Eventually(t, "the controller leads", func() bool {
 		return exec.Command(program, "audit", "--identity", dir+"/keys/admin").Run() == nil
 	})
-	for _, role := range [][2]string{{"relay", "relay"}, {"store", "store"}, {"agent", "host"}} {
+	for _, role := range [][2]string{{"relay", "--name=relay"}, {"store", "--name=store"}, {"agent", "--any-host"}} {
 		address, health := supervisortest.Address(), supervisortest.Address()
-		flags := []string{"--region", "eu", "--advertise", address, "--listen", address, "--metrics-listen", health}
+		flags := []string{"--name", role[0], "--region", "eu", "--advertise", address, "--listen", address, "--metrics-listen", health}
 		expectFailure(t, exec.Command("env", join(role[0], "fw1.wrong", flags...)...), "copy the whole line")
-		devtest.Run(t, "env", join(role[0], admin("token", "create", "--role", role[1]), flags...)...)
+		devtest.Run(t, "env", join(role[0], admin("token", "create", "--role", role[0], role[1]), flags...)...)
 		startUnit(t, root, role[0])
 		supervisortest.Eventually(t, role[0]+" is well", func() bool { return supervisortest.Get(health, "/healthz") == "ok\n" })
 	}

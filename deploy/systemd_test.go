@@ -185,21 +185,21 @@ func TestThePackageUnderARealSystemd(t *testing.T) {
 	m.do("dpkg --install /fleetwave.deb")
 
 	t.Log("join")
-	join := func(role, tokenRole, address, flags string) string {
-		token := strings.TrimSpace(fleet.Do(t, "token", "create", "--role", tokenRole))
+	join := func(role, tokenFlag, address, flags string) string {
+		token := strings.TrimSpace(fleet.Do(t, "token", "create", "--role", role, tokenFlag))
 		return fmt.Sprintf("FLEETWAVE_TOKEN=%s fleetwave-join %s --name %[2]s --region eu-west --advertise %s --listen %[3]s %s",
 			token, role, address, flags)
 	}
 	agent, relay, web := supervisortest.Address(), supervisortest.Address(), supervisortest.Address()
-	m.do("%s", join("relay", "relay", relay, ""))
-	m.do("%s", join("agent", "host", agent, ""))
-	m.do("%s", join("agent", "host", agent, `--label "note=a b" --rack '"$it'"'"'s \n'`))
+	m.do("%s", join("relay", "--name=relay", relay, ""))
+	m.do("%s", join("agent", "--any-host", agent, ""))
+	m.do("%s", join("agent", "--any-host", agent, `--label "note=a b" --rack '"$it'"'"'s \n'`))
 	if args := m.do(`tr '\0' '|' </proc/%s/cmdline`, m.agentPID()); !strings.HasSuffix(args, `|--label|note=a b|--rack|"$it's \n|`) {
 		t.Errorf("the agent's arguments are %s", args)
 	}
 	// Enrolment lets this mistake pass, since the host has enrolled already.
-	expectFailure(t, m.command(join("agent", "host", agent, "--listen 127.0.0.1:-1")), "invalid port")
-	m.do("%s", join("agent", "host", agent, ""))
+	expectFailure(t, m.command(join("agent", "--any-host", agent, "--listen 127.0.0.1:-1")), "invalid port")
+	m.do("%s", join("agent", "--any-host", agent, ""))
 
 	t.Log("ship")
 	build := filepath.Join(t.TempDir(), "server")
@@ -257,7 +257,7 @@ func TestProgramsAreDrainedUnderARealSystemdWhereverTheDataFolderIs(t *testing.T
 	devtest.Run(t, "sh", "-c", `cp "$0"/*.deb /proc/$1/root/fleetwave.deb`, dir, m.systemd())
 	m.do("dpkg --install /fleetwave.deb")
 	agent, web := supervisortest.Address(), supervisortest.Address()
-	token := strings.TrimSpace(fleet.Do(t, "token", "create", "--role", "host"))
+	token := strings.TrimSpace(fleet.Do(t, "token", "create", "--role", "host", "--any-host"))
 	m.do("FLEETWAVE_TOKEN=%s fleetwave-join agent --name agent --region eu-west --advertise %s --listen %[2]s --data /srv/large-disk", token, agent)
 	build := filepath.Join(t.TempDir(), "server")
 	devtest.Run(t, "cp", supervisortest.Command("")[0], build)

@@ -26,7 +26,7 @@ func TestAnUpgradeUnderARealSystemdWithARebootInTheMiddle(t *testing.T) {
 	devtest.Run(t, "sh", "-c", `cp "$0"/*.deb /proc/$1/root/fleetwave.deb`, dir, m.systemd())
 	agent, web := supervisortest.Address(), supervisortest.Address()
 	m.do("dpkg --install /fleetwave.deb && FLEETWAVE_TOKEN=%s fleetwave-join agent --name agent --region eu-west --advertise %s --listen %[2]s",
-		strings.TrimSpace(fleet.Do(t, "token", "create", "--role", "host")), agent)
+		strings.TrimSpace(fleet.Do(t, "token", "create", "--role", "host", "--any-host")), agent)
 	devtest.Run(t, "cp", supervisortest.Command("")[0], dir+"/server")
 	write(t, dir+"/web.yaml", "name: web\nhosts: {name: agent}\nrollout: {waves: [100], bake: 0s}\n"+
 		"run: {command: [./server, program, v1], listen: '"+web+"', front: http, health: {http: /health}}\n")

@@ -422,7 +422,7 @@ def new_keys(f):
     barred, repeat = a_past(f)
     view(f, "with the first keys")
     shutil.copytree("keys/c1", "keys/thief")
-    token = f.order("CreateToken", role="ROLE_HOST", ttlMs=3600000)["token"]
+    token = f.order("CreateToken", role="ROLE_HOST", anyHost=True, ttlMs=3600000)["token"]
     away = f.hosts[-1]
     for n in range(2):
         f.apply(waves=(20, 100), deadline=45)

@@ -204,6 +204,9 @@ func (control) SetLimits(ctx context.Context, req *api.SetLimitsRequest) (*api.D
 
 // CreateToken derives the secret from the order's key, so that a retry gets the same token while the log holds only its hash.
 func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*api.CreateTokenResponse, error) {
+	if err := fleet.CheckTokenRequest(req); err != nil {
+		return nil, wire.Refusal(connect.CodeInvalidArgument, err)
+	}
 	authority := c.Identity.Authority()
 	mac := hmac.New(sha256.New, authority.Secret())
 	mac.Write([]byte("token " + caller(ctx).Name + " " + cmp.Or(req.Key, rand.Text())))
@@ -216,7 +219,7 @@ func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (
 		TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
 	}
 	if req.Role == api.Role_ROLE_HOST && req.MaxHosts == 0 {
-		record.MaxHosts, record.FoundingIsFree = state.DefaultMaxHosts, true
+		record.MaxHosts = state.DefaultMaxHosts
 	}
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_CreateToken{CreateToken: record}}
 	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.CreateTokenResponse, uint64, error) {

@@ -77,7 +77,7 @@ func (f *target) steal(role api.Role) *identity.Identity {
 }
 
 func (f *target) token(role api.Role, name string) string {
-	return must(f.admin.CreateToken(f.t.Context(), &api.CreateTokenRequest{Role: role, Name: name}))(f.t).Token
+	return must(f.admin.CreateToken(f.t.Context(), &api.CreateTokenRequest{Role: role, Name: name, AnyHost: role == host}))(f.t).Token
 }
 
 func (f *target) haltAll(role api.Role) {

@@ -139,8 +139,7 @@ func (f *target) makeUp(token, prefix string, count int) (made []*identity.Ident
 }
 
 func TestAStolenTokenCannotMakeUpEnoughHostsToOutvoteARealOne(t *testing.T) {
-	f := newTarget(t)
-	f.ship("v1")
+	f := newTarget(t) // It has had no success yet, so a forged one would be its first.
 	if made := len(f.makeUp(f.token(host, ""), "ghost", 210)); made == 0 || fleet.MayBeMissing(made+1) > 0 {
 		t.Errorf("one token has made up %d hosts", made)
 	}
@@ -151,10 +150,11 @@ func TestAStolenTokenCannotMakeUpEnoughHostsToOutvoteARealOne(t *testing.T) {
 
 func TestATokenHasItsNumberOfHostsAtATime(t *testing.T) {
 	f := newTarget(t)
-	if made := len(f.makeUp(f.token(host, ""), "founder", 210)); made != 210 {
-		t.Errorf("a new fleet got only %d hosts from one token", made)
+	many := strings.TrimSpace(f.Do(t, "token", "create", "--role", "host", "--any-host", "--hosts", "210"))
+	if made := len(f.makeUp(many, "founder", 210)); made != 210 {
+		t.Errorf("a token for 210 hosts has enrolled %d", made)
 	}
-	token := strings.TrimSpace(f.Do(t, "token", "create", "--role", "host", "--hosts", "2", "--may-leave"))
+	token := strings.TrimSpace(f.Do(t, "token", "create", "--role", "host", "--any-host", "--hosts", "2", "--may-leave"))
 	first := f.makeUp(token, "first", 5)
 	if len(first) != 2 {
 		t.Fatalf("a token for two hosts has enrolled %d", len(first))
@@ -165,9 +165,12 @@ func TestATokenHasItsNumberOfHostsAtATime(t *testing.T) {
 	}
 }
 
-func TestAStolenTokenMakesUpOnlyAFewRelays(t *testing.T) {
+func TestAStolenTokenMakesUpOnlyOneRelay(t *testing.T) {
 	f := newTarget(t)
-	if made := len(f.makeUp(f.token(relay, ""), "ghost", 50)); made != 32 {
+	if _, err := f.admin.CreateToken(t.Context(), &api.CreateTokenRequest{Role: relay}); !client.Refused(err) {
+		t.Errorf("asking for a token for any number of relays: %v", err)
+	}
+	if made := len(f.makeUp(f.token(relay, "ghost0"), "ghost", 50)); made != 1 {
 		t.Errorf("one token has made up %d relays", made)
 	}
 }

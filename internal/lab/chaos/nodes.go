@@ -132,7 +132,11 @@ func (c *maintainer) revokeNode(ctx context.Context) error {
 		return err
 	}
 	c.linger(15)
-	token, err := c.run(ctx, "token", "create", "--role", roleName, "--name", n.Name)
+	create := []string{"token", "create", "--role", roleName, "--name", n.Name}
+	if role == host {
+		create = append(create, "--any-host")
+	}
+	token, err := c.run(ctx, create...)
 	if err != nil {
 		return err
 	}

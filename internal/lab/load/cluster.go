@@ -23,7 +23,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
@@ -176,27 +175,24 @@ func (w *cluster) startControllers() (err error) {
 	return start(w.controllers...)
 }
 
-func (w *cluster) token(ctx context.Context, role api.Role) (string, error) {
-	made, err := w.CreateToken(ctx, &api.CreateTokenRequest{Role: role, TtlMs: time.Hour.Milliseconds()})
+func (w *cluster) token(ctx context.Context, role api.Role, name string) (string, error) {
+	made, err := w.CreateToken(ctx, fleet.TokenRequestFor(role, name, w.Hosts))
 	return made.GetToken(), err
 }
 
 // startServers starts relays or stores, dealing them to the regions in turn.
 func (w *cluster) startServers(ctx context.Context, role api.Role, n int, list *[]*process) error {
-	var token string
 	for i := range n {
-		if i%state.MaxServersPerToken == 0 {
-			var err error
-			if token, err = w.token(ctx, role); err != nil {
-				return err
-			}
-		}
 		kind := fleet.RoleName(role)
 		cores := serverCores
 		if !w.Plain {
 			cores = min(cores, max(2, runtime.NumCPU()/n))
 		}
 		p, address, err := w.server(kind, fmt.Sprint(kind, i), regionName(i%regions), cores, role == api.Role_ROLE_STORE)
+		if err != nil {
+			return err
+		}
+		token, err := w.token(ctx, role, p.name)
 		if err != nil {
 			return err
 		}

@@ -51,7 +51,7 @@ func (t *loadTest) start(ctx context.Context) error {
 }
 
 func (t *loadTest) enrol(ctx context.Context, p *Phase) error {
-	token, err := t.token(ctx, api.Role_ROLE_HOST)
+	token, err := t.token(ctx, api.Role_ROLE_HOST, "")
 	if err != nil {
 		return err
 	}

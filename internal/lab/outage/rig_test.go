@@ -158,7 +158,7 @@ func spareAddress(n *api.Node, port int) string {
 
 // startRelay runs a relay beside those of the fleet, until the test ends.
 func (r *rig) startRelay(name, region, listen, advertise string) *os.Process {
-	token, err := r.admin.CreateToken(r.t.Context(), &api.CreateTokenRequest{Role: api.Role_ROLE_RELAY})
+	token, err := r.admin.CreateToken(r.t.Context(), &api.CreateTokenRequest{Role: api.Role_ROLE_RELAY, Name: name})
 	r.check(err)
 	cmd := exec.Command(r.Program, "relay", "--identity", r.IdentityDir(name), "--data", filepath.Join(r.Dir, "data", name),
 		"--name", name, "--region", region, "--listen", listen, "--advertise", advertise)

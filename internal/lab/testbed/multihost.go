@@ -148,8 +148,8 @@ func (b *Bed) startShare(context.Context) error {
 	}
 	b.workers.Go(func() {
 		for _, n := range waiting {
-			for b.tokens[n.Role] == "" {
-				if b.tokens[n.Role] = b.tokenFor(n); !wait.Sleep(b.life, apiPoll) {
+			for b.tokens[n.tokenKey()] == "" {
+				if b.tokens[n.tokenKey()] = b.tokenFor(n); !wait.Sleep(b.life, apiPoll) {
 					return
 				}
 			}
@@ -166,8 +166,14 @@ func (b *Bed) startShare(context.Context) error {
 // prepared beforehand, because each is an entry in the controllers' log.
 func (b *Bed) tokenFor(n *Node) string {
 	var token, stderr bytes.Buffer
-	cmd := exec.CommandContext(b.life, b.Fleetwave, "token", "create", "--identity", b.Scratch("id", identity.FirstAdmin),
-		"--role", fleet.RoleName(apiRoles[n.Role]))
+	role := apiRoles[n.Role]
+	args := []string{"token", "create", "--identity", b.Scratch("id", identity.FirstAdmin), "--role", fleet.RoleName(role)}
+	if n.Role == scenario.Host {
+		args = append(args, "--any-host", "--hosts", fmt.Sprint(hostsPerToken))
+	} else if fleet.NeedsOwnToken(role) {
+		args = append(args, "--name", n.Name)
+	}
+	cmd := exec.CommandContext(b.life, b.Fleetwave, args...)
 	cmd.Stdout, cmd.Stderr = &token, &stderr
 	err := n.Do(cmd.Start)
 	if err == nil {

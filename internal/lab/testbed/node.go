@@ -191,7 +191,7 @@ func (n *Node) command() (args, env []string) {
 	}
 	if n.Role != scenario.Controller {
 		args = append(args, "--name", n.Name, "--region", n.Region, "--advertise", n.Address.String())
-		env = append(env, "FLEETWAVE_TOKEN="+b.tokens[n.Role])
+		env = append(env, "FLEETWAVE_TOKEN="+b.tokens[n.tokenKey()])
 	}
 	if n.Role == scenario.Controller {
 		env = append(env, "RUNTIME_DIRECTORY="+n.memoryDir())

@@ -15,7 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
 	"github.com/fleetwave/fleetwave/internal/lab/network"
@@ -71,7 +71,7 @@ type Bed struct {
 	WarmUpTraffic network.Traffic
 
 	lab      string
-	tokens   map[scenario.Role]string
+	tokens   map[string]string // by Node.tokenKey
 	services map[string]*Service
 
 	// life ends when the bed is closed, which then waits for its workers.
@@ -95,7 +95,7 @@ type Bed struct {
 // Open starts the fleet, and returns when every service is healthy on its first build and the links are as the scenario
 // says. It must be called inside machine.Sandboxed, by a binary that has the commands of Internal.
 func Open(ctx context.Context, c Config) (_ *Bed, err error) {
-	b := &Bed{Config: c, services: map[string]*Service{}, tokens: map[scenario.Role]string{}, shippers: map[int]bool{}}
+	b := &Bed{Config: c, services: map[string]*Service{}, tokens: map[string]string{}, shippers: map[int]bool{}}
 	b.life, b.end = context.WithCancel(context.Background())
 	ctx, b.abandon = context.WithCancelCause(ctx)
 	defer b.abandon(nil)
@@ -205,17 +205,15 @@ func (b *Bed) startServers(ctx context.Context) error {
 		func(n *Node) error { return errors.Join(n.forwardLocalPort(), n.boot()) }); err != nil {
 		return err
 	}
-	for role, apiRole := range apiRoles {
-		request := &api.CreateTokenRequest{Role: apiRole, TtlMs: (24 * time.Hour).Milliseconds()}
-		if role == scenario.Controller {
+	for _, n := range b.Nodes(scenario.Store, scenario.Relay, scenario.Builder, scenario.Host) {
+		if b.tokens[n.tokenKey()] != "" {
 			continue
 		}
-		if apiRole == api.Role_ROLE_HOST {
-			request.MaxHosts = 1 << 20 // A scenario may start any number of them late.
-		}
+		request := fleet.TokenRequestFor(apiRoles[n.Role], n.Name, hostsPerToken)
+		request.TtlMs = (24 * time.Hour).Milliseconds()
 		err := Retry(ctx, bootTimeout, "the controllers to give a token", func() error {
 			response, err := b.API.CreateToken(ctx, request)
-			b.tokens[role] = response.GetToken()
+			b.tokens[n.tokenKey()] = response.GetToken()
 			return err
 		})
 		if err != nil {
@@ -226,6 +224,17 @@ func (b *Bed) startServers(ctx context.Context) error {
 		return err
 	}
 	return b.awaitServers(ctx)
+}
+
+// hostsPerToken is high, since a scenario may start any number of hosts late.
+const hostsPerToken = 1 << 20
+
+// tokenKey is the same for nodes that share a token.
+func (n *Node) tokenKey() string {
+	if fleet.NeedsOwnToken(apiRoles[n.Role]) {
+		return n.Name
+	}
+	return string(n.Role)
 }
 
 func (b *Bed) awaitServers(ctx context.Context) error {

@@ -51,12 +51,12 @@ func (a *app) fleetCommand() *cobra.Command {
 
 func (a *app) tokenCommand() *cobra.Command {
 	var (
-		roleName, name   string
-		ttl              time.Duration
-		labels, services []string
-		mayLeave         bool
-		maxHosts         uint32
-		create           *cobra.Command
+		roleName, name    string
+		ttl               time.Duration
+		labels, services  []string
+		mayLeave, anyHost bool
+		maxHosts          uint32
+		create            *cobra.Command
 	)
 	create = a.order("create", "Print a token with which nodes or operators can join",
 		func(ctx context.Context, key string, _ []string) error {
@@ -72,11 +72,15 @@ func (a *app) tokenCommand() *cobra.Command {
 			}
 			request := &api.CreateTokenRequest{
 				Key: key, Role: role, TtlMs: ttl.Milliseconds(), Name: name, Services: services, MayLeave: mayLeave, MaxHosts: maxHosts,
+				AnyHost: anyHost,
 			}
 			if len(labels) > 0 {
 				if request.Labels, err = parseSelector(labels); err != nil {
 					return err
 				}
+			}
+			if err := fleet.CheckTokenRequest(request); err != nil {
+				return usageError("%w", err)
 			}
 			created, err := a.client.CreateToken(ctx, request)
 			if err != nil {
@@ -87,12 +91,13 @@ func (a *app) tokenCommand() *cobra.Command {
 	create.Flags().StringVar(&roleName, "role", "",
 		"the `role` that the token grants: host, relay, store, builder, view, deploy or admin")
 	create.Flags().DurationVar(&ttl, "ttl", time.Hour, "how long the token is valid")
-	create.Flags().StringVar(&name, "name", "", "enrol this `name` only, and replace its key if it has one")
+	create.Flags().StringVar(&name, "name", "", "enrol this `name` only, and replace its key if it has one; a relay or a store needs this")
 	create.Flags().StringSliceVar(&services, "service", nil, "limit the role view or deploy to this `service`; may be repeated")
 	create.Flags().StringArrayVar(&labels, "label", nil,
 		"enrol only nodes with this label, as `KEY=VALUE[,VALUE]`, and with no labels but those given; may be repeated")
+	create.Flags().BoolVar(&anyHost, "any-host", false, "in place of --label: enrol hosts with any labels, which can get any secret")
 	create.Flags().Uint32Var(&maxHosts, "hosts", 0,
-		"let it have this `number` of hosts in the fleet at a time (default 198, besides those that enrol before the fleet's first success)")
+		"let it have this `number` of hosts in the fleet at a time (default 198)")
 	create.Flags().BoolVar(&mayLeave, "may-leave", false, "let the hosts that it enrols retire themselves, with fleetwave leave")
 	create.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(
 		[]string{"host", "relay", "store", "builder", "view", "deploy", "admin"}, cobra.ShellCompDirectiveNoFileComp))

@@ -256,8 +256,10 @@ func (f *Fleet) start(ctx context.Context) error {
 
 	tokens := map[api.Role]string{api.Role_ROLE_CONTROLLER: ""}
 	for _, n := range f.Nodes {
-		if _, ok := tokens[n.Role]; !ok {
-			created, err := c.CreateToken(ctx, &api.CreateTokenRequest{Role: n.Role, TtlMs: startTimeout.Milliseconds()})
+		if _, ok := tokens[n.Role]; !ok || fleet.NeedsOwnToken(n.Role) {
+			request := fleet.TokenRequestFor(n.Role, n.Name, len(f.Nodes))
+			request.TtlMs = startTimeout.Milliseconds()
+			created, err := c.CreateToken(ctx, request)
 			if err != nil {
 				return fmt.Errorf("the controllers did not come up: %w", err)
 			}
