@@ -36,7 +36,10 @@ func (c control) Describe(context.Context, *api.DescribeRequest) (*api.DescribeR
 	}
 	c.machine.Lock()
 	defer c.machine.Unlock()
-	d.StateBytes = c.machine.snapshotBytes.Load()
+	d.StateBytes, d.StateVersion = c.machine.snapshotBytes.Load(), c.machine.current().Version()
+	if err := c.machine.mayLead(); err != nil {
+		d.CannotLeadBecause = err.Error()
+	}
 	d.HostCount = uint32(c.machine.current().AllHosts().GetCardinality())
 	if t != nil && t.past != nil {
 		d.WaitingBecause = t.past.whyNobodyIsServed()

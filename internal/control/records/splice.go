@@ -31,6 +31,9 @@ func Diff(key string, old, next *Record) *api.RecordChange {
 }
 
 func splices(old, next [][]byte) (all []*api.Splice) {
+	if len(old) == len(next) && (len(old) == 0 || &old[0] == &next[0]) {
+		return nil // It is the very same list.
+	}
 	find := Finder(old, bytes.Equal, xxhash.Sum64)
 	kept, passed := 0, 0 // the old items since the last splice, and in all
 	var inserted [][]byte

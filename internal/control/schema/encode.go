@@ -201,10 +201,11 @@ func (e *Encoder) encodeField(field *encodedField, parent proto.Message, f proto
 }
 
 func (e *Encoder) encodeList(field *encodedField, parent proto.Message, f protoreflect.FieldDescriptor) [][]byte {
-	old, messages := e.table.Items(field.key), messagesIn(parent.ProtoReflect(), f)
-	if slices.Equal(messages, field.messages) && !slices.Contains(field.fixed, false) {
+	old := e.table.Items(field.key)
+	if field.cannotHaveChanged(parent.ProtoReflect().Get(f).List()) {
 		return old
 	}
+	messages := messagesIn(parent.ProtoReflect(), f)
 	find, items := field.finder(), make([][]byte, len(messages))
 	for i, m := range messages {
 		place, found := find(m)
@@ -218,6 +219,18 @@ func (e *Encoder) encodeList(field *encodedField, parent proto.Message, f protor
 	}
 	field.remember(parent, messages)
 	return items
+}
+
+func (field *encodedField) cannotHaveChanged(list protoreflect.List) bool {
+	if list.Len() != len(field.messages) || slices.Contains(field.fixed, false) {
+		return false
+	}
+	for i, m := range field.messages {
+		if list.Get(i).Message().Interface() != m {
+			return false
+		}
+	}
+	return true
 }
 
 // finder looks for the very messages that were encoded last time.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 
@@ -46,12 +47,25 @@ func newDirectory(nodes []*api.Node) *directory {
 	return d
 }
 
+// clone is several times quicker than newDirectory, and a new leader waits for it.
+func (d *directory) clone() *directory {
+	regions := make([]*Region, len(d.regions))
+	for i, region := range d.regions {
+		regions[i] = &Region{Name: region.Name, Hosts: region.Hosts.Clone()}
+		for _, rack := range region.Racks {
+			regions[i].Racks = append(regions[i].Racks, &Rack{rack.Name, rack.Hosts.Clone()})
+		}
+	}
+	// Without the fields' names, this stops compiling if one is added.
+	return &directory{maps.Clone(d.byName), slices.Clone(d.byNumber), maps.Clone(d.serialsOf), slices.Clone(d.changes), d.excluded.Clone(), regions}
+}
+
 // put adds or replaces a node, whose version must be the highest yet.
 func (d *directory) put(n *api.Node) {
 	old := d.byName[n.Name]
 	d.byName[n.Name] = n
 	if key := string(n.PublicKey); old == nil || string(old.PublicKey) != key {
-		d.serialsOf[key] = append(d.serialsOf[key], fleet.KeySerial(n))
+		d.serialsOf[key] = append(slices.Clip(d.serialsOf[key]), fleet.KeySerial(n)) // A clone shares the list.
 	}
 	d.changes = append(d.changes, n)
 	if len(d.changes) > 2*len(d.byName) {

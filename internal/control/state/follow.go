@@ -83,9 +83,8 @@ func (s *State) Derive() {
 
 // Fork returns a copy to which commands can be applied without affecting the original.
 func (s *State) Fork() *State {
-	data := schema.Copy(s.data)
-	data.Nodes = s.Nodes()
-	fork := Load(data)
+	fork := Load(schema.Copy(s.data))
+	fork.directory = s.directory.clone()
 	for name, svc := range fork.services {
 		svc.copyMembersOf(s.services[name])
 	}

@@ -165,6 +165,8 @@ func (a *app) listControllers(ctx context.Context, _ []string) error {
 			state = "does not answer"
 		case d.WaitingBecause != "" || d.UnsecuredBecause != "":
 			state = "waits: " + d.WaitingBecause + d.UnsecuredBecause
+		case d.CannotLeadBecause != "":
+			state = "cannot lead: " + d.CannotLeadBecause
 		case d.IsLeader:
 			state = "leads"
 		case d.Leader == "":

@@ -124,6 +124,8 @@ func (c Controller) fault() (what, why, next string) {
 		return "does not vote yet", "It says: " + c.Answer.WaitingBecause, "`fleetwave controllers`"
 	case !c.Votes():
 		return "has no vote", "", "`fleetwave controllers promote " + c.Name + "`"
+	case c.Answer.CannotLeadBecause != "":
+		return "cannot lead", "It says: " + c.Answer.CannotLeadBecause, "`fleetwave controllers`"
 	case c.Answer.IsLeader && c.Answer.UnsecuredBecause != "":
 		return "cannot make its decisions durable", "It says: " + c.Answer.UnsecuredBecause, "`fleetwave controllers`"
 	}
