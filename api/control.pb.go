@@ -3946,6 +3946,10 @@ type DescribeResponse struct {
 	RefusedMarks map[string]string `protobuf:"bytes,41,rep,name=refused_marks,json=refusedMarks,proto3" json:"refused_marks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Set by the leader only: by name, what builders lack for keeping services' builds apart.
 	BuildersLack map[string]string `protobuf:"bytes,50,rep,name=builders_lack,json=buildersLack,proto3" json:"builders_lack,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The version of this controller's copy of the state.
+	StateVersion uint32 `protobuf:"varint,500,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	// Set if this controller stores the log and votes, but cannot lead.
+	CannotLeadBecause string `protobuf:"bytes,501,opt,name=cannot_lead_because,json=cannotLeadBecause,proto3" json:"cannot_lead_because,omitempty"`
 	// The relays, stores and builders that this controller has lately refused for their version.
 	TooOld []string `protobuf:"bytes,600,rep,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
 	// Set by the leader only: for each host whose identity several agents use at once, their machines.
@@ -4122,6 +4126,20 @@ func (x *DescribeResponse) GetBuildersLack() map[string]string {
 		return x.BuildersLack
 	}
 	return nil
+}
+
+func (x *DescribeResponse) GetStateVersion() uint32 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
+}
+
+func (x *DescribeResponse) GetCannotLeadBecause() string {
+	if x != nil {
+		return x.CannotLeadBecause
+	}
+	return ""
 }
 
 func (x *DescribeResponse) GetTooOld() []string {
@@ -7257,8 +7275,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04what\x18\x03 \x01(\tR\x04what\"\x11\n" +
-	"\x0fDescribeRequest\"\xc5\n" +
-	"\n" +
+	"\x0fDescribeRequest\"\x9c\v\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
@@ -7283,7 +7300,9 @@ const file_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18( \x01(\x04R\n" +
 	"stateBytes\x12U\n" +
 	"\rrefused_marks\x18) \x03(\v20.fleetwave.v1.DescribeResponse.RefusedMarksEntryR\frefusedMarks\x12U\n" +
-	"\rbuilders_lack\x182 \x03(\v20.fleetwave.v1.DescribeResponse.BuildersLackEntryR\fbuildersLack\x12\x18\n" +
+	"\rbuilders_lack\x182 \x03(\v20.fleetwave.v1.DescribeResponse.BuildersLackEntryR\fbuildersLack\x12$\n" +
+	"\rstate_version\x18\xf4\x03 \x01(\rR\fstateVersion\x12/\n" +
+	"\x13cannot_lead_because\x18\xf5\x03 \x01(\tR\x11cannotLeadBecause\x12\x18\n" +
 	"\atoo_old\x18\xd8\x04 \x03(\tR\x06tooOld\x12S\n" +
 	"\fcloned_hosts\x18\xd9\x04 \x03(\v2/.fleetwave.v1.DescribeResponse.ClonedHostsEntryR\vclonedHosts\x1a@\n" +
 	"\x12AgentVersionsEntry\x12\x10\n" +
