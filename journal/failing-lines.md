@@ -19,6 +19,9 @@
 The rewrite adds `(exit $?)` after an `&&` list or a `!`. That is a command at which `-e` stops, and it honours `set +e`. A command that writes to a pipe signals the shell
 if it fails, unless its status is 141. A command that needs neither, or that the parser cannot read, is passed on untouched.
 
+The first version wrote `command || signal`. That turns `-e` off inside the command, so `{ make; make test; } | tee log` still lost the failure of `make`. A trap on the exit of its process does not.
+The rewrite was also run over 601 shell scripts of a Debian system. It changed 88, and `sh -n` still read them all.
+
 ## What is left alone
 
 - A line that begins with `[` or `test` and goes on with `&&`. That is how people write a short `if`, and it works in files today.

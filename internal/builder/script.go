@@ -12,11 +12,11 @@ import (
 const (
 	// passOn fails as the command before it did. Unlike that command, it is one at which -e stops.
 	passOn = `(exit $?)`
-	// reportToShell follows the failure of a command in a pipeline, which runs in a process of its own.
-	reportToShell = `fleetwave_failed $?`
+	// reportToShell goes before a command in a pipeline, which runs in a process of its own. To follow it with || would turn -e off inside it.
+	reportToShell = `trap 'fleetwave_ended $?' EXIT`
 	// pipelinePrelude goes before a script that has reportToShell. Status 141 means only that the reader, such as head, had read enough.
 	pipelinePrelude = `trap 'echo "fleetwave: a command in a pipeline failed" >&2; exit 1' USR1; ` +
-		`fleetwave_failed() { case $1:$- in 141:*) ;; *e*) kill -s USR1 $$ ;; esac; }; `
+		`fleetwave_ended() { case $1:$- in 0:* | 141:*) ;; *e*) kill -s USR1 $$ ;; esac; }; `
 )
 
 // shellArgs returns the arguments that run one of a service's commands.
@@ -103,7 +103,8 @@ func (s *strictener) writer(stmt *syntax.Stmt) {
 		return
 	}
 	s.changed, s.hasPipeline = true, true
-	*stmt = *block(&syntax.Stmt{Cmd: &syntax.BinaryCmd{Op: syntax.OrStmt, X: copyOf(stmt), Y: statementOf(reportToShell)}})
+	s.statement(stmt)
+	*stmt = *block(statementOf(reportToShell), copyOf(stmt))
 }
 
 // beginsWithTest reports whether a statement is like `[ -f x ] && cp x out`, which is how people write a short if.
