@@ -714,6 +714,8 @@ type StartProgram struct {
 	PortsDir string `protobuf:"bytes,162,opt,name=ports_dir,json=portsDir,proto3" json:"ports_dir,omitempty"`
 	// The agent answers a program that awaits a permit.
 	Renewable bool `protobuf:"varint,163,opt,name=renewable,proto3" json:"renewable,omitempty"`
+	// The agent's --volumes, if it has one. For a run.data that is a name, data_dir is the path in the agent's data folder, which may lead elsewhere.
+	VolumesDir string `protobuf:"bytes,620,opt,name=volumes_dir,json=volumesDir,proto3" json:"volumes_dir,omitempty"`
 	// The release has yet to succeed.
 	Candidate     bool `protobuf:"varint,640,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -839,6 +841,13 @@ func (x *StartProgram) GetRenewable() bool {
 		return x.Renewable
 	}
 	return false
+}
+
+func (x *StartProgram) GetVolumesDir() string {
+	if x != nil {
+		return x.VolumesDir
+	}
+	return ""
 }
 
 func (x *StartProgram) GetCandidate() bool {
@@ -1758,7 +1767,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05order\"F\n" +
 	"\aMakeWay\x12\x13\n" +
 	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
-	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\x8f\x05\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xb1\x05\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -1772,7 +1781,9 @@ const file_host_proto_rawDesc = "" +
 	"\bdata_dir\x18\xa0\x01 \x01(\tR\adataDir\x12O\n" +
 	"\fport_listens\x18\xa1\x01 \x03(\v2+.fleetwave.v1.StartProgram.PortListensEntryR\vportListens\x12\x1c\n" +
 	"\tports_dir\x18\xa2\x01 \x01(\tR\bportsDir\x12\x1d\n" +
-	"\trenewable\x18\xa3\x01 \x01(\bR\trenewable\x12\x1d\n" +
+	"\trenewable\x18\xa3\x01 \x01(\bR\trenewable\x12 \n" +
+	"\vvolumes_dir\x18\xec\x04 \x01(\tR\n" +
+	"volumesDir\x12\x1d\n" +
 	"\tcandidate\x18\x80\x05 \x01(\bR\tcandidate\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -151,6 +151,9 @@ func TestThePackageMakesAFleet(t *testing.T) {
 	for _, role := range [][2]string{{"relay", "--name=relay"}, {"store", "--name=store"}, {"agent", "--any-host"}} {
 		address, health := supervisortest.Address(), supervisortest.Address()
 		flags := []string{"--name", role[0], "--region", "eu", "--advertise", address, "--listen", address, "--metrics-listen", health}
+		if role[0] == "agent" {
+			flags = append(flags, "--trust-programs") // This test needs no root.
+		}
 		expectFailure(t, exec.Command("env", join(role[0], "fw1.wrong", flags...)...), "copy the whole line")
 		devtest.Run(t, "env", join(role[0], admin("token", "create", "--role", role[0], role[1]), flags...)...)
 		startUnit(t, root, role[0])

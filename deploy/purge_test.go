@@ -23,6 +23,7 @@ var (
 		agent/data/builds/HASH.mirror/record.mirror agent/data/builds/HASH.mirror/link.mirror agent/data/builds/HASH.mirror/tree.mirror
 		agent/data/builds/trash-ID/tree.mirror
 		agent/data/services/web/memory.a agent/data/services/web/.memory.b.tmp1 agent/data/services/web/supervisor.log
+		agent/data/services/web/killed agent/data/services/web/last-build
 		agent/data/services/web/program.log.1 agent/data/services/web/secrets/ID agent/data/services/new/secrets/.ID.tmp1
 		agent/data/agents/record.json agent/data/agents/HASH/fleetwave agent/data/agents/rehearsal/build/fleetwave
 		agent/data/agents/rehearsal/service/program.log agent/data/ports/map agent/data/ports/.agent.ports

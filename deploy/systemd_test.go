@@ -237,10 +237,10 @@ func TestThePackageUnderARealSystemd(t *testing.T) {
 	}
 
 	t.Log("purge")
-	const volume = "/var/lib/fleetwave/agent/data/volumes/web/files/precious"
+	const volume, link = "/var/lib/fleetwave/agent/data-volumes/web/files/precious", "/var/lib/fleetwave/agent/data/volumes/web"
 	const beside, home = "/var/lib/fleetwave/db/precious", "/var/lib/fleetwave/agent/data/users/1.home/precious"
 	m.do(`for file in %s %s %s; do mkdir -p "${file%%/*}" && touch "$file"; done && dpkg --purge fleetwave`, volume, beside, home)
-	m.do("rm %s %s", beside, home)
+	m.do("rm %s %s %s", beside, home, link)
 	if left := m.do(`find /etc/fleetwave /var/lib/fleetwave /etc/systemd/system/*/fleetwave* ! -type d 2>/dev/null || :`); left != volume {
 		t.Errorf("a purge must leave only the services' own data, and left:\n%s", left)
 	}

@@ -41,6 +41,7 @@ func TestContainers(t *testing.T) {
 		"an image has its own files, user and environment":              testFidelity,
 		"an image of one file inherits its socket":                      testInheritedSocket,
 		"CI publishes an image for each commit":                         testPublishedImages,
+		"a container sees files that the host replaces":                 testReplacedFiles,
 		"a hostile image gets nowhere":                                  testHostileImage,
 		"a container has limits, and outlives its supervisor":           testContainerLimits,
 	} {

@@ -74,3 +74,19 @@ func TestAHostWithoutTheMemoryControllerSaysSoBeforeAShip(t *testing.T) {
 	f.Do(t, "ship", dir, "--service", "limited", "--detach")
 	supervisortest.Eventually(t, "the host names what it lacks", func() bool { return strings.Contains(f.Do(t, "hosts", "--service", "limited"), lack) })
 }
+
+func TestAHostThatCannotKeepServicesApartStartsOnlyIfItIsToldToTrustThem(t *testing.T) {
+	const withoutCgroupV2 = "umount -l $(findmnt -nt cgroup2 -o TARGET)"
+	f, dir := startWithWeakHost(t, withoutCgroupV2), t.TempDir()
+	supervisortest.Eventually(t, "the host that trusts its programs is named", func() bool {
+		report, _ := f.Command("doctor").CombinedOutput()
+		return strings.Contains(string(report), "programs can take each other's ports")
+	})
+	address := supervisortest.Address()
+	output, err := exec.Command("unshare", "--mount", "timeout", "2m", "sh", "-c", withoutCgroupV2+`; exec "$@"`, "sh", f.Program, "agent",
+		"--token", strings.TrimSpace(f.Do(t, "token", "create", "--role", "host", "--any-host")), "--identity", dir+"/identity", "--data", dir+"/data",
+		"--name", "weak", "--region", "us-east", "--advertise", address, "--listen", address).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "mount cgroup v2") || !strings.Contains(string(output), "--trust-programs") {
+		t.Errorf("%v: %s", err, output)
+	}
+}

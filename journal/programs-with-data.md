@@ -56,3 +56,12 @@ every ordinary drain would add two reports for each host to every switch.
 
 Sending it to the main process first was considered as the default. A shell script that traps the signal while it waits for a child in the foreground
 runs its trap only when that child ends, so it would be killed where today it stops cleanly. It is a key, `stop_signal_to`.
+
+## Where a named folder lives
+
+It was inside the agent's `--data`, where everything else is a cache that somebody may clear. New ones go beside it.
+
+- A link stays at the old path. Without it, an agent that a rollback brings back would find no folder, and start the database empty.
+- Existing folders are not moved. A backup of the old path would quietly save only the link, and a container would find its files under another name.
+- "Beside" is wrong if `--data` is a mount point: that is the root disk, or a container's own files, which would be a new way to lose data. The host then refuses until it has `--volumes`.
+- A link that leads nowhere is an error, and not a reason to make an empty folder. The disk may only be unmounted.

@@ -98,6 +98,8 @@ def data(f):
         f.settle(version)
         f.due("P6", version, PATIENCE, "a success"), time.sleep(1)
 
+    for host in f.hosts:  # Its data folder is the whole of the disk that can lose power.
+        f.args[host] += ["--volumes", f"{f.dir}/data/{host}/kept"]
     f.reboot(*f.hosts)  # Each has mounts of its own, which it gets when it boots.
     f.note("stop-first")
     run_with("first")

@@ -5,7 +5,7 @@
 // In the agent's data folder, builds/ is the cache, and memory leads to the builds that are assembled in memory.
 // services/NAME/ holds what the host remembers about a service, its
 // encrypted secrets, its supervisor's socket and its programs' log. users/ says which service has which user, and holds
-// their home folders. volumes/NAME/ holds the folders that a service names in run.data, which are never removed.
+// their home folders. volumes/NAME leads to the folders that a service names in run.data, which are never removed.
 // ports/ says which service has which fixed ports. agents/ holds the agents that upgrades have brought.
 package agent
 
@@ -32,7 +32,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/transfer"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/launcher"
-	"github.com/fleetwave/fleetwave/internal/host/portguard"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
@@ -67,6 +66,11 @@ type Config struct {
 	AlsoListens []string
 	// Bind replaces an empty host in a service's listen address, so that many hosts can share one loopback.
 	Bind string
+	// VolumesDir is where to make the folders that services name in run.data. If it is empty, they go beside DataDir.
+	VolumesDir string
+	// TrustPrograms lets an agent start that cannot keep services from each other's ports or, without root, from its own keys. It is off
+	// by default because any service could then pose as another. Turn it on where all services have one owner. See journal/hosts-that-cannot-separate.md.
+	TrustPrograms bool
 	// BuildMemory is how many bytes of builds may be assembled in memory, in a folder that is made in BuildMemoryDir. The disk
 	// then gets only their deltas.
 	BuildMemory    int64
@@ -100,15 +104,15 @@ func Run(ctx context.Context, config Config) error {
 	services := filepath.Join(dir, servicesDir)
 
 	lacks := contain.Lacks()
-	var ports string
-	var table *portguard.Table
-	if os.Geteuid() == 0 {
-		if table, err = claimOwnPorts(filepath.Join(dir, portsDir), config); err != nil {
-			lacks = append(lacks, "programs can take each other's ports, which delays them, though no client is passed to the wrong one: "+err.Error())
-		} else {
-			defer table.Close()
-			ports = filepath.Join(dir, portsDir)
-		}
+	table, ports, lack := openPortTable(dir, config)
+	switch {
+	case lack == nil:
+		defer table.Close()
+	case !config.TrustPrograms && !inheritsTrust(dir, config):
+		return fmt.Errorf("this host cannot keep services apart: %w. If whoever can deploy any service here may pose as every other, "+
+			"pass --trust-programs instead", lack)
+	case os.Geteuid() == 0:
+		lacks = append(lacks, "programs can take each other's ports, which delays them, though no client is passed to the wrong one: "+lack.Error())
 	}
 	memoryDir, err := openBuildMemory(dir, config)
 	if err != nil {
@@ -159,7 +163,6 @@ func Run(ctx context.Context, config Config) error {
 		Memory:      upgraderMemory{&diskMemory{dir: services, log: log, beforeStep: config.beforeStep}, upgrades},
 		SecretsDir:  services,
 		PortsDir:    ports,
-		VolumesDir:  filepath.Join(dir, volumesDir),
 		Supervisor: func(ctx context.Context, service string, tell func(*api.SupervisorState)) Supervisor {
 			if service == fleet.AgentService && config.Launcher != nil {
 				go upgrades.run(ctx, tell)
@@ -178,6 +181,12 @@ func Run(ctx context.Context, config Config) error {
 	if os.Geteuid() == 0 {
 		host.UsersDir = filepath.Join(dir, usersDir)
 	}
+	host.VolumeLinksDir = filepath.Join(dir, volumesDir)
+	if config.VolumesDir != "" {
+		if host.VolumesDir, err = filepath.Abs(config.VolumesDir); err != nil {
+			return err
+		}
+	}
 
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return payload.Node.Run(running) })
@@ -195,29 +204,6 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	return nil
-}
-
-// claimOwnPorts opens the host's table of ports, and enters the agent's. A program that took one of those while the agent was restarting
-// would keep it from ever starting again.
-func claimOwnPorts(dir string, config Config) (*portguard.Table, error) {
-	if !contain.HasCgroupV2() {
-		return nil, errors.New("mount cgroup v2, and let the agent write to it")
-	}
-	table, err := portguard.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	filter, err := table.Filter("", nil) // to find out whether the kernel has such filters
-	if err == nil {
-		filter.Close()
-		const owner = ".agent" // No service can have this name.
-		err = table.Claim(owner, portguard.PortsOf(append([]string{config.Listen}, config.AlsoListens...)...), nil)
-	}
-	if err != nil {
-		table.Close()
-		return nil, err
-	}
-	return table, nil
 }
 
 // dataLinkEnv names a symbolic link that the agent points at its data folder, so that the package's scripts can drain the right one.

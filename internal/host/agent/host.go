@@ -43,10 +43,10 @@ type Host struct {
 	UsersDir string
 	// PortsDir has the table of ports. If it is empty, programs are not kept from each other's.
 	PortsDir string
-	// VolumesDir has a folder for each service whose run.data is a name and not a path.
-	VolumesDir string
-	Log        *slog.Logger
-	Metrics    *metrics.Registry // may be nil
+	// VolumeLinksDir leads to a folder for each service whose run.data is a name and not a path. New ones are made in VolumesDir, if that is set.
+	VolumeLinksDir, VolumesDir string
+	Log                        *slog.Logger
+	Metrics                    *metrics.Registry // may be nil
 	// Progress, if set, is called each time that the control loop has turned, which is every few seconds at least. It must not block.
 	Progress func()
 	// HearsLeader, if set, is kept up to date with whether the host's relay hears a leader.
@@ -197,7 +197,7 @@ func (s localSupervisor) Send(order *api.SupervisorOrder) {
 		}
 		start.DataDir = run.GetData()
 		if start.DataDir != "" && !filepath.IsAbs(start.DataDir) {
-			start.DataDir = filepath.Join(s.host.VolumesDir, s.service, start.DataDir)
+			start.DataDir, start.VolumesDir = filepath.Join(s.host.VolumeLinksDir, s.service, start.DataDir), s.host.VolumesDir
 		}
 		start.UsersDir, start.PortsDir = s.host.UsersDir, s.host.PortsDir
 		var secrets map[string]*api.SecretRef

@@ -25,6 +25,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/distribution/transfer"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/supervisortest"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
@@ -52,7 +53,8 @@ func agentMain(identityDir, dataDir string) {
 	var steps atomic.Int64
 	memory, _ := strconv.ParseInt(os.Getenv(buildMemoryEnv), 10, 64)
 	err := Run(ctx, Config{
-		Identity: id, DataDir: dataDir, Listen: id.Node().Address, Log: slog.Default(),
+		TrustPrograms: os.Geteuid() != 0 || !contain.HasCgroupV2(),
+		Identity:      id, DataDir: dataDir, Listen: id.Node().Address, Log: slog.Default(),
 		BuildMemory: memory,
 		beforeStep: func(step string) error {
 			crash := filepath.Join(identityDir, "crash")

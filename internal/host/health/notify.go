@@ -5,11 +5,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"net"
-	"slices"
+	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 // A Notifier is the socket on which a program says that it is ready, as sd_notify(3) does.
@@ -36,25 +39,44 @@ func NewNotifier() (*Notifier, error) {
 // Close closes the socket.
 func (n *Notifier) Close() { n.conn.Close() }
 
-// AwaitReady reports whether a process of the given user sent READY=1 before the context ended. Later messages are read
-// and dropped until Close, because a program that goes on sending them would otherwise block.
-func (n *Notifier) AwaitReady(ctx context.Context, uid uint32) bool {
-	ready, markReady := context.WithCancel(ctx)
+// A Notice is what a starting program has said.
+type Notice struct {
+	Ready bool
+	// Extend is how long from now it may take to say more.
+	Extend time.Duration
+}
+
+// Notices returns what the processes of a user say, until the context ends. Later messages are read and dropped until Close,
+// because a program that goes on sending them would otherwise block.
+func (n *Notifier) Notices(ctx context.Context, uid uint32) <-chan Notice {
+	notices := make(chan Notice)
 	go func() {
-		defer markReady()
 		message, control := make([]byte, 4096), make([]byte, unix.CmsgSpace(unix.SizeofUcred))
 		for {
 			size, controlSize, _, _, err := n.conn.ReadMsgUnix(message, control)
 			if err != nil {
 				return
 			}
-			if sentBy(control[:controlSize], uid) && slices.Contains(strings.Split(string(message[:size]), "\n"), "READY=1") {
-				markReady()
+			if notice := parseNotice(string(message[:size])); notice != (Notice{}) && sentBy(control[:controlSize], uid) {
+				wait.Send(ctx, notices, notice)
 			}
 		}
 	}()
-	<-ready.Done()
-	return ctx.Err() == nil
+	return notices
+}
+
+// maxExtension is longer than any rollout may take.
+const maxExtension = 24 * time.Hour
+
+func parseNotice(message string) (notice Notice) {
+	for line := range strings.SplitSeq(message, "\n") {
+		if digits, ok := strings.CutPrefix(line, "EXTEND_TIMEOUT_USEC="); ok {
+			micros, _ := strconv.ParseUint(digits, 10, 64)
+			notice.Extend = time.Duration(min(micros, uint64(maxExtension.Microseconds()))) * time.Microsecond
+		}
+		notice.Ready = notice.Ready || line == "READY=1"
+	}
+	return notice
 }
 
 func sentBy(control []byte, uid uint32) bool {

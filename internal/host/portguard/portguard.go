@@ -60,6 +60,12 @@ func Open(dir string) (*Table, error) {
 	return t, nil
 }
 
+// HasBeenUsed reports whether a table has ever been made in a folder.
+func HasBeenUsed(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, mapRecord))
+	return err == nil
+}
+
 // findMap checks the map's random name too, because ids are used again after a reboot.
 func (t *Table) findMap() *ebpf.Map {
 	var id ebpf.MapID

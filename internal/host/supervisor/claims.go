@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -71,8 +72,11 @@ func (c *claims) publish() error {
 func (c *claims) filterFor(p *program) (portguard.Filter, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.table == nil || p.template.uid() == 0 {
+	if p.order.GetPortsDir() == "" || p.template.uid() == 0 {
 		return nil, nil
+	}
+	if c.table == nil {
+		return nil, errors.New("the host's table of ports cannot be opened")
 	}
 	own := p.fixedPorts()
 	for _, port := range p.ports() {
@@ -81,15 +85,17 @@ func (c *claims) filterFor(p *program) (portguard.Filter, error) {
 	return c.table.Filter(c.service, own)
 }
 
-// applyFilter does nothing on a host that gives programs no cgroup of version 2.
+// applyFilter does nothing without a filter.
 func applyFilter(filter portguard.Filter, pid int) error {
 	if filter == nil {
 		return nil
 	}
-	if cgroup := contain.CgroupV2Of(pid); cgroup != "" {
-		if err := filter.Attach(cgroup); err != nil {
-			return fmt.Errorf("keeping it from other services' ports: %w", err)
-		}
+	cgroup := contain.CgroupV2Of(pid)
+	if cgroup == "" {
+		return errors.New("keeping it from other services' ports: it has no cgroup of version 2")
+	}
+	if err := filter.Attach(cgroup); err != nil {
+		return fmt.Errorf("keeping it from other services' ports: %w", err)
 	}
 	return nil
 }

@@ -15,10 +15,15 @@ import (
 )
 
 // prepareData makes the folder of run.data, and sees that it belongs to the program's user, who must have been chosen.
-func (p *program) prepareData() error {
+func (p *program) prepareData() (err error) {
 	dir := p.order.GetDataDir()
 	if dir == "" {
 		return nil
+	}
+	if !filepath.IsAbs(p.run.GetData()) {
+		if dir, err = findVolume(dir, p.order.GetVolumesDir()); err != nil {
+			return err
+		}
 	}
 	p.template.filledIn["DATA"] = dir
 	p.template.Shared = append(p.template.Shared, dir)

@@ -28,8 +28,7 @@ func (s *supervisor) filteredSockets(address string) proxy.SocketMaker {
 	return func(family int) (int, error) {
 		filter, err := portguard.ListenerFilter(append(portguard.PortsOf(address), 0))
 		if err != nil {
-			fmt.Fprintf(s.log, "fleetwave: the socket of %s is not kept from other services' ports: %v\n", address, err)
-			return newSocket(family)
+			return 0, hostError{fmt.Errorf("keeping the socket of %s from other services' ports: %w", address, err)}
 		}
 		defer filter.Close()
 		socket, err := s.socketFromHelper(family, filter)

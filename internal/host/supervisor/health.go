@@ -46,10 +46,8 @@ func (s *supervisor) awaitReady(ctx context.Context, p *program) error {
 	left := limit
 	if p.inherits() {
 		began := time.Now()
-		starting, cancel := withRunningTimeout(ctx, limit)
-		defer cancel()
-		if !p.notifier.AwaitReady(starting, p.template.uid()) {
-			return fmt.Errorf("did not say READY=1 within %v", limit)
+		if err := p.awaitNotice(ctx, limit); err != nil {
+			return err
 		}
 		left = max(limit-time.Since(began), fleet.Millis(p.run.GetHealth().GetTimeoutMs()))
 	}

@@ -23,7 +23,7 @@ import (
 // A program binds its $PORT some time after the supervisor has chosen it, so another process could take it first. Three things
 // deal with that:
 //
-//   - It is prevented. The ports lie outside the range that Linux hands out, each supervisor holds a lock that is named after the
+//   - It is prevented. The ports are not among those that Linux gives to outgoing connections (drawPort), each supervisor holds a lock that is named after the
 //     port, and the port is claimed, so that other services' programs cannot bind it (claims.go).
 //   - It leaks nothing. A connection is used only if it has reached a socket of the program's own (connect).
 //   - It is not held against the program (takenPort).
@@ -47,8 +47,9 @@ func (c *claims) reservePort(fixed uint32) (*port, error) {
 	if fixed != 0 {
 		return &port{number: int(fixed), release: func() {}}, nil
 	}
+	outgoing := outgoingPorts()
 	for range maxPortDraws {
-		number := firstPort + rand.IntN(lastPort-firstPort+1)
+		number := drawPort(portRange{firstPort, lastPort}, outgoing)
 		if lock, err := lockPort(number); err == nil {
 			if p := c.tryPort(number, func() { lock.Close() }); p != nil {
 				return p, nil
@@ -56,11 +57,35 @@ func (c *claims) reservePort(fixed uint32) (*port, error) {
 		}
 	}
 	for range maxPortDraws {
-		if p := c.tryPort(firstSparePort+rand.IntN(lastSparePort-firstSparePort+1), func() {}); p != nil {
+		if p := c.tryPort(drawPort(portRange{firstSparePort, lastSparePort}, outgoing), func() {}); p != nil {
 			return p, nil
 		}
 	}
 	return nil, errors.New("was not started: the host has no free port")
+}
+
+type portRange struct{ first, last int }
+
+// outgoingPorts returns the range from which the kernel takes the ports of outgoing connections. Busy servers often widen it.
+func outgoingPorts() (r portRange) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	_, _ = fmt.Sscan(string(text), &r.first, &r.last)
+	return r
+}
+
+// drawPort returns a port from a range, and one above the outgoing range if there are enough of those. Within that, connect(2) takes every
+// second port, beginning with the first. It takes the others only when all of those are in use for one destination, so they are nearly as safe.
+func drawPort(from, outgoing portRange) int {
+	const enough = 500
+	if from.last-outgoing.last >= enough {
+		from.first = max(from.first, outgoing.last+1)
+	}
+	for {
+		number := from.first + rand.IntN(from.last-from.first+1)
+		if number < outgoing.first || number > outgoing.last || (number-outgoing.first)%2 == 1 {
+			return number
+		}
+	}
 }
 
 // keepPort reserves a port that an adopted program has already.

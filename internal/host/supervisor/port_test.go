@@ -66,3 +66,18 @@ func TestAProgramStartsAlthoughAStrangerHoldsEveryPort(t *testing.T) {
 		return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
 	})
 }
+
+func TestNoDrawnPortIsOneThatOutgoingConnectionsTakeFirst(t *testing.T) {
+	for outgoing, safe := range map[portRange]func(int) bool{
+		{32768, 60999}: func(int) bool { return true },
+		{10000, 64000}: func(port int) bool { return port > 64000 },
+		{10000, 65535}: func(port int) bool { return port%2 == 1 },
+		{1025, 65535}:  func(port int) bool { return port%2 == 0 },
+	} {
+		for range 1000 {
+			if port := drawPort(portRange{firstPort, lastPort}, outgoing); port < firstPort || port > lastPort || !safe(port) {
+				t.Fatalf("beside %v, %d was drawn", outgoing, port)
+			}
+		}
+	}
+}

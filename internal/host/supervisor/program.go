@@ -109,6 +109,7 @@ func (s *supervisor) follow(p *program, awaitReady func(context.Context) error) 
 	ctx, cancel := context.WithCancel(p.wanted)
 	defer cancel()
 	defer context.AfterFunc(p.process.exited, cancel)()
+	go s.keepFilesMounted(p)
 	notReady := awaitReady(ctx)
 	if notReady == nil {
 		s.monitor(ctx, p)
@@ -170,6 +171,7 @@ func (s *supervisor) launch(p *program) (err error) {
 		defer socket.Close()
 		env["PORT"] = strconv.Itoa(p.front.Addr.Port)
 		env["NOTIFY_SOCKET"] = p.notifier.Name
+		env["LISTEN_FDNAMES"] = cmp.Or(env["LISTEN_FDNAMES"], env["FLEETWAVE_SERVICE"], "unknown")
 	}
 	p.setBackend()
 	p.template.filledIn = map[string]string{}
@@ -180,11 +182,12 @@ func (s *supervisor) launch(p *program) (err error) {
 		return err
 	}
 	if p.template.portFilter, err = s.claims.filterFor(p); err != nil {
-		s.logf(p, "is not kept from other services' ports: %v", err)
+		return fmt.Errorf("was not started, since it cannot be kept from other services' ports: %w", err)
 	}
 	if err := p.prepareData(); err != nil {
 		return fmt.Errorf("was not started: run.data: %w", err)
 	}
+	s.retimeFiles(p)
 	maps.Copy(env, p.template.filledIn)
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		p.template.Env = append(p.template.Env, name+"="+expand(env[name], p.template.filledIn))

@@ -26,6 +26,27 @@ func (s *supervisor) awaitStart(ctx context.Context, p *program) error {
 	return nil
 }
 
+// awaitNotice returns nil once a program says that it is ready. As under systemd, it can ask for more time than the limit, but never gets less.
+func (p *program) awaitNotice(ctx context.Context, limit time.Duration) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	notices, began := p.notifier.Notices(ctx, p.template.uid()), time.Now()
+	for allowed := limit; ; {
+		waiting, stop := withRunningTimeout(ctx, allowed-time.Since(began))
+		notice, arrived := wait.Receive(waiting, notices)
+		stop()
+		switch {
+		case !arrived && allowed > limit:
+			return fmt.Errorf("did not say READY=1 within the %v that it had asked for", allowed.Round(time.Second))
+		case !arrived:
+			return fmt.Errorf("did not say READY=1 within %v", limit)
+		case notice.Ready:
+			return nil
+		}
+		allowed = max(allowed, time.Since(began)+notice.Extend)
+	}
+}
+
 // awaitPermit asks the agent for a further permit, for a starter whose preparations have used up the last. Preparing again would take
 // just as long. It returns the permit's end, or zero if none comes.
 func (s *supervisor) awaitPermit(ctx context.Context, p *program) time.Duration {

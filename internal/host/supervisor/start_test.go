@@ -28,3 +28,15 @@ func TestAStarterWhosePermitHasRunOutWaitsForOneThatHasNot(t *testing.T) {
 		t.Error("it is ready, and still said to be in preparation")
 	}
 }
+
+func TestAProgramThatAsksForMoreTimeGetsIt(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_INHERIT)
+	r.run.Health.StartTimeoutMs = 5000
+	asking := r.start(supervisortest.Command("asking", supervisortest.AsksForTime, supervisortest.WaitsForFile))
+	r.awaitLog("asking is starting")
+	r.awaitFault(r.start(supervisortest.Command("silent", supervisortest.WaitsForFile)), api.Program_FAULT_NEVER_READY, "within 5s")
+	r.touch("go")
+	r.await(asking, api.Program_PHASE_READY)
+	r.switchBy(longPermit(), asking)
+	r.expect("/self", "LISTEN_FDNAMES=")
+}

@@ -206,7 +206,7 @@ func (s *spec) makeView() error {
 	if err := contain.OpenWayTo(append([]string{s.Dir}, s.Shared...), s.User); err != nil || s.Passwd == "" {
 		return err
 	}
-	return contain.AppendInView("/etc/passwd", s.Passwd)
+	return contain.AppendInView(passwdPath, s.Passwd)
 }
 
 func setUser(user *syscall.Credential) error {

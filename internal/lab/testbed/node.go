@@ -197,7 +197,7 @@ func (n *Node) command() (args, env []string) {
 		env = append(env, "RUNTIME_DIRECTORY="+n.memoryDir())
 	}
 	if n.Role == scenario.Host {
-		args = append(args, "--rack", n.RackName(), "--bind", n.Loopback.String())
+		args = append(args, "--rack", n.RackName(), "--bind", n.Loopback.String(), "--trust-programs")
 		for key, value := range b.Scenario.Fleet.Labels(n.Node) {
 			args = append(args, "--label", key+"="+value)
 		}

@@ -86,7 +86,8 @@ func (a *app) roleCommands() []*cobra.Command {
 	flags.StringVar(&building.WebhookSecretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
 	builderCommand.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")
 
-	var bind, buildMemoryDir string
+	var bind, buildMemoryDir, volumesDir string
+	var trustPrograms bool
 	var buildMemory byteSize
 	agentCommand := a.nodeCommand("agent", api.Role_ROLE_HOST, "Run a host's agent, which fetches, shares and runs builds",
 		func(ctx context.Context, n node) error {
@@ -99,6 +100,7 @@ func (a *app) roleCommands() []*cobra.Command {
 			}
 			return agent.Run(ctx, agent.Config{
 				Identity: n.id, DataDir: n.dataDir, Listen: n.listen, Bind: bind, Log: n.log, Metrics: n.metrics,
+				VolumesDir: volumesDir, TrustPrograms: trustPrograms,
 				BuildMemory: int64(buildMemory), BuildMemoryDir: buildMemoryDir,
 				AlsoListens: []string{n.metricsAddress, n.debugAddress},
 				Progress:    progress, Version: version(), Launcher: n.launcher,
@@ -106,6 +108,10 @@ func (a *app) roleCommands() []*cobra.Command {
 		})
 	agentCommand.Flags().StringVar(&bind, "bind", "",
 		"the `IP` for services that listen on \":PORT\" (default: every interface)")
+	agentCommand.Flags().StringVar(&volumesDir, "volumes", "",
+		"the `folder` for what services name in run.data (default: --data with \"-volumes\" added)")
+	agentCommand.Flags().BoolVar(&trustPrograms, "trust-programs", false,
+		"start even if services cannot be kept apart, as without root or cgroup v2")
 	agentCommand.Flags().Var(&buildMemory, "build-memory",
 		"assemble builds in this much memory, such as 40GB, so that the disk gets only their deltas; allow for four builds (default: none)")
 	agentCommand.Flags().StringVar(&buildMemoryDir, "build-memory-dir", agent.DefaultBuildMemoryDir,

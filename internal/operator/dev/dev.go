@@ -286,7 +286,7 @@ func (f *Fleet) spawn(n *api.Node, token string) error {
 	}
 	if n.Role == api.Role_ROLE_HOST {
 		ip, _, _ := net.SplitHostPort(n.Address)
-		args = append(args, "--rack", n.Rack, "--bind", ip)
+		args = append(args, "--rack", n.Rack, "--bind", ip, "--trust-programs")
 		args[0] = "agent"
 	}
 	log, err := os.OpenFile(f.logFile(n.Name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	securejoin "github.com/cyphar/filepath-securejoin"
+	"golang.org/x/sys/unix"
 )
 
 // FollowTrustedLinks returns an absolute path of the host without the symlinks in it. The path need not exist. It follows only the
@@ -27,4 +28,18 @@ func (trustedLinks) Lstat(path string) (os.FileInfo, error) {
 		return nil, fmt.Errorf("%s is a link that belongs to user %d, and only root's links are followed", path, owner)
 	}
 	return info, nil
+}
+
+// OpenTrusted returns a handle, which cannot be read, on what a path leads to by the links that FollowTrustedLinks follows.
+func OpenTrusted(path string) (*os.File, error) {
+	path, err := FollowTrustedLinks(path)
+	if err != nil {
+		return nil, err
+	}
+	// A program that is running could have put a link on the path since.
+	fd, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), path), nil
 }

@@ -22,6 +22,19 @@ type Mount struct {
 	Writable bool
 }
 
+// HostPaths returns all that the container is given of the host, with each folder before what is in it.
+func (c Container) HostPaths() (wanted []Mount) {
+	for _, path := range []string{"/etc/hosts", "/etc/resolv.conf"} {
+		named := slices.ContainsFunc(c.Mounts, func(m Mount) bool { return m.Path == path })
+		if _, err := os.Stat(path); err == nil && !named {
+			wanted = append(wanted, Mount{Path: path})
+		}
+	}
+	wanted = append(wanted, c.Mounts...)
+	slices.SortStableFunc(wanted, func(a, b Mount) int { return strings.Compare(a.Path, b.Path) })
+	return wanted
+}
+
 // A place is where a mount lands in the container, once the image's links have been followed.
 type place struct{ path, landsAt string }
 
@@ -37,16 +50,7 @@ func (c Container) prepareMounts(root string) ([]specs.Mount, error) {
 	}
 	taken := []place{{"/proc", "/proc"}, {"/dev", "/dev"}, {"/sys", "/sys"}}
 
-	var wanted []Mount
-	for _, path := range []string{"/etc/hosts", "/etc/resolv.conf"} {
-		if _, err := os.Stat(path); err == nil {
-			wanted = append(wanted, Mount{Path: path})
-		}
-	}
-	wanted = append(wanted, c.Mounts...)
-	// A folder is mounted before what is in it.
-	slices.SortStableFunc(wanted, func(a, b Mount) int { return strings.Compare(a.Path, b.Path) })
-	for i, m := range wanted {
+	for i, m := range c.HostPaths() {
 		source := fmt.Sprint(bundle, "/mount", i)
 		isFolder, err := m.bindAt(source)
 		if err != nil {
@@ -64,17 +68,12 @@ func (c Container) prepareMounts(root string) ([]specs.Mount, error) {
 
 // bindAt mounts the host's path at a new name.
 func (m Mount) bindAt(name string) (isFolder bool, err error) {
-	path, err := contain.FollowTrustedLinks(m.Path)
+	file, err := contain.OpenTrusted(m.Path)
 	if err != nil {
 		return false, err
 	}
-	// A program that is running could have put a link on the path since.
-	fd, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
-	if err != nil {
-		return false, err
-	}
-	defer unix.Close(fd)
-	source := fmt.Sprint("/proc/self/fd/", fd)
+	defer file.Close()
+	source := fmt.Sprint("/proc/self/fd/", file.Fd())
 	info, err := os.Stat(source)
 	if err != nil {
 		return false, err

@@ -30,6 +30,8 @@ const (
 	HasChild = "has-child"
 	// WaitsForFile does not listen until its folder has a file named "go".
 	WaitsForFile = "waits-for-file"
+	// AsksForTime asks its supervisor for an hour to start in.
+	AsksForTime = "asks-for-time"
 	// Hides keeps its open files from any process that may not trace all others.
 	Hides = "hides"
 )
@@ -63,6 +65,11 @@ func serve(name string, has func(string) bool) error {
 	}
 	if has(Hides) {
 		_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_DUMPABLE, 0, 0)
+	}
+	if has(AsksForTime) {
+		if err := notify(fmt.Sprint("EXTEND_TIMEOUT_USEC=", time.Hour.Microseconds())); err != nil {
+			return err
+		}
 	}
 	for has(NeverReady) || has(WaitsForFile) && !exists("go") {
 		time.Sleep(5 * time.Millisecond)
@@ -126,14 +133,22 @@ func listen() (net.Listener, error) {
 	if os.Getenv("LISTEN_PID") != fmt.Sprint(os.Getpid()) {
 		return nil, fmt.Errorf("LISTEN_PID is not this process")
 	}
-	notify, err := net.Dial("unixgram", os.Getenv("NOTIFY_SOCKET"))
-	if err != nil {
+	if err := notify("STATUS=well\nREADY=1\n"); err != nil {
 		return nil, err
 	}
-	fmt.Fprint(notify, "STATUS=well\nREADY=1\n")
 	inherited := os.NewFile(3, "socket")
 	defer inherited.Close()
 	return net.FileListener(inherited)
+}
+
+func notify(message string) error {
+	conn, err := net.Dial("unixgram", os.Getenv("NOTIFY_SOCKET"))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	_, err = fmt.Fprint(conn, message)
+	return err
 }
 
 func routes(name string, startsSick bool) *http.ServeMux {

@@ -1,0 +1,59 @@
+package agent
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/fleetwave/fleetwave/internal/host/portguard"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+)
+
+// openPortTable returns the table by which programs are kept from each other's ports, and its folder. Otherwise it says what the host lacks.
+func openPortTable(dataDir string, config Config) (table *portguard.Table, dir string, lack error) {
+	if os.Geteuid() != 0 {
+		return nil, "", errors.New("run the agent as root")
+	}
+	if !contain.HasCgroupV2() {
+		return nil, "", errors.New("mount cgroup v2, and let the agent write to it")
+	}
+	// A disk that is full or read-only costs only the claims' memory through a reboot.
+	onDisk := filepath.Join(dataDir, portsDir)
+	for _, dir := range []string{onDisk, supervisor.RunPath(onDisk)} {
+		if dir == "" {
+			break
+		}
+		if table, lack = claimOwnPorts(dir, config); lack == nil {
+			return table, dir, nil
+		}
+	}
+	return nil, "", lack
+}
+
+// claimOwnPorts opens a table of ports, and enters the agent's. A program that took one of those while the agent was restarting
+// would keep it from ever starting again.
+func claimOwnPorts(dir string, config Config) (*portguard.Table, error) {
+	table, err := portguard.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	filter, err := table.Filter("", nil) // to find out whether the kernel has such filters
+	if err == nil {
+		filter.Close()
+		const owner = ".agent" // No service can have this name.
+		err = table.Claim(owner, portguard.PortsOf(append([]string{config.Listen}, config.AlsoListens...)...), nil)
+	}
+	if err != nil {
+		table.Close()
+		return nil, err
+	}
+	return table, nil
+}
+
+// inheritsTrust reports whether an upgrade has brought this agent to a host that has never kept services apart. Such an agent has the flags
+// of the installed one, which was allowed to run here.
+func inheritsTrust(dataDir string, config Config) bool {
+	rolledOut := config.Launcher != nil && config.Launcher.Agent.SHA256 != ""
+	return rolledOut && !portguard.HasBeenUsed(filepath.Join(dataDir, portsDir))
+}
