@@ -83,7 +83,10 @@ func Life(g *api.Grant, goal *api.Goal, scope Scope) time.Duration {
 
 // LifeOf is the life of a permit that is asked for, or granted.
 func LifeOf(a *api.Activation) time.Duration {
-	if a.GetExtended() {
+	switch {
+	case a.GetLong():
+		return LongPermitLife
+	case a.GetExtended():
 		return ExtendedPermitLife
 	}
 	return PermitLife

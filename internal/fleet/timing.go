@@ -57,6 +57,10 @@ const (
 	// granted for a candidate, so it does not slow the rollback of a candidate.
 	ExtendedPermitLife  = 5 * time.Second
 	ExtendedPermitDrain = ExtendedPermitLife + ExtendedPermitLife/50
+	// LongPermitLife is the life of a permit for a host that could not otherwise obey a rollback. It is the longest round trip with which
+	// a host can keep a relay, and a second more.
+	LongPermitLife  = 4*ReportAckTimeout + time.Second
+	LongPermitDrain = LongPermitLife + LongPermitLife/50
 	// ExtendPermitsAfter is how slow the answers to a host's asks must be for it to ask for extended permits.
 	ExtendPermitsAfter = PermitLife * 3 / 4
 )

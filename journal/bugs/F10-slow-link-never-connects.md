@@ -1,6 +1,6 @@
 # F10. A host with a round trip over 3 s stayed on a withdrawn build
 
-Partly fixed: beyond a round trip of 5 s no permit arrives in time, so such a host still stays on a withdrawn build.
+Fixed, in two steps, for every round trip with which a host can keep a relay. That is up to 12 s.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ The wait for the answer to a connection's first report was always 3 s.
 Each connection that is given up before its first answer doubles that wait, to 12 s at most. A first answer that comes within 3 s resets it.
 Beyond a round trip of 5 s the host hears of a rollback and reports, but no permit lasts long enough for it to switch.
 
-## What is left
+## What the first fix left
 
 Take a host with a round trip of r that is about to go back from B to A, and two histories. In one nothing more happens. In the other A is withdrawn too, just after the leader has sent its last
 message. The host has received the same in both, and P5 requires the start in the first and forbids it in the second. The only way out is for the leader to put off the second withdrawal until a
@@ -37,3 +37,16 @@ By reasoning: after two relays in a row have completed a handshake and then said
 
 The reproduction was run again, and held. In the model of a host, a round trip of 6 s still leaves it on the withdrawn build.
 The two histories were read. They hold for a host that never stops serving. One that stopped the withdrawn build would have nothing healthy, and could start its last good one without a permit, but that breaks P3 instead.
+
+## Second fix
+
+Counting a withdrawn program as "nothing healthy" would have let the host start its last good build with no permit. That widens P4's exception, and was ruled out.
+
+The guess above, that a longer wait must keep every host from its permits, was wrong. The leader can stop granting the long ones first, and go on granting the others until 5.1 s before the last long one ends. So no host goes
+without for longer than before, and the length is free. A *long* permit lasts 13 s. A host asks for one only while it serves a healthy release that was rolled back, and answers take 4 s or more. The leader grants one only for a good release,
+and only while some host that reports has yet to come back from a rollback. The log records that they are in use, as it does for extended ones, so a new leader outwaits them only then.
+
+In the model of a host, it is back in 12 s at a round trip of 6 s, and within a minute at one of 12 s (`very-slow-link.txt`). It has not been run on real processes.
+
+The cost: for 13 s after such a permit, in place of 5 s, that release cannot be withdrawn and no wave can open. A stolen host can keep that up for as long as a rollback is unfinished. A term that has lost entries waits as long once,
+for a service that has had a rollback.

@@ -75,7 +75,7 @@ func NewLeader(state *state.State, now *api.Stamp, cfg Config) *Leader {
 	t.stores = newStores(state)
 	t.durability = &durability{term: t, behindSince: t.began}
 	t.intent = &intent{term: t, wantedUntil: map[string]time.Duration{}}
-	t.extension = newExtension(state, cfg.Begin, t.began)
+	t.extension, t.longPermits = newExtensions(state, cfg.Begin, t.began)
 	t.builds = buildqueue.New(state, t.began, t.stores.missing)
 	return &Leader{
 		term: t, reports: t.reports, stores: t.stores, durability: t.durability, intent: t.intent, Queue: t.builds,
@@ -99,6 +99,7 @@ func (l *Leader) Step(now *api.Stamp) (out Effects) {
 	l.reports.advanceWindow(l.now())
 	l.stores.checkAbsences(l.now())
 	l.extension.step(&out, now)
+	l.longPermits.step(&out, now)
 	for _, svc := range l.state.Services() {
 		l.service(svc.Name()).step(&out, svc)
 	}
@@ -157,6 +158,9 @@ func (l *Leader) Resolved(p *Proposal, applied bool) {
 	if applied && p.slot == &l.extension.slot {
 		l.extension.allowed = p.Command.GetExtendPermits()
 	}
+	if applied && p.slot == &l.longPermits.slot {
+		l.longPermits.allowed = p.Command.GetGrantLongPermits()
+	}
 }
 
 // Grant answers a relay's batch of requests for permits.
@@ -165,8 +169,9 @@ func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 	grant := &api.Grant{Root: asks.GetRoot()}
 	for _, want := range asks.GetWanted() {
 		if svc, err := l.state.Service(want.Service); err == nil {
-			l.service(want.Service).permits.answer(grant, svc.Goal, want)
-			l.service(want.Service).wayBack.addTo(grant, want)
+			s := l.service(want.Service)
+			s.permits.answer(grant, svc.Goal, want, s.rollbacks.awaitsHosts())
+			s.wayBack.addTo(grant, want)
 		}
 	}
 	return grant

@@ -77,6 +77,16 @@ func (t *rollbackTracker) updateRecall(svc *state.Service, recall *api.Recall, h
 	}
 }
 
+// awaitsHosts reports whether some host has yet to come back from a rollback.
+func (t *rollbackTracker) awaitsHosts() bool {
+	for _, hosts := range t.byRollout {
+		if hosts.all.Intersects(t.reports.Present()) {
+			return true
+		}
+	}
+	return false
+}
+
 // holdsWaves returns the wait for reporting hosts that are not back at a rollback's last call, or none. They need permits for the stable
 // release, and there are none of those for some seconds before a wave opens.
 func (t *rollbackTracker) holdsWaves(svc *state.Service) wait {

@@ -12,7 +12,7 @@ import (
 //
 // A command that takes a release away from some hosts may be committed only when no permit for it is still valid. So the
 // leader suspends the command's scopes, waits for their last permits to expire, and keeps them suspended until the command
-// has been applied.
+// has been applied. While it outwaits a long permit it still grants shorter ones, or hosts with nothing healthy would take themselves to be cut off.
 type permits struct {
 	*term
 	// published is the goal that hosts have been sent, and grantable are the scopes in which it allows permits.
@@ -23,7 +23,9 @@ type permits struct {
 	expiries map[fleet.Scope]time.Duration
 	// suspended are the scopes that get no new permits, because a command that revokes them is waiting or in flight.
 	suspended []fleet.Scope
-	// waiting are those of them that stay suspended when the command in flight has been applied, for the sake of others.
+	// shortened are the scopes that get no new long permits, because a command waits for one, and will then suspend them.
+	shortened []fleet.Scope
+	// waiting are the suspended scopes that stay suspended when the command in flight has been applied, for the sake of others.
 	waiting []fleet.Scope
 	// withdrawing are the good releases that such a command withdraws. A host may hold one for which it has no scope to ask in.
 	withdrawing []string
@@ -43,14 +45,26 @@ func (p *permits) publish(goal *api.Goal) {
 // suspend stops granting permits in these scopes, and returns when the last of their permits will have expired. An
 // earlier leader may have granted any permit that the goal and the log allow, up to the moment when this term began.
 func (p *permits) suspend(goal *api.Goal, scopes []fleet.Scope) (expired time.Duration) {
-	p.suspended = append(p.suspended, scopes...)
 	for _, scope := range scopes {
-		expired = max(expired, p.began+drainTime(p.extension.inherited && fleet.MayExtend(goal, scope)), p.expiries[scope])
+		expired = max(expired, p.began+p.inheritedDrain(goal, scope), p.expiries[scope])
+	}
+	if p.now()+fleet.ExtendedPermitDrain < expired {
+		p.shortened = append(p.shortened, scopes...)
+	} else {
+		p.suspended = append(p.suspended, scopes...)
 	}
 	return expired
 }
 
-func (p *permits) resume() { p.suspended, p.waiting, p.withdrawing = nil, nil, nil }
+// inheritedDrain is how long after this term began an earlier leader's permits in a scope have surely expired.
+func (p *permits) inheritedDrain(goal *api.Goal, scope fleet.Scope) time.Duration {
+	extensible := fleet.MayExtend(goal, scope)
+	svc, err := p.state.Service(goal.GetService())
+	hasHadRollback := err == nil && len(svc.Recalls) > 0
+	return drainTime(p.extension.inherited && extensible, p.longPermits.inherited && extensible && hasHadRollback)
+}
+
+func (p *permits) resume() { p.suspended, p.shortened, p.waiting, p.withdrawing = nil, nil, nil, nil }
 
 // keepSuspended makes the suspension of these scopes outlast the command that is proposed next.
 func (p *permits) keepSuspended(scopes []fleet.Scope) { p.waiting = append(p.waiting, scopes...) }
@@ -59,8 +73,11 @@ func (p *permits) keepSuspended(scopes []fleet.Scope) { p.waiting = append(p.wai
 func (p *permits) resolved() { p.suspended = p.waiting }
 
 // drainTime is how long after its grant a permit has surely expired.
-func drainTime(extended bool) time.Duration {
-	if extended {
+func drainTime(extended, long bool) time.Duration {
+	switch {
+	case long:
+		return fleet.LongPermitDrain
+	case extended:
 		return fleet.ExtendedPermitDrain
 	}
 	return fleet.PermitDrain
@@ -69,7 +86,8 @@ func drainTime(extended bool) time.Duration {
 // answer adds the answer to one request to a grant. A permit is granted only under a goal that is both committed and
 // published, and not while its scope is suspended. In those two cases the grant says that the goal is changing, so that
 // hosts wait for the new one. A leader that cannot make its decisions durable has no new goal to promise, and says nothing.
-func (p *permits) answer(grant *api.Grant, goal *api.Goal, want *api.Activation) {
+// A long permit is granted only while a rollback is unfinished.
+func (p *permits) answer(grant *api.Grant, goal *api.Goal, want *api.Activation, rollingBack bool) {
 	scope := fleet.ScopeOf(want)
 	epoch := fleet.GroupEpoch(goal, scope.Group)
 	unpublished := fleet.GroupEpoch(p.published, scope.Group) != epoch
@@ -90,9 +108,11 @@ func (p *permits) answer(grant *api.Grant, goal *api.Goal, want *api.Activation)
 			extended = false
 			askToWait(grant, want.Service)
 		}
-		p.expiries[scope] = max(p.expiries[scope], p.now()+drainTime(extended))
+		mayBeLong := extended && rollingBack && !slices.Contains(p.shortened, scope)
+		long := want.Long && mayBeLong && p.longPermits.request(p.now())
+		p.expiries[scope] = max(p.expiries[scope], p.now()+drainTime(extended, long))
 		grant.Allowed = append(grant.Allowed, &api.Activation{
-			Service: want.Service, Group: scope.Group, Release: scope.Release, Epoch: epoch, Extended: extended,
+			Service: want.Service, Group: scope.Group, Release: scope.Release, Epoch: epoch, Extended: extended, Long: long,
 		})
 	}
 }

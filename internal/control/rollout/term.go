@@ -23,13 +23,13 @@ type term struct {
 	// begun means that the term's first command has been applied.
 	begun bool
 
-	reports    *reports
-	stores     *stores
-	durability *durability
-	intent     *intent
-	extension  *extension
-	builds     *buildqueue.Queue
-	services   map[string]*service
+	reports                *reports
+	stores                 *stores
+	durability             *durability
+	intent                 *intent
+	extension, longPermits *extension
+	builds                 *buildqueue.Queue
+	services               map[string]*service
 }
 
 // Begun reports whether the term's first command has been applied. Until then the replicated state must not be shown.

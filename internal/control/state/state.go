@@ -154,6 +154,9 @@ func (s *State) Apply(index uint64, cmd *api.Command) Result {
 // ExtendsPermits reports whether extended permits may be granted. While it is false, none is alive.
 func (s *State) ExtendsPermits() bool { return s.data.ExtendsPermits }
 
+// GrantsLongPermits is ExtendsPermits for long permits.
+func (s *State) GrantsLongPermits() bool { return s.data.GrantsLongPermits }
+
 func (s *State) advanceClock(to *api.Stamp) {
 	s.data.Now = &api.Stamp{FleetMs: max(s.data.Now.GetFleetMs(), to.GetFleetMs()), WallUnixMs: to.GetWallUnixMs()}
 }
@@ -200,6 +203,8 @@ func (s *State) carryOut(cmd *api.Command) Result {
 		err = s.deleteSecret(cmd.By, kind.DeleteSecret)
 	case *api.Command_ExtendPermits:
 		s.data.ExtendsPermits = kind.ExtendPermits
+	case *api.Command_GrantLongPermits:
+		s.data.GrantsLongPermits = kind.GrantLongPermits
 	case *api.Command_RaiseVersion:
 		err = s.migrateTo(kind.RaiseVersion)
 	case *api.Command_Note:
@@ -351,7 +356,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	s.data.JumpedOnlyByStores = begin.GetByStores() && s.hasEveryDurableEntry()
 	s.data.Serial = max(s.data.Serial+serialJump, begin.GetMinSerial())
 	s.data.JumpedTo, s.data.JumpedAt = s.data.Serial, s.data.Index
-	s.data.ExtendsPermits = true // A lost entry may have said so.
+	s.data.ExtendsPermits, s.data.GrantsLongPermits = true, true // A lost entry may have said so.
 	s.recoverMemberList(begin.GetMemberList())
 	s.skipLostKeySerials()
 	s.data.SpentHostNumbers = max(s.data.MemberList.HostNumberLimit, begin.GetMemberList().GetHostNumberLimit())

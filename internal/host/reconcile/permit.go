@@ -16,6 +16,9 @@ const (
 	// stalls whenever it starts a program. It asks for this much longer before it does without a permit again.
 	askAfterStall = time.Second
 
+	// longPermitsAfter is how slow the answers must be for a host that has yet to obey a rollback to ask for long permits.
+	longPermitsAfter = fleet.ExtendedPermitLife - time.Second
+
 	// An ask is repeated after askAgainUnanswered if no answer has come, and after askAgainHeldBack if the answer permitted
 	// nothing. A host that is backing off may wait for askAgainAtMost.
 	askAgainUnanswered = 500 * time.Millisecond
@@ -30,7 +33,8 @@ const (
 	// measure of the queue, so there every late answer also adds a random part of its own delay to the pause.
 	lateAfter                      = fleet.PermitLife / 2
 	firstAskBackoff, maxAskBackoff = 500 * time.Millisecond, 8 * time.Second
-	maxAsks                        = 16
+	// maxAsks is enough to know the answer to an ask for as long as any permit lasts.
+	maxAsks = int(fleet.LongPermitLife / askAgainUnanswered)
 )
 
 // permits is the state of a host's requests for permits for one service.
@@ -66,7 +70,7 @@ type permits struct {
 	searched bool
 
 	fanIn        uint32        // how many hosts share the relay
-	slow         bool          // the latest answer took fleet.ExtendPermitsAfter or more
+	roundTrip    time.Duration // how long the latest answer took
 	late         int           // how many answers in a row were late
 	lateAt       time.Duration // when the last of those arrived
 	backoffUntil time.Duration // no ask is repeated before this
@@ -120,13 +124,14 @@ func (m *Machine) ask(r *api.Release) {
 		p.waiting = true
 		p.inVainSince, p.downSince = m.now, m.now
 	}
-	extended := p.slow || m.now-p.inVainSince >= fleet.ExtendPermitsAfter
+	extended := p.roundTrip >= fleet.ExtendPermitsAfter || m.now-p.inVainSince >= fleet.ExtendPermitsAfter
 	activation := func(r *api.Release) *api.Activation {
 		return &api.Activation{
 			Service: m.goal.Service, Group: m.assigned.Group, Release: r.Id, Epoch: m.groupEpoch(), Extended: extended,
 		}
 	}
 	message := &api.Ask{Nonce: m.Nonce(), Activation: activation(r)}
+	message.Activation.Long = p.roundTrip >= longPermitsAfter && m.served() && m.crowding.rolledBack
 	if standIn := m.standIn(r); standIn != nil && (extended || len(p.revoked) > 0 || m.isOlderGood(standIn)) {
 		message.StandIn = activation(standIn)
 	}
@@ -170,7 +175,7 @@ func (m *Machine) reviewPermits() {
 		m.reviewAnswer(p.answered)
 		p.answered = nil
 	} else if m.now-p.answeredAt > 2*maxAskBackoff {
-		p.slow, p.late, p.backoffUntil = false, 0, 0
+		p.roundTrip, p.late, p.backoffUntil = 0, 0, 0
 	}
 }
 
@@ -178,7 +183,7 @@ func (m *Machine) reviewPermits() {
 func (m *Machine) reviewAnswer(a *ask) {
 	p, took := &m.permits, m.now-a.at
 	p.answeredAt = m.now
-	p.slow = took >= fleet.ExtendPermitsAfter
+	p.roundTrip = took
 
 	ends, usable := m.heldPermit(a.release)
 	if usable {

@@ -385,6 +385,7 @@ func (w *world) grant(ask *api.Ask, how string) {
 		}
 		allowed := proto.CloneOf(wanted)
 		allowed.Extended = wanted.Extended && fleet.MayExtend(w.m.goal, fleet.ScopeOf(wanted))
+		allowed.Long = wanted.Long && allowed.Extended
 		if how == "other-epoch" {
 			allowed.Epoch--
 		}

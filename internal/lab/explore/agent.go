@@ -50,7 +50,7 @@ func (r *agentRecord) asked(now time.Duration, ask *api.Ask) {
 	if !r.waiting {
 		r.waiting, r.waitingSince = true, now
 	}
-	r.asks = slices.DeleteFunc(r.asks, func(a loggedAsk) bool { return now-a.at > fleet.ExtendedPermitLife })
+	r.asks = slices.DeleteFunc(r.asks, func(a loggedAsk) bool { return now-a.at > fleet.LongPermitLife })
 	r.asks = append(r.asks, loggedAsk{ask, now})
 }
 

@@ -43,7 +43,7 @@ func (r *Relay) takeAsk(now time.Duration, h *Host, m *api.Ask) error {
 	for _, want := range []*api.Activation{m.Activation, m.StandIn} {
 		if s := r.serviceNamed[want.GetService()]; s != nil && slices.Contains(s.scopes, fleet.ScopeOf(want)) {
 			a.wants = append(a.wants, &api.Activation{
-				Service: s.goal.Service, Group: want.Group, Release: want.Release, Extended: want.Extended,
+				Service: s.goal.Service, Group: want.Group, Release: want.Release, Extended: want.Extended, Long: want.Long,
 			})
 		}
 	}
@@ -70,7 +70,7 @@ func (r *Relay) batchAsks(l *Leader) *api.AskBatch {
 	return m
 }
 
-// addWanted lists each release once. If any host wants its permit extended, the batch does.
+// addWanted lists each release once. The batch asks for the longest permit that any host wants.
 func addWanted(wanted []*api.Activation, want *api.Activation) []*api.Activation {
 	i := slices.IndexFunc(wanted, func(w *api.Activation) bool {
 		return w.Service == want.Service && fleet.ScopeOf(w) == fleet.ScopeOf(want)
@@ -78,7 +78,7 @@ func addWanted(wanted []*api.Activation, want *api.Activation) []*api.Activation
 	if i < 0 {
 		return append(wanted, want)
 	}
-	if want.Extended {
+	if fleet.LifeOf(want) > fleet.LifeOf(wanted[i]) {
 		wanted[i] = want
 	}
 	return wanted
