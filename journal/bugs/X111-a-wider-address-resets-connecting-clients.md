@@ -1,6 +1,6 @@
 # X111. A switch to a wider address resets the clients that are just connecting
 
-Narrowed. It is what the fix of [X99](X99-a-change-of-address-drops-waiting-clients.md) has left.
+Closed by a refusal: [`apply` no longer accepts such a change](../what-a-program-sees.md) under `inherit`. It is what the fix of [X99](X99-a-change-of-address-drops-waiting-clients.md) has left.
 
 ## How it showed
 
@@ -27,6 +27,6 @@ within that time were tried with each front, and left no socket behind. The fix 
 
 ## What is left
 
-- With `inherit`, the clients that wait at the old address while no program serves it, as with `stop-first`. No program has their socket, and the proxy would hide their addresses. `knownbugs/run X111` shows it.
+- With `inherit`, the clients that wait at the old address while no program serves it, as with `stop-first`. No program has their socket, and the proxy would hide their addresses.
 - Without root, the binding takes Linux 5.7. Before that, the socket is closed at the switch as it was.
 - A client that is still connecting when the next program is started, or when an old program that inherits closes its socket, a second or more after the switch.

@@ -161,6 +161,9 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	if err := svc.checkRoomInGoal(spec); err != nil {
 		return nil, err
 	}
+	if err := svc.checkMoveOfAddress(spec.Run); err != nil {
+		return nil, err
+	}
 	if !s.removeEmptyStages(svc, spec.Stages) {
 		if err := svc.checkNewStages(spec.Stages); err != nil {
 			return nil, err

@@ -114,6 +114,11 @@ func (a *app) plan(ctx context.Context, service *api.Service) (*plan, error) {
 	if err := a.pinSecrets(ctx, service); err != nil {
 		return nil, err
 	}
+	if stable := current.GetGoal().GetStable().GetRun(); fleet.CheckMoveOfAddress(stable, current.GetService().GetRun()) == nil {
+		if err := fleet.CheckMoveOfAddress(stable, service.Run); err != nil {
+			return nil, err
+		}
+	}
 	p := makePlan(service, current, hosts.Hosts, past.GetRollouts())
 	if p.hostMove, err = a.hostsMoved(ctx, current, service); err != nil {
 		return nil, err
