@@ -3694,9 +3694,9 @@ type Goal struct {
 	Traffic *TrafficPolicy `protobuf:"bytes,70,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// The epoch at which the goal was last issued anew to every host, as it is when the fleet's keys are rotated.
 	Reissued uint64 `protobuf:"varint,100,opt,name=reissued,proto3" json:"reissued,omitempty"`
-	// The service's rollback deadline. Zero stands for the default.
+	// Deprecated: Marked as deprecated in fleet.proto.
 	RollbackDeadlineMs int64 `protobuf:"varint,12,opt,name=rollback_deadline_ms,json=rollbackDeadlineMs,proto3" json:"rollback_deadline_ms,omitempty"`
-	// The service has an incident, in which sound programs fail too.
+	// Deprecated: Marked as deprecated in fleet.proto.
 	Incident bool `protobuf:"varint,13,opt,name=incident,proto3" json:"incident,omitempty"`
 	// The default assignment's older_good.
 	OlderGood []string `protobuf:"bytes,14,rep,name=older_good,json=olderGood,proto3" json:"older_good,omitempty"`
@@ -3828,6 +3828,7 @@ func (x *Goal) GetReissued() uint64 {
 	return 0
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *Goal) GetRollbackDeadlineMs() int64 {
 	if x != nil {
 		return x.RollbackDeadlineMs
@@ -3835,6 +3836,7 @@ func (x *Goal) GetRollbackDeadlineMs() int64 {
 	return 0
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *Goal) GetIncident() bool {
 	if x != nil {
 		return x.Incident
@@ -5957,7 +5959,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\tfor_group\x18d \x01(\bR\bforGroup\x12\x16\n" +
-	"\x06stored\x18e \x01(\bR\x06stored\"\xa6\x06\n" +
+	"\x06stored\x18e \x01(\bR\x06stored\"\xae\x06\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -5972,9 +5974,9 @@ const file_fleet_proto_rawDesc = "" +
 	" \x03(\tR\twithdrawn\x12\x18\n" +
 	"\adeleted\x18\v \x01(\bR\adeleted\x125\n" +
 	"\atraffic\x18F \x01(\v2\x1b.fleetwave.v1.TrafficPolicyR\atraffic\x12\x1a\n" +
-	"\breissued\x18d \x01(\x04R\breissued\x120\n" +
-	"\x14rollback_deadline_ms\x18\f \x01(\x03R\x12rollbackDeadlineMs\x12\x1a\n" +
-	"\bincident\x18\r \x01(\bR\bincident\x12\x1d\n" +
+	"\breissued\x18d \x01(\x04R\breissued\x124\n" +
+	"\x14rollback_deadline_ms\x18\f \x01(\x03B\x02\x18\x01R\x12rollbackDeadlineMs\x12\x1e\n" +
+	"\bincident\x18\r \x01(\bB\x02\x18\x01R\bincident\x12\x1d\n" +
 	"\n" +
 	"older_good\x18\x0e \x03(\tR\tolderGood\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x1aA\n" +

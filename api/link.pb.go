@@ -724,7 +724,10 @@ type Activation struct {
 	// In a grant: the epoch at which the goal in force last changed for that group.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// In an ask: answers are slow, and an ordinary permit would be of no use. In a grant: the permit has the longer life.
-	Extended      bool `protobuf:"varint,4,opt,name=extended,proto3" json:"extended,omitempty"`
+	Extended bool `protobuf:"varint,4,opt,name=extended,proto3" json:"extended,omitempty"`
+	// With extended. In an ask: the host serves a release that was rolled back, and even extended permits arrive too late. In a grant: the
+	// permit has the longest life.
+	Long          bool `protobuf:"varint,640,opt,name=long,proto3" json:"long,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +793,13 @@ func (x *Activation) GetEpoch() uint64 {
 func (x *Activation) GetExtended() bool {
 	if x != nil {
 		return x.Extended
+	}
+	return false
+}
+
+func (x *Activation) GetLong() bool {
+	if x != nil {
+		return x.Long
 	}
 	return false
 }
@@ -2379,14 +2389,15 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"activation\x18\x02 \x01(\v2\x18.fleetwave.v1.ActivationR\n" +
 	"activation\x123\n" +
-	"\bstand_in\x18\x03 \x01(\v2\x18.fleetwave.v1.ActivationR\astandIn\"\x88\x01\n" +
+	"\bstand_in\x18\x03 \x01(\v2\x18.fleetwave.v1.ActivationR\astandIn\"\x9d\x01\n" +
 	"\n" +
 	"Activation\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\tR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bextended\x18\x04 \x01(\bR\bextended\"\xd4\x02\n" +
+	"\bextended\x18\x04 \x01(\bR\bextended\x12\x13\n" +
+	"\x04long\x18\x80\x05 \x01(\bR\x04long\"\xd4\x02\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x122\n" +
 	"\aallowed\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\aallowed\x12\x1a\n" +

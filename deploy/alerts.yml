@@ -54,6 +54,14 @@ groups:
           summary: "{{ $value }} hosts of {{ $labels.service }} missed the rollback deadline. `fleetwave status` names them."
           runbook: docs/RUNBOOK.md#hosts-missed-a-rollback
 
+      - alert: FleetwaveRollbackBlocked
+        expr: fleetwave_rollback_kept_hosts > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} hosts of {{ $labels.service }} still serve a build that was rolled back, since the previous one does not start."
+          runbook: docs/RUNBOOK.md#the-previous-build-does-not-start
+
       - alert: FleetwaveRollbackUnconfirmed
         expr: fleetwave_rollback_overdue_hosts{state="silent"} > 0
         for: 1m

@@ -143,6 +143,7 @@ tests:
       - {series: 'fleetwave_controller_leading', values: 1+0x70}
       - {series: 'fleetwave_controller_waiting', values: 1+0x70}
       - {series: 'fleetwave_rollback_overdue_hosts{state="present"}', values: 1+0x70}
+      - {series: 'fleetwave_rollback_kept_hosts', values: 1+0x70}
       - {series: 'fleetwave_queue_age_seconds{service="a"}', values: 0+60x70}
       - {series: 'fleetwave_service_frozen{service="a"}', values: 0+0x70}
       - {series: 'fleetwave_rollout_age_seconds', values: 0+60x70}
@@ -150,7 +151,7 @@ tests:
       - {series: 'fleetwave_builder_builds_total{result="abandoned"}', values: 0+1x70}
       - {series: 'fleetwave_certificate_expiry_timestamp_seconds', values: 86400+0x70}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 65m, exp_samples: [{labels: '{}', value: 7}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 65m, exp_samples: [{labels: '{}', value: 8}]}
 `)
 	devtest.Run(t, "promtool", "test", "rules", path)
 }

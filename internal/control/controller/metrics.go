@@ -191,6 +191,8 @@ func (t *term) measureService(p *metrics.Scrape, svc *state.Service, s *api.Serv
 	}
 	overdue("present", s.Overdue.GetPresent())
 	overdue("silent", s.Overdue.GetSilent())
+	p.Gauge("rollback_kept_hosts", "Hosts that keep a healthy program which was rolled back, because the previous build does not start beside it.",
+		float64(s.Health.GetKept().GetHosts().GetCount()), of()...)
 
 	received := func(source string, bytes int64) {
 		p.Gauge("service_received_bytes", "Bytes that hosts received, by source, of the build that is rolling out or else of the stable build.",

@@ -143,7 +143,7 @@ func (s statusReader) health(svc *state.Service) *api.ServiceHealth {
 		Hosts: uint32(count(counted)), Healthy: uint32(count(healthy)),
 		Down: some(down), FallenBack: some(fallenBack), Silent: some(roaring.AndNot(counted, s.reports.Present())),
 	}
-	health.OldPrograms = s.oldPrograms(svc)
+	health.OldPrograms, health.Kept = s.oldPrograms(svc), s.keptPrograms(svc)
 	health.Error = cmp.Or(s.firstError(svc.Name(), down), s.firstError(svc.Name(), fallenBack))
 	return health
 }

@@ -140,3 +140,23 @@ func (w *wayBack) addTo(grant *api.Grant, want *api.Activation) {
 		}
 	}
 }
+
+// keptPrograms names the keepers of releases that a rollback has recalled, or returns nil if there are none.
+func (s statusReader) keptPrograms(svc *state.Service) *api.KeptPrograms {
+	if len(svc.Recalls) == 0 {
+		return nil
+	}
+	keepers, hosts, newest := s.reports.hostsWithAny(svc.Name(), api.Fact_KIND_KEEPS_ROLLED_BACK), roaring.New(), ""
+	for _, recall := range svc.Recalls {
+		if serving := roaring.And(keepers, s.reports.hosts(svc.Name(), api.Fact_KIND_SERVES, recall.Release)); !serving.IsEmpty() {
+			hosts.Or(serving)
+			newest = recall.Rollout
+		}
+	}
+	if hosts.IsEmpty() {
+		return nil
+	}
+	return &api.KeptPrograms{
+		Hosts: &api.SomeHosts{Count: uint32(count(hosts)), Names: s.someNames(hosts)}, Rollout: newest, Error: s.firstError(svc.Name(), hosts),
+	}
+}

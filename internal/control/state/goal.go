@@ -49,17 +49,9 @@ func (svc *Service) deriveGoal() *api.Goal {
 		Service: svc.Name(), Hosts: svc.Spec.Hosts, Deleted: svc.Deleted,
 		Assignments: svc.assignments(), Stable: svc.StableIn(svc.lastStage()), Fallback: svc.safeFallbackIn(svc.lastStage()),
 		Stage: svc.prefetches(), Withdrawn: slices.Clone(svc.Withdrawn), Traffic: svc.trafficPolicy(), UpcomingSecrets: svc.upcomingSecrets(),
-		OlderGood:          svc.olderGoodIn(svc.lastStage(), svc.StableIn(svc.lastStage())),
-		RollbackDeadlineMs: svc.shortenedRollbackDeadline(), Incident: svc.Incident(api.Incident_KIND_PROGRAMS) != nil,
+		OlderGood:        svc.olderGoodIn(svc.lastStage(), svc.StableIn(svc.lastStage())),
+		StopFirstThrough: svc.StopFirstThrough,
 	}
-}
-
-// shortenedRollbackDeadline is zero if the service has the default.
-func (svc *Service) shortenedRollbackDeadline() int64 {
-	if ms := svc.Spec.Policy.GetRollbackDeadlineMs(); ms < fleet.MaxRollbackDeadline.Milliseconds() {
-		return ms
-	}
-	return 0
 }
 
 // trafficPolicy keeps the requests counted for a running rollout, even if the service file no longer asks for that.

@@ -46,6 +46,12 @@ func (svc *Service) MeantByRollback(stage string, now time.Duration) (meant *api
 
 // rollback carries out an operator's rollback.
 func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
+	named := svc.Rollout(req.Rollout)
+	surelyMeant := named != nil && (!cmd.RolloutPinned || named == svc.Latest())
+	if req.StopFirst && surelyMeant && isUndone(named) {
+		s.orderStopFirst(svc, cmd.By, named)
+		return named, nil
+	}
 	bad, err := s.rolloutToUndo(svc, req)
 	if err != nil {
 		return nil, err
@@ -68,7 +74,24 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 		decided: cmd.Decided, by: cmd.By, comment: req.Reason,
 	})
 	s.record(cmd.By, "rolled back rollout %s of %s%s", bad.Id, svc.Name(), suffix(": ", req.Reason))
+	if req.StopFirst {
+		s.orderStopFirst(svc, cmd.By, bad)
+	}
 	return bad, nil
+}
+
+func isUndone(r *api.Rollout) bool {
+	return r.Withdrawal != nil || r.Ending.GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK
+}
+
+// orderStopFirst has hosts stop the programs of every release that has been rolled back so far, before they start a successor. The order
+// says nothing of later rollbacks: it leaves out a running rollout, and lapses when a success is withdrawn.
+func (s *State) orderStopFirst(svc *Service, by string, bad *api.Rollout) {
+	svc.StopFirstThrough = svc.LastSequence
+	if svc.Running().GetRelease().GetSequence() == svc.LastSequence {
+		svc.StopFirstThrough--
+	}
+	s.record(by, "ordered hosts to stop rollout %s of %s before they go back", bad.Id, svc.Name())
 }
 
 // rolloutToUndo returns the rollout that an operator's rollback is about: the one that it names, or else the running one, or
@@ -101,7 +124,7 @@ func (s *State) rolloutToUndo(svc *Service, req *api.RollbackRequest) (usual *ap
 		return nil, reject(NotFound, "%[1]s has no rollout %[2]s: see `fleetwave history %[1]s`", svc.Name(), req.Rollout)
 	case named == running:
 		return instead(named), nil
-	case named.Withdrawal != nil || named.Ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK:
+	case isUndone(named):
 		return nil, reject(Conflict, "rollout %s has been rolled back already, so a rollback now would undo rollout %s, of %s: "+
 			"to do that on purpose, run `fleetwave rollback %s --rollout %[2]s`",
 			named.Id, usual.Id, fleet.DescribeRelease(usual.Release, usual.Previous), svc.Name())
@@ -212,6 +235,7 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 	}
 	s.removeFromStages(svc, covers, w.decided)
 	if anySuccess {
+		svc.StopFirstThrough = 0
 		s.markSuccessesWithdrawn(svc, w, covers)
 		svc.markWithdrawn(func(r *api.Release) bool { return covers(r) || r.Sequence > svc.Stable().GetSequence() })
 	}

@@ -128,10 +128,17 @@ func (a *app) rollbackCommand() *cobra.Command {
 			if err != nil {
 				return orderError(err, key)
 			}
-			return a.show(r, func() { a.printUndone(r, a.fetchService(ctx, r.Service)) })
+			return a.show(r, func() {
+				a.printUndone(r, a.fetchService(ctx, r.Service))
+				if request.StopFirst {
+					a.printf("Each host stops the bad program first, and serves nothing until the previous one is ready.")
+				}
+			})
 		})
 	reasonFlag(c, &request.Reason)
 	c.Flags().StringVar(&request.Rollout, "rollout", "", "refuse unless this is the `rollout` that would be undone")
+	c.Flags().BoolVar(&request.StopFirst, "stop-first", false,
+		"have hosts stop the bad program before they start the previous one; after a rollback, order only that")
 	c.Flags().StringVar(&request.Stage, "stage", "", "undo what this `stage` is rolling out or runs, in every stage that has it")
 	return a.onService(c)
 }

@@ -100,7 +100,7 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 
 // serviceProblems returns the problems that belong to one service alone.
 func serviceProblems(s *api.ServiceStatus) []Problem {
-	problems := slices.Concat(programsFailing(s), lateForRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s), lostBuild(s),
+	problems := slices.Concat(programsFailing(s), lateForRollback(s), blockedRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s), lostBuild(s),
 		waitingForOrders(s), rejectedSettings(s), repeatedInVain(s), dataProblems(s))
 	for i := range problems {
 		problems[i].Subject, problems[i].Services = s.Service, []string{s.Service}

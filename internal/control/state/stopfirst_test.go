@@ -1,0 +1,59 @@
+package state_test
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+)
+
+func stopFirst(rollout string) *api.Command {
+	return &api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: rollout, StopFirst: true}}}
+}
+
+func TestAnOrderToStopFirstCoversOnlyWhatHasBeenRolledBackSoFar(t *testing.T) {
+	l := New(t, 3, nil)
+	covers := func(rollout string) bool { return l.Svc().Rollout(rollout).Release.Sequence <= l.Svc().Goal.StopFirstThrough }
+	v1, v2, v3 := shipped(l, "v1"), shipped(l, "v2"), shipped(l, "v3")
+	if l.Must(stopFirst("")); !covers(v3) || l.Svc().Stable().Rollout != v2 {
+		t.Errorf("the goal is {%v}", l.Svc().Goal)
+	}
+	if l.Must(rollback()); covers(v2) {
+		t.Error("the order holds for the next rollback too")
+	}
+
+	v4 := opened(l, "v4")
+	guessed := stopFirst(v2)
+	guessed.RolloutPinned = true
+	rejected(l, guessed, "rolled back already")
+	l.Must(stopFirst(v2))
+	if !covers(v2) || covers(v4) || l.Svc().Running() == nil || l.Svc().Stable().Rollout != v1 {
+		t.Errorf("after an order about a rollout that was rolled back already, the goal is {%v}", l.Svc().Goal)
+	}
+}
+
+func TestAnInheritedAddressIsNeitherNarrowedNorWidened(t *testing.T) {
+	const inherit, tcp = api.Run_FRONT_INHERIT, api.Run_FRONT_TCP
+	l := New(t, 3, nil)
+	apply := func(front api.Run_Front, listen string) *api.Command {
+		spec := proto.CloneOf(l.Svc().Spec)
+		spec.Run.Front, spec.Run.Listen = front, listen
+		return &api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}}
+	}
+	l.Must(apply(inherit, ":80"))
+	shipped(l, "v1")
+	rejected(l, apply(inherit, "127.0.0.1:80"), "overlap")
+	rejected(l, apply(tcp, "localhost:80"), "overlap")
+	l.Must(apply(inherit, "0.0.0.0:80"))
+	l.Must(apply(inherit, "127.0.0.1:81"))
+
+	l.Must(apply(tcp, ":80"))
+	rejected(l, apply(tcp, "127.0.0.1:80"), "overlap") // The first step has yet to roll out.
+	shipped(l, "v2")
+	l.Must(apply(tcp, "127.0.0.1:80"))
+	shipped(l, "v3")
+	rejected(l, apply(inherit, ":80"), "overlap")
+	l.Must(apply(inherit, "127.0.0.1:80"))
+}
