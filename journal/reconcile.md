@@ -47,3 +47,13 @@ although it may hold an older build. On a full disk that lasts until someone mak
 **The memory on disk.** A new file and a rename need free space, so a host with a full disk could not save a rollback,
 and so could not act on it. Instead there are two files with room to spare, overwritten and synced in turn.
 `TestAFullDiskHoldsUpARolloutButNotARollback` fills a real file system. On one that copies on write this does not help.
+
+## One type for each question
+
+`Machine` had grown to 38 fields and over 150 methods, and any of them could reach any field. It now has 27, and embeds parts that each answer one question: what runs, which releases there are, what is saved, what is verified,
+whether a program is in the way, whether a candidate is to blame, what has failed, what is permitted, how requests go, and what can be proved. The largest has 24 methods. A part sees only those that it embeds, so the compiler keeps them
+free of cycles. Five calls had reached upwards, and now take an argument. No transcript changed.
+
+Packages were considered. Every part needs the goal, the programs and the time, so about forty names would have had to be exported.
+
+*Crowding* is now an *obstacle*, the proxy's *repertoire* is `UsualRequests`, and a relay's *head start* is `attemptDelay`.

@@ -37,7 +37,7 @@ func TestHostsSpreadOverTheirRegionsRelays(t *testing.T) {
 	}
 }
 
-func TestEachRelayHasAHeadStartOnTheNext(t *testing.T) {
+func TestEachRelayIsDialledALittleBeforeTheNext(t *testing.T) {
 	l, now := newLink("h"), time.Second
 	order := l.Preferred()
 	step := func(wantDial *api.Node, wantWait time.Duration) {
@@ -46,13 +46,13 @@ func TestEachRelayHasAHeadStartOnTheNext(t *testing.T) {
 			t.Fatalf("at %v: got %+v, want to dial %v and wait for %v", now, got, wantDial, wantWait)
 		}
 	}
-	step(order[0], headStart)
-	now += headStart
-	step(order[1], headStart)
+	step(order[0], attemptDelay)
+	now += attemptDelay
+	step(order[1], attemptDelay)
 	l.DialFailed(now)
-	step(order[2], headStart)
+	step(order[2], attemptDelay)
 	l.Accepted(now)
-	step(nil, busyHeadStart)
+	step(nil, busyAttemptDelay)
 }
 
 func TestASilentRelayIsLeftAndTriedLast(t *testing.T) {

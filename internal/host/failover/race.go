@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// headStart is how long one relay has to answer before the next is dialled as well.
-	headStart = 700 * time.Millisecond
-	// busyHeadStart replaces it once the relay's machine has accepted the connection, and grows each time. Hosts arrive in
+	// attemptDelay is how long one relay has to answer before the next is dialled as well.
+	attemptDelay = 700 * time.Millisecond
+	// busyAttemptDelay replaces it once the relay's machine has accepted the connection, and grows each time. Hosts arrive in
 	// thousands, and if each began a second handshake whenever its first was slow, all would get slower.
-	busyHeadStart = 3 * time.Second
+	busyAttemptDelay = 3 * time.Second
 	// A host in a large fan-in waits for its jitter over staggerShare before the next dial, even if the last was refused at
 	// once. Otherwise, when all relays restart, every host would dial every relay, and the first to open would get them all.
 	staggerShare = 8
@@ -21,7 +21,7 @@ const (
 	batchesPerRound = 16
 )
 
-// A race dials relays one after another, each with a head start on the next, and ends when one connects or all have
+// A race dials relays one after another, each a little before the next, and ends when one connects or all have
 // failed. The host keeps its present connection meanwhile.
 type race struct {
 	untried []*api.Node
@@ -60,7 +60,7 @@ func (l *Link) advanceRace(now time.Duration) {
 		l.effects.Dial = r.untried[0]
 		r.untried = r.untried[1:]
 		r.pending++
-		r.nextAt = now + headStart + r.jitter/staggerShare
+		r.nextAt = now + attemptDelay + r.jitter/staggerShare
 		if r.searching {
 			r.nextAt = now + l.joinBatch(l.effects.Dial)
 		}
@@ -116,7 +116,7 @@ func (l *Link) Dialling() bool { return l.race != nil }
 func (l *Link) Accepted(now time.Duration) {
 	r := l.race
 	r.accepted++
-	r.nextAt = now + busyHeadStart*time.Duration(r.accepted) + r.jitter
+	r.nextAt = now + busyAttemptDelay*time.Duration(r.accepted) + r.jitter
 }
 
 // DialFailed says that a dial was refused, or has timed out.

@@ -13,29 +13,29 @@ import (
 
 // A Meter counts requests. It is safe for concurrent use.
 type Meter struct {
-	// repertoire is nil if nothing is to be learnt. hasPast means that earlier programs had taught it enough to tell unusual requests.
-	repertoire *Repertoire
-	hasPast    bool
+	// usual is nil if nothing is to be learnt. hasPast means that earlier programs had taught it enough to tell unusual requests.
+	usual   *UsualRequests
+	hasPast bool
 
 	mu        sync.Mutex
 	failed    uint64
 	byLatency [traffic.Buckets]uint64
 }
 
-// NewMeter returns the meter of one release. All of a service's releases share a repertoire.
-func NewMeter(repertoire *Repertoire) *Meter {
-	return &Meter{repertoire: repertoire, hasPast: repertoire.Served() >= traffic.MinPast}
+// NewMeter returns the meter of one release. All of a service's releases share what is usual.
+func NewMeter(usual *UsualRequests) *Meter {
+	return &Meter{usual: usual, hasPast: usual.Served() >= traffic.MinPast}
 }
 
 // noteServed takes a request that the program has neither failed nor refused.
 func (m *Meter) noteServed(r *http.Request, answer *http.Response) {
-	if m != nil && m.repertoire != nil {
-		m.repertoire.learn(r, answer)
+	if m != nil && m.usual != nil {
+		m.usual.learn(r, answer)
 	}
 }
 
 func (m *Meter) isUnusual(r *http.Request) bool {
-	return m != nil && m.hasPast && m.repertoire.isUnusual(r)
+	return m != nil && m.hasPast && m.usual.isUnusual(r)
 }
 
 func (m *Meter) count(latency time.Duration, failed bool) {

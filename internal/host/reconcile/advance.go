@@ -58,10 +58,6 @@ func (m *Machine) stopUnwanted() {
 	}
 }
 
-func (m *Machine) stop(p *api.Program, why string) {
-	m.order("stop "+name(p.Release)+": "+why, &api.SupervisorOrder{Order: &api.SupervisorOrder_Stop{Stop: p.Id}})
-}
-
 // shutDown stops the serving program, and then the supervisor.
 func (m *Machine) shutDown() {
 	switch p := m.serving(); {
@@ -113,7 +109,7 @@ func (m *Machine) start() {
 	}
 
 	if old := m.serving(); old != nil {
-		if why := m.reasonToMakeWay(old); why != "" {
+		if why := m.reasonToMakeWay(old, r, m.permits.grant); why != "" {
 			m.makeWay(old, r, ends, why)
 			return
 		}

@@ -12,64 +12,8 @@ import (
 // keptGood is how many good builds stay on disk.
 const keptGood = 2
 
-// good returns the releases known to have succeeded and not to have been withdrawn, newest first.
-func (m *Machine) good() (releases []*api.Release) {
-	stable, fallback := fleet.Good(m.goal, m.assigned)
-	if stable == nil || !fleet.Member(m.goal, m.Host) {
-		return nil
-	}
-	// A release that was remembered as newer than the stable one has been rolled back, even if the goal does not list
-	// it as withdrawn.
-	remembered := m.memory.Good
-	remembered = remembered[1+slices.IndexFunc(remembered, sameRelease(stable)):]
-
-	releases = append(releases, stable)
-	for _, r := range append([]*api.Release{fallback}, remembered...) {
-		if r != nil && r.Sequence <= stable.Sequence && !slices.Contains(m.goal.Withdrawn, r.Build) && !includes(releases, r) {
-			releases = append(releases, r)
-		}
-	}
-	return releases
-}
-
-// stable returns the newest release that has succeeded in this host's stage, or nil.
-func (m *Machine) stable() *api.Release {
-	stable, _ := fleet.Good(m.goal, m.assigned)
-	return stable
-}
-
-func includes(releases []*api.Release, r *api.Release) bool {
-	return slices.ContainsFunc(releases, sameRelease(r))
-}
-
-func sameRelease(r *api.Release) func(*api.Release) bool {
-	return func(other *api.Release) bool { return other.Id == r.Id }
-}
-
-// holds reports whether the host has all that it needs to start the release: its whole build, and its secrets.
-func (m *Machine) holds(r *api.Release) bool {
-	return m.Holding(r.Build).Whole && m.secretTrouble(r) == nil
-}
-
-// lacks reports whether the release's build is known not to be whole here, or one of its secrets is missing.
-func (m *Machine) lacks(r *api.Release) bool {
-	held := m.Holding(r.Build)
-	return !held.Whole && !held.Scanning || m.secretTrouble(r) != nil
-}
-
-// known returns every release that the host may yet run: its candidate and the good ones.
-func (m *Machine) known() []*api.Release {
-	if !m.hasCandidate() {
-		return m.good()
-	}
-	return append([]*api.Release{m.assigned.Release}, m.good()...)
-}
-
-// hasCandidate reports whether the host is assigned a release that has yet to succeed.
-func (m *Machine) hasCandidate() bool { return fleet.HasCandidate(m.goal, m.assigned) }
-
 // prefetches returns the builds that the goal tells this host to fetch, most urgent first.
-func (m *Machine) prefetches() []*api.Stage { return slices.Concat(m.assigned.Stage, m.goal.Stage) }
+func (rs *releases) prefetches() []*api.Stage { return slices.Concat(rs.assigned.Stage, rs.goal.Stage) }
 
 // rememberGood updates the list of good builds that the host holds, and forgets the records of rollouts that are over.
 func (m *Machine) rememberGood() {
@@ -83,7 +27,7 @@ func (m *Machine) rememberGood() {
 		}
 	}
 	if !slices.EqualFunc(held, m.memory.Good, func(a, b *api.Release) bool { return a.Id == b.Id }) {
-		m.memory.Good, m.disk.dirty = held, true
+		m.memory.Good, m.dirty = held, true
 	}
 
 	known := append(m.known(), m.assigned.Fallback)
@@ -96,40 +40,10 @@ func (m *Machine) rememberGood() {
 	maps.DeleteFunc(m.failedAt, func(rollout string, _ time.Duration) bool { return past(rollout) })
 }
 
-// lastGood is what a host that is cut off may start: the newest good build that it holds, unless it has given up on
-// that one and another has failed less. One that the leader has just said it is about to withdraw does not count.
-//
-// A host that has never had a permit has no last good build, because a relay could have given it any goal that was ever
-// signed.
-func (m *Machine) lastGood() (best *api.Release) {
-	if !m.memory.HasStarted {
-		return nil
-	}
-	for _, r := range m.good() {
-		switch held := m.Holding(r.Build); {
-		case held.Scanning:
-			return best
-		case !m.holds(r):
-		case slices.Contains(m.permits.revoked, r.Id) && !m.reached(m.permits.revokedUntil):
-		case !m.gaveUp(r):
-			return r
-		case best == nil || m.record(r).Strikes < m.record(best).Strikes:
-			best = r
-		}
-	}
-	return best
-}
-
-// mayHaveLastGood is true also while a good build is being scanned, so that the wait for a permit does not come on top of the scan.
-func (m *Machine) mayHaveLastGood() bool {
-	scanning := func(r *api.Release) bool { return m.Holding(r.Build).Scanning }
-	return m.lastGood() != nil || m.memory.HasStarted && slices.ContainsFunc(m.good(), scanning)
-}
-
 // Wants returns the builds to fetch, most urgent first: what the host is to run, so that a rollback goes first; what
 // the goal stages; and the good builds that it holds, in case they are found damaged.
-func (m *Machine) Wants() (stages []*api.Stage) {
-	if !fleet.Member(m.goal, m.Host) {
+func (rs *releases) Wants() (stages []*api.Stage) {
+	if !fleet.Member(rs.goal, rs.Host) {
 		return nil
 	}
 	add := func(s *api.Stage) {
@@ -137,29 +51,29 @@ func (m *Machine) Wants() (stages []*api.Stage) {
 			stages = append(stages, s)
 		}
 	}
-	if m.assigned.Fallback != nil && m.gaveUp(m.assigned.Release) {
-		add(m.stage(m.assigned.Fallback))
+	if rs.assigned.Fallback != nil && rs.gaveUp(rs.assigned.Release) {
+		add(rs.stage(rs.assigned.Fallback))
 	}
-	if r := m.assigned.Release; r != nil {
-		s := m.stage(r)
-		add(&api.Stage{Build: s.Build, SizeBytes: s.SizeBytes, Base: s.Base, ForGroup: s.ForGroup, Urgent: r.Id == m.stable().GetId()})
+	if r := rs.assigned.Release; r != nil {
+		s := rs.stage(r)
+		add(&api.Stage{Build: s.Build, SizeBytes: s.SizeBytes, Base: s.Base, ForGroup: s.ForGroup, Urgent: r.Id == rs.stable().GetId()})
 	}
-	for _, s := range m.prefetches() {
+	for _, s := range rs.prefetches() {
 		add(s)
 	}
-	for _, r := range m.memory.Good {
-		add(m.stage(r))
+	for _, r := range rs.memory.Good {
+		add(rs.stage(r))
 	}
 	return stages
 }
 
-func (m *Machine) stage(r *api.Release) *api.Stage {
-	for _, s := range m.prefetches() {
+func (rs *releases) stage(r *api.Release) *api.Stage {
+	for _, s := range rs.prefetches() {
 		if s.Build == r.Build {
 			return s
 		}
 	}
-	base := first(func(other *api.Release) bool { return other.Build != r.Build }, m.memory.Good...)
+	base := first(func(other *api.Release) bool { return other.Build != r.Build }, rs.memory.Good...)
 	return &api.Stage{Build: r.Build, SizeBytes: r.SizeBytes, Base: base.GetBuild()}
 }
 

@@ -1,8 +1,10 @@
 package reconcile
 
 import (
+	"slices"
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -11,62 +13,93 @@ import (
 // search is over or fleet.CutOffAtLatest has passed, the host is cut off and starts its last good build without one.
 
 // Searched says whether the host's Search is done.
-func (m *Machine) Searched(done bool) { m.permits.searched = done }
+func (p *permits) Searched(done bool) { p.searched = done }
 
 // askedInVain is how long the host has been asking without getting a permit, or being told that the goal is about to
 // change.
-func (m *Machine) askedInVain() time.Duration {
-	if !m.permits.waiting {
+func (p *permits) askedInVain() time.Duration {
+	if !p.waiting {
 		return 0
 	}
-	return m.permits.askedAt - m.permits.inVainSince
+	return p.askedAt - p.inVainSince
 }
 
 // downTooLong reports whether the host has had nothing healthy for so long that it must stop waiting, whatever the reason.
-func (m *Machine) downTooLong() bool {
-	return m.permits.waiting && m.reached(m.permits.downSince+fleet.CutOffAtLatest)
+func (p *permits) downTooLong() bool {
+	return p.waiting && p.reached(p.downSince+fleet.CutOffAtLatest)
 }
 
 // waitedTooLong reports whether the host has waited long enough for a permit for its target. Time in which it was healthy
 // does not count, because it then asked neither for a stand-in nor in other regions.
-func (m *Machine) waitedTooLong() bool {
-	return min(m.askedInVain(), m.permits.askedAt-m.permits.downSince) >= fleet.CutOffAfter || m.downTooLong()
+func (p *permits) waitedTooLong() bool {
+	return min(p.askedInVain(), p.askedAt-p.downSince) >= fleet.CutOffAfter || p.downTooLong()
 }
 
 // cutOff reports whether the host can get no permit for anything, from anywhere. A permit for the stand-in shows that it could, even if
 // the goal changed before that was used.
-func (m *Machine) cutOff() bool {
-	p := &m.permits
-	searchedInVain := p.searched && m.askedInVain() >= fleet.CutOffAfter && p.askedAt >= p.standInUntil
-	return m.waitedTooLong() && (searchedInVain || m.downTooLong() && m.reached(p.standInUntil-fleet.CutOffAfter+fleet.CutOffAtLatest))
+func (p *permits) cutOff() bool {
+	searchedInVain := p.searched && p.askedInVain() >= fleet.CutOffAfter && p.askedAt >= p.standInUntil
+	return p.waitedTooLong() && (searchedInVain || p.downTooLong() && p.reached(p.standInUntil-fleet.CutOffAfter+fleet.CutOffAtLatest))
 }
 
-func (m *Machine) standInPermitted() bool { return m.now < m.permits.standInUntil }
-
-// Need says what the service wants of the host's Search.
-func (m *Machine) Need() Need {
-	switch {
-	case m.want == nil || m.served() || !m.mayHaveLastGood():
-		return NeedsNothing
-	case m.askedInVain() >= fleet.SearchAfter+m.permits.fanInDelay():
-		return NeedsMoreRelays
-	}
-	return NeedsItsRelays
-}
+func (p *permits) standInPermitted() bool { return p.now < p.standInUntil }
 
 // NeedsAnotherRelay reports whether the host should move to another relay, because clients are waiting for a permit that does
 // not come.
-func (m *Machine) NeedsAnotherRelay() bool { return !m.served() && m.waitIsUnusual() }
+func (p *permits) NeedsAnotherRelay() bool { return !p.served() && p.waitIsUnusual() }
 
 // waitIsUnusual reports whether the host has waited for a permit for longer than a working relay would explain.
-func (m *Machine) waitIsUnusual() bool {
-	return m.askedInVain() >= fleet.SearchAfter+2*m.permits.fanInDelay()
+func (p *permits) waitIsUnusual() bool {
+	return p.askedInVain() >= fleet.SearchAfter+2*p.fanInDelay()
 }
 
 // whyNoPermit completes "waiting for a permit, but".
-func (m *Machine) whyNoPermit() string {
-	if p := &m.permits; p.answeredAt > p.inVainSince && m.now-p.answeredAt < 2*maxAskBackoff {
+func (p *permits) whyNoPermit() string {
+	if p.answeredAt > p.inVainSince && p.now-p.answeredAt < 2*maxAskBackoff {
 		return "the leader's answers come too late or permit nothing"
 	}
 	return "no controller answers"
+}
+
+// lastGood is what a host that is cut off may start: the newest good build that it holds, unless it has given up on
+// that one and another has failed less. One that the leader has just said it is about to withdraw does not count.
+//
+// A host that has never had a permit has no last good build, because a relay could have given it any goal that was ever
+// signed.
+func (p *permits) lastGood() (best *api.Release) {
+	if !p.memory.HasStarted {
+		return nil
+	}
+	for _, r := range p.good() {
+		switch held := p.Holding(r.Build); {
+		case held.Scanning:
+			return best
+		case !p.holds(r):
+		case slices.Contains(p.revoked, r.Id) && !p.reached(p.revokedUntil):
+		case !p.gaveUp(r):
+			return r
+		case best == nil || p.record(r).Strikes < p.record(best).Strikes:
+			best = r
+		}
+	}
+	return best
+}
+
+// mayHaveLastGood is true also while a good build is being scanned, so that the wait for a permit does not come on top of the scan.
+func (p *permits) mayHaveLastGood() bool {
+	scanning := func(r *api.Release) bool { return p.Holding(r.Build).Scanning }
+	return p.lastGood() != nil || p.memory.HasStarted && slices.ContainsFunc(p.good(), scanning)
+}
+
+// standIn returns the release to ask a permit for as well as r, when nothing healthy is serving. It is the last good
+// build, provided that the goal names that as the fallback. This helps on a link that is too slow for ordinary permits:
+// a fallback can get an extended permit, and a candidate cannot. If r's build is missing, an older one that the goal names will do.
+func (p *permits) standIn(r *api.Release) *api.Release {
+	if fallback := p.assigned.Fallback; !p.served() && fallback != nil && fallback.Id != r.Id && fallback.Id == p.lastGood().GetId() {
+		return fallback
+	}
+	if good := p.lastGood(); !p.served() && p.isOlderGood(good) && p.lacks(r) {
+		return good
+	}
+	return nil
 }

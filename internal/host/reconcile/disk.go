@@ -18,16 +18,16 @@ const diskPatience = 3 * time.Second
 
 var errDiskHangs = errors.New("the disk does not answer")
 
-// disk is the state of the host's saves for one service.
+// disk says what has been saved, and what the host may do on the strength of that.
 type disk struct {
+	*situation
 	// saved is what is durable, and pending is what the Save that is under way will make so.
 	saved, pending snapshot
 
-	dirty       bool // memory has changed since the last Save began
 	saving      bool // a Save is under way
 	savingSince time.Duration
 	err         error // why the last Save failed, or why the one under way is overdue
-	retryAt     time.Duration
+	saveAgainAt time.Duration
 	noted       snapshot // by the Save that is under way, or by the last Note since
 }
 
@@ -38,48 +38,61 @@ type snapshot struct {
 	rollout string // of the release that its goal assigns to this host
 }
 
-func (m *Machine) snapshot() snapshot {
-	return snapshot{memory: proto.CloneOf(m.memory), epoch: m.goal.Epoch, rollout: m.assigned.Release.GetRollout()}
+func (d *disk) snapshot() snapshot {
+	return snapshot{memory: proto.CloneOf(d.memory), epoch: d.goal.Epoch, rollout: d.assigned.Release.GetRollout()}
 }
 
-func (m *Machine) save() {
-	d := &m.disk
-	if d.dirty && !d.saving && m.reached(d.retryAt) {
-		d.dirty, d.saving, d.savingSince, d.pending = false, true, m.now, m.snapshot()
+func (d *disk) save() {
+	if d.dirty && !d.saving && d.reached(d.saveAgainAt) {
+		d.dirty, d.saving, d.savingSince, d.pending = false, true, d.now, d.snapshot()
 		d.noted = d.pending
-		m.act(Action{Save: d.pending.memory, Why: "the goal or the record has changed"})
+		d.act(Action{Save: d.pending.memory, Why: "the goal or the record has changed"})
 	}
-	overdue := d.saving && m.reached(d.savingSince+diskPatience)
+	overdue := d.saving && d.reached(d.savingSince+diskPatience)
 	if overdue && d.err == nil {
 		d.err = errDiskHangs
 	}
-	if d.saving && d.err != nil && m.goal.Epoch > d.noted.epoch || overdue && !proto.Equal(m.memory, d.noted.memory) {
-		d.noted = m.snapshot()
-		m.act(Action{Note: d.noted.memory, Why: "leave the goal and the record for the next agent: earlier ones are still being saved"})
+	if d.saving && d.err != nil && d.goal.Epoch > d.noted.epoch || overdue && !proto.Equal(d.memory, d.noted.memory) {
+		d.noted = d.snapshot()
+		d.act(Action{Note: d.noted.memory, Why: "leave the goal and the record for the next agent: earlier ones are still being saved"})
 	}
 }
 
 // Saved takes the result of a Save.
-func (m *Machine) Saved(now time.Duration, err error) {
-	m.disk.saving, m.disk.err = false, err
+func (d *disk) Saved(now time.Duration, err error) {
+	d.saving, d.err = false, err
 	if err != nil {
-		m.disk.dirty, m.disk.retryAt = true, now+diskRetry
+		d.dirty, d.saveAgainAt = true, now+diskRetry
 		return
 	}
-	m.disk.saved = m.disk.pending
+	d.saved = d.pending
 }
 
-func (m *Machine) goalIsSaved() bool { return m.goal != nil && m.disk.saved.epoch == m.goal.Epoch }
+func (d *disk) goalIsSaved() bool { return d.goal != nil && d.saved.epoch == d.goal.Epoch }
 
-func (m *Machine) cannotSaveGoal() bool { return m.disk.err != nil && !m.goalIsSaved() }
+func (d *disk) cannotSaveGoal() bool { return d.err != nil && !d.goalIsSaved() }
 
 // awaitsSave reports whether the host should wait for the disk before it acts.
-func (m *Machine) awaitsSave() bool { return m.disk.err == nil && (m.disk.saving || !m.goalIsSaved()) }
+func (d *disk) awaitsSave() bool { return d.err == nil && (d.saving || !d.goalIsSaved()) }
 
 // isUnsavedCandidate reports whether r is a candidate that the goal on the disk does not assign, and the disk takes no writes.
-func (m *Machine) isUnsavedCandidate(r *api.Release) bool {
-	return m.cannotSaveGoal() && m.hasCandidate() && r == m.assigned.Release && r.Rollout != m.disk.saved.rollout
+func (d *disk) isUnsavedCandidate(r *api.Release) bool {
+	return d.cannotSaveGoal() && d.hasCandidate() && r == d.assigned.Release && r.Rollout != d.saved.rollout
 }
 
 // diskAllows reports whether the release may be started or switched to, as far as the disk is concerned.
-func (m *Machine) diskAllows(r *api.Release) bool { return !m.awaitsSave() && !m.isUnsavedCandidate(r) }
+func (d *disk) diskAllows(r *api.Release) bool { return !d.awaitsSave() && !d.isUnsavedCandidate(r) }
+
+// durable returns a record as the disk has it, or as it is now if the disk cannot be written. A host that reported giving up
+// any earlier, and then lost power, would start the release again.
+func (d *disk) durable(record *api.Record) *api.Record {
+	if d.err != nil {
+		return record
+	}
+	for _, saved := range d.saved.memory.GetRecords() {
+		if saved.Rollout == record.Rollout {
+			return saved
+		}
+	}
+	return nil
+}

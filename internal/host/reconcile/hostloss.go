@@ -21,46 +21,46 @@ type hostLoss struct {
 
 // mustSaveRunning is the last step before a start. It reports whether the start must wait for a save. Agents are left out, since the
 // launcher keeps such a record of them.
-func (m *Machine) mustSaveRunning(r *api.Release) bool {
-	if r != m.assigned.Release || !m.hasCandidate() || m.goal.Service == fleet.AgentService {
+func (f *failures) mustSaveRunning(r *api.Release) bool {
+	if r != f.assigned.Release || !f.hasCandidate() || f.goal.Service == fleet.AgentService {
 		return false
 	}
-	m.hostLoss.startsBy = m.now + diskPatience + fleet.PermitLife
-	if m.record(r).GetRunning() {
+	f.hostLoss.startsBy = f.now + diskPatience + fleet.PermitLife
+	if f.record(r).GetRunning() {
 		return false
 	}
-	m.edit(r).Running = true
-	return m.disk.err == nil
+	f.edit(r).Running = true
+	return f.disk.err == nil
 }
 
 // reviewRunning counts a loss of the host, and notes when the candidate has stopped running.
-func (m *Machine) reviewRunning() {
-	r, agentIsNew := m.assigned.Release, !m.hostLoss.checked
-	m.hostLoss.checked = true
-	if !m.record(r).GetRunning() || m.program(func(p *api.Program) bool { return runs(p, r) }) != nil {
+func (f *failures) reviewRunning() {
+	r, agentIsNew := f.assigned.Release, !f.hostLoss.checked
+	f.hostLoss.checked = true
+	if !f.record(r).GetRunning() || f.program(func(p *api.Program) bool { return runs(p, r) }) != nil {
 		return
 	}
-	if agentIsNew && m.hasCandidate() && m.serving() == nil {
-		m.noteHostLoss(r)
+	if agentIsNew && f.hasCandidate() && f.serving() == nil {
+		f.noteHostLoss(r)
 	}
-	if m.reached(m.hostLoss.startsBy) {
-		m.edit(r).Running = false
+	if f.reached(f.hostLoss.startsBy) {
+		f.edit(r).Running = false
 	}
 }
 
-func (m *Machine) noteHostLoss(r *api.Release) {
-	record := m.edit(r)
+func (f *failures) noteHostLoss(r *api.Release) {
+	record := f.edit(r)
 	record.Failures++
 	noteExcusedRun(record)
-	if record.HostLosses++; record.HostLosses == 1 && m.onlyWatches(r) {
+	if record.HostLosses++; record.HostLosses == 1 && f.onlyWatches(r) {
 		endSecondLookInDoubt(record)
 	}
 	if record.HostLosses == 1 || record.GaveUp {
 		return
 	}
-	now := int64(m.now)
+	now := int64(f.now)
 	record.Strikes = max(record.Strikes, record.HostLosses-1)
-	m.strike(r, &api.Program{Release: r, Fault: api.Program_FAULT_CRASHED, StartedNs: now, ReadyNs: now, FaultNs: now},
+	f.strike(r, &api.Program{Release: r, Fault: api.Program_FAULT_CRASHED, StartedNs: now, ReadyNs: now, FaultNs: now},
 		"was running when the host went down, and not for the first time")
 	record.Rounds, record.StartupMs = max(record.Rounds, 2), 0
 }

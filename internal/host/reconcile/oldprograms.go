@@ -26,15 +26,15 @@ func (m *Machine) killOverdue() {
 }
 
 // oldProgramFacts says what has become of the programs that were told to stop. One that is draining goes unsaid, since every switch has that.
-func (m *Machine) oldProgramFacts() (facts []*api.Fact) {
-	if m.supervisor.GetHasKilled() {
+func (ps *programs) oldProgramFacts() (facts []*api.Fact) {
+	if ps.supervisor.GetHasKilled() {
 		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_KILLED})
 	}
-	if m.overdueTrouble() != "" {
+	if ps.overdueTrouble() != "" {
 		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_AWAITS_EXIT})
 	}
 	draining := 0
-	for _, p := range m.supervisor.GetPrograms() {
+	for _, p := range ps.supervisor.GetPrograms() {
 		if p.Phase == api.Program_PHASE_DRAINING {
 			draining++
 		}
@@ -45,8 +45,8 @@ func (m *Machine) oldProgramFacts() (facts []*api.Fact) {
 	return facts
 }
 
-func (m *Machine) overdueTrouble() string {
-	p := m.program((*api.Program).GetOverdue)
+func (ps *programs) overdueTrouble() string {
+	p := ps.program((*api.Program).GetOverdue)
 	if p == nil {
 		return ""
 	}

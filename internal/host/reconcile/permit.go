@@ -37,8 +37,10 @@ const (
 	maxAsks = int(fleet.LongPermitLife / askAgainUnanswered)
 )
 
-// permits is the state of a host's requests for permits for one service.
+// permits asks for permits, and says what may be activated now. It also says when none can be had (cutoff.go).
 type permits struct {
+	*situation
+	*obstacles
 	asks []ask // unanswered, oldest first
 
 	// The latest answer, and when the ask that it answers was made.
@@ -83,10 +85,9 @@ type ask struct {
 }
 
 // permit returns the end of a permit for the release under the present goal. If there is none, it asks.
-func (m *Machine) permit(r *api.Release) (ends time.Duration, ok bool) {
-	p := &m.permits
-	if ends, ok := m.heldPermit(r.Id); ok {
-		m.reached(ends - fleet.PermitMargin)
+func (p *permits) permit(r *api.Release) (ends time.Duration, ok bool) {
+	if ends, ok := p.heldPermit(r.Id); ok {
+		p.reached(ends - fleet.PermitMargin)
 		p.waiting = false
 		return ends, true
 	}
@@ -99,53 +100,51 @@ func (m *Machine) permit(r *api.Release) (ends time.Duration, ok bool) {
 	if len(p.asks) == 0 {
 		pause = askAgainHeldBack
 	}
-	if !m.served() { // Clients are waiting, so the pause is kept short.
+	if !p.served() { // Clients are waiting, so the pause is kept short.
 		p.backoffUntil = min(p.backoffUntil, p.askedAt+askAgainAtMost+p.fanInDelay())
 	}
-	if p.epoch != m.groupEpoch() || p.release != r.Id || m.reached(max(p.askedAt+pause, p.backoffUntil)) {
-		m.ask(r)
-		m.reached(m.now + unanswered)
+	if p.epoch != p.groupEpoch() || p.release != r.Id || p.reached(max(p.askedAt+pause, p.backoffUntil)) {
+		p.ask(r)
+		p.reached(p.now + unanswered)
 	}
 	return 0, false
 }
 
 // groupEpoch is the epoch that a permit for this host must carry.
-func (m *Machine) groupEpoch() uint64 { return fleet.GroupEpoch(m.goal, m.assigned.Group) }
+func (p *permits) groupEpoch() uint64 { return fleet.GroupEpoch(p.goal, p.assigned.Group) }
 
-func (m *Machine) heldPermit(release string) (ends time.Duration, ok bool) {
-	life := fleet.Life(m.permits.grant, m.goal, fleet.Scope{Group: m.assigned.Group, Release: release})
-	ends = m.permits.grantFrom + life
-	return ends, life > 0 && m.now < ends-fleet.PermitMargin
+func (p *permits) heldPermit(release string) (ends time.Duration, ok bool) {
+	life := fleet.Life(p.grant, p.goal, fleet.Scope{Group: p.assigned.Group, Release: release})
+	ends = p.grantFrom + life
+	return ends, life > 0 && p.now < ends-fleet.PermitMargin
 }
 
-func (m *Machine) ask(r *api.Release) {
-	p := &m.permits
+func (p *permits) ask(r *api.Release) {
 	if !p.waiting {
 		p.waiting = true
-		p.inVainSince, p.downSince = m.now, m.now
+		p.inVainSince, p.downSince = p.now, p.now
 	}
-	extended := p.roundTrip >= fleet.ExtendPermitsAfter || m.now-p.inVainSince >= fleet.ExtendPermitsAfter
+	extended := p.roundTrip >= fleet.ExtendPermitsAfter || p.now-p.inVainSince >= fleet.ExtendPermitsAfter
 	activation := func(r *api.Release) *api.Activation {
 		return &api.Activation{
-			Service: m.goal.Service, Group: m.assigned.Group, Release: r.Id, Epoch: m.groupEpoch(), Extended: extended,
+			Service: p.goal.Service, Group: p.assigned.Group, Release: r.Id, Epoch: p.groupEpoch(), Extended: extended,
 		}
 	}
-	message := &api.Ask{Nonce: m.Nonce(), Activation: activation(r)}
-	message.Activation.Long = p.roundTrip >= longPermitsAfter && m.served() && m.crowding.rolledBack
-	if standIn := m.standIn(r); standIn != nil && (extended || len(p.revoked) > 0 || m.isOlderGood(standIn)) {
+	message := &api.Ask{Nonce: p.Nonce(), Activation: activation(r)}
+	message.Activation.Long = p.roundTrip >= longPermitsAfter && p.served() && p.obstacle.rolledBack
+	if standIn := p.standIn(r); standIn != nil && (extended || len(p.revoked) > 0 || p.isOlderGood(standIn)) {
 		message.StandIn = activation(standIn)
 	}
 
 	p.asks = p.asks[max(len(p.asks)+1-maxAsks, 0):]
-	p.asks = append(p.asks, ask{nonce: message.Nonce, at: m.now, release: r.Id, standIn: message.StandIn.GetRelease()})
-	p.askedAt, p.epoch, p.release = m.now, m.groupEpoch(), r.Id
-	m.act(Action{Ask: message, Why: "ask for a permit for " + name(r)})
+	p.asks = append(p.asks, ask{nonce: message.Nonce, at: p.now, release: r.Id, standIn: message.StandIn.GetRelease()})
+	p.askedAt, p.epoch, p.release = p.now, p.groupEpoch(), r.Id
+	p.act(Action{Ask: message, Why: "ask for a permit for " + name(r)})
 }
 
 // Granted takes a permit, and the grant in it, whose signature has been checked. It reports whether that answers an ask
 // of this machine's. The permit runs from the ask, however late it comes.
-func (m *Machine) Granted(permit *api.Permit, grant *api.Grant) bool {
-	p := &m.permits
+func (p *permits) Granted(permit *api.Permit, grant *api.Grant) bool {
 	i := slices.IndexFunc(p.asks, func(a ask) bool { return slices.Equal(a.nonce, permit.GetNonce()) })
 	if i < 0 || !fleet.Answers(grant, p.asks[i].nonce, permit.GetPath()) {
 		return false
@@ -158,71 +157,69 @@ func (m *Machine) Granted(permit *api.Permit, grant *api.Grant) bool {
 
 // reviewPermits runs at the start of each step. It updates how long the host has been waiting, and looks at a new
 // answer.
-func (m *Machine) reviewPermits() {
-	p := &m.permits
-	switch silent := m.now - max(p.askedAt, p.backoffUntil); {
+func (p *permits) reviewPermits(isCutOff bool) {
+	switch silent := p.now - max(p.askedAt, p.backoffUntil); {
 	case silent <= waitForgottenAfter+p.fanInDelay():
-	case silent < fleet.CutOffAfter && m.withoutPermit:
-		p.resumedAt = m.now
+	case silent < fleet.CutOffAfter && isCutOff:
+		p.resumedAt = p.now
 	default:
 		p.waiting = false
 	}
-	if p.wasServed || m.served() {
-		p.downSince, m.servedUntil = m.now, m.now
+	if p.wasServed || p.served() {
+		p.downSince, p.servedUntil = p.now, p.now
 	}
-	p.wasServed = m.served()
+	p.wasServed = p.served()
 	if p.answered != nil {
-		m.reviewAnswer(p.answered)
+		p.reviewAnswer(p.answered)
 		p.answered = nil
-	} else if m.now-p.answeredAt > 2*maxAskBackoff {
+	} else if p.now-p.answeredAt > 2*maxAskBackoff {
 		p.roundTrip, p.late, p.backoffUntil = 0, 0, 0
 	}
 }
 
 // reviewAnswer learns from an answer whether the wait is over, and whether to ask less often.
-func (m *Machine) reviewAnswer(a *ask) {
-	p, took := &m.permits, m.now-a.at
-	p.answeredAt = m.now
+func (p *permits) reviewAnswer(a *ask) {
+	took := p.now - a.at
+	p.answeredAt = p.now
 	p.roundTrip = took
 
-	ends, usable := m.heldPermit(a.release)
+	ends, usable := p.heldPermit(a.release)
 	if usable {
 		p.waiting = false
-	} else if slices.Contains(p.grant.Changing, m.goal.Service) {
-		p.inVainSince = m.now
+	} else if slices.Contains(p.grant.Changing, p.goal.Service) {
+		p.inVainSince = p.now
 	}
-	m.noteRevoked()
-	if _, ok := m.heldPermit(a.standIn); ok {
-		p.standInUntil = m.now + fleet.CutOffAfter
+	p.noteRevoked()
+	if _, ok := p.heldPermit(a.standIn); ok {
+		p.standInUntil = p.now + fleet.CutOffAfter
 	}
 
 	switch {
-	case took < lateAfter, usable && ends-m.now > fleet.PermitLife-lateAfter:
+	case took < lateAfter, usable && ends-p.now > fleet.PermitLife-lateAfter:
 		p.late, p.backoffUntil = 0, 0
 	case a.at >= p.lateAt: // An older ask was delayed together with the last late one, and does not count again.
 		spread := fleet.ForFanIn(p.fanIn, min(took, maxAskBackoff))
 		p.late++
-		p.lateAt = m.now
+		p.lateAt = p.now
 		if p.late > 1 {
 			spread += doubled(firstAskBackoff, p.late-2, maxAskBackoff)
 		}
-		p.backoffUntil = m.now + spread*time.Duration(a.nonce[0])/256
+		p.backoffUntil = p.now + spread*time.Duration(a.nonce[0])/256
 	}
 }
 
 // noteRevoked learns from an answer which releases are about to be taken away. The host stops asking for a stand-in that is, so it
 // remembers each for as long as the leader says the same of any.
-func (m *Machine) noteRevoked() {
-	p := &m.permits
+func (p *permits) noteRevoked() {
 	p.revoked = slices.DeleteFunc(p.revoked, func(release string) bool {
-		_, permitted := m.heldPermit(release)
-		return permitted || m.now >= p.revokedUntil
+		_, permitted := p.heldPermit(release)
+		return permitted || p.now >= p.revokedUntil
 	})
-	for _, r := range m.known() {
-		if !fleet.Revoking(p.grant, m.goal.Service, fleet.Scope{Group: m.assigned.Group, Release: r.Id}) {
+	for _, r := range p.known() {
+		if !fleet.Revoking(p.grant, p.goal.Service, fleet.Scope{Group: p.assigned.Group, Release: r.Id}) {
 			continue
 		}
-		if p.revokedUntil = m.now + fleet.CutOffAfter; !slices.Contains(p.revoked, r.Id) {
+		if p.revokedUntil = p.now + fleet.CutOffAfter; !slices.Contains(p.revoked, r.Id) {
 			p.revoked = append(p.revoked, r.Id)
 		}
 	}
@@ -232,8 +229,8 @@ func (m *Machine) noteRevoked() {
 func (p *permits) fanInDelay() time.Duration { return fleet.ForFanIn(p.fanIn, maxFanInDelay) }
 
 // SetFanIn says how many hosts share the relay.
-func (m *Machine) SetFanIn(fanIn uint32) { m.permits.fanIn = fanIn }
+func (p *permits) SetFanIn(fanIn uint32) { p.fanIn = fanIn }
 
 // Reconnected says that the host has a new connection to a relay. Earlier asks were probably lost, so it asks again at
 // once.
-func (m *Machine) Reconnected() { m.permits.release = "" }
+func (p *permits) Reconnected() { p.release = "" }

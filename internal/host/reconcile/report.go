@@ -70,20 +70,6 @@ func (m *Machine) preparesCanaryRun() bool {
 	return p == nil || p.Preparing
 }
 
-// durable returns a record as the disk has it, or as it is now if the disk cannot be written. A host that reported giving up
-// any earlier, and then lost power, would start the release again.
-func (m *Machine) durable(record *api.Record) *api.Record {
-	if m.disk.err != nil {
-		return record
-	}
-	for _, saved := range m.disk.saved.memory.GetRecords() {
-		if saved.Rollout == record.Rollout {
-			return saved
-		}
-	}
-	return nil
-}
-
 // blocked reports whether nothing healthy runs because the host itself keeps the program from starting.
 func (m *Machine) blocked() bool {
 	if m.want == nil || m.served() {
@@ -116,7 +102,7 @@ func (m *Machine) trouble() string {
 	case m.withoutPermit:
 		return "no permit can be had; starting the last good build"
 	case m.keepsRolledBack():
-		return fmt.Sprintf("keeps %s, which was rolled back, since %s", name(serving.Release), m.crowding.whyKept)
+		return fmt.Sprintf("keeps %s, which was rolled back, since %s", name(serving.Release), m.obstacle.whyKept)
 	case m.want != nil && m.hostError.release == m.want.Id:
 		return m.hostError.why
 	case m.onTemporaryFallback():

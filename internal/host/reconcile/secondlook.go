@@ -27,12 +27,12 @@ const (
 
 // owesSecondLook reports whether the record is that of a candidate which has failed too little to be accused. Canaries
 // leave the second look to a trial, and an agent that has failed is never tried again.
-func (m *Machine) owesSecondLook(record *api.Record) bool {
-	candidate, fallback := m.assigned.Release, m.assigned.Fallback
+func (rc *recheck) owesSecondLook(record *api.Record) bool {
+	candidate, fallback := rc.assigned.Release, rc.assigned.Fallback
 	switch {
-	case !m.hasCandidate() || record.GetRollout() != candidate.Rollout || candidate.Id == fallback.GetId():
+	case !rc.hasCandidate() || record.GetRollout() != candidate.Rollout || candidate.Id == fallback.GetId():
 		return false
-	case fleet.IsCanaryGroup(m.assigned.Group) || m.goal.Service == fleet.AgentService:
+	case fleet.IsCanaryGroup(rc.assigned.Group) || rc.goal.Service == fleet.AgentService:
 		return false
 	case record.Fallback == api.Record_FALLBACK_FAILS || record.Fallback == api.Record_FALLBACK_UNKNOWN:
 		return false
@@ -40,8 +40,8 @@ func (m *Machine) owesSecondLook(record *api.Record) bool {
 	return record.Rounds == 1 && !record.SecondLook
 }
 
-func (m *Machine) hasLostTraffic(record *api.Record) bool {
-	return record.GetLongestRunMs() > 0 && m.assigned.Fallback != nil
+func (rc *recheck) hasLostTraffic(record *api.Record) bool {
+	return record.GetLongestRunMs() > 0 && rc.assigned.Fallback != nil
 }
 
 // noteExcusedRun is for a program that may have had the traffic, and whose end is put down to the host. A second look that is still to come
@@ -53,50 +53,50 @@ func noteExcusedRun(record *api.Record) {
 }
 
 // canWatch reports whether the candidate can run beside the fallback, and get none of its clients.
-func (m *Machine) canWatch() bool {
-	return !exclusive(m.assigned.Release, m.assigned.Fallback)
+func (rc *recheck) canWatch() bool {
+	return !exclusive(rc.assigned.Release, rc.assigned.Fallback)
 }
 
 // takesSecondLook reports whether r is the candidate, and has not failed since the host began its second look.
-func (m *Machine) takesSecondLook(r *api.Release) bool {
-	record := m.record(r)
-	return m.hasCandidate() && r == m.assigned.Release && record.GetSecondLook() && record.Rounds == 1 && !record.GaveUp
+func (rc *recheck) takesSecondLook(r *api.Release) bool {
+	record := rc.record(r)
+	return rc.hasCandidate() && r == rc.assigned.Release && record.GetSecondLook() && record.Rounds == 1 && !record.GaveUp
 }
 
 // onlyWatches reports whether r is to run without traffic.
-func (m *Machine) onlyWatches(r *api.Release) bool {
-	return m.takesSecondLook(r) && m.hasLostTraffic(m.record(r))
+func (rc *recheck) onlyWatches(r *api.Release) bool {
+	return rc.takesSecondLook(r) && rc.hasLostTraffic(rc.record(r))
 }
 
 // reviewSecondLook begins a second look that is due. It also ends one in which a candidate has done well without traffic. That
 // may have failed only because of its traffic, so the host cannot tell.
-func (m *Machine) reviewSecondLook() {
-	candidate := m.assigned.Release
-	m.onProbation = m.hasYetToOutlastFailure(candidate)
-	switch record := m.record(candidate); {
-	case m.owesSecondLook(record):
+func (rc *recheck) reviewSecondLook(fanIn uint32) {
+	candidate := rc.assigned.Release
+	rc.onProbation = rc.hasYetToOutlastFailure(candidate)
+	switch record := rc.record(candidate); {
+	case rc.owesSecondLook(record):
 		switch {
 		case !record.GaveUp || record.Fallback != api.Record_FALLBACK_STARTS:
-		case m.hasLostTraffic(record) && !m.canWatch():
-			record = m.edit(candidate)
+		case rc.hasLostTraffic(record) && !rc.canWatch():
+			record = rc.edit(candidate)
 			record.SecondLook, record.Fallback = true, api.Record_FALLBACK_UNKNOWN
-		case m.reached(m.secondLookAt()):
-			record = m.edit(candidate)
+		case rc.reached(rc.secondLookAt(fanIn)):
+			record = rc.edit(candidate)
 			record.SecondLook, record.GaveUp, record.Strikes = true, false, 1
 			record.Fallback, record.EarlierPrograms = api.Record_FALLBACK_UNSPECIFIED, nil
 		}
-	case m.onlyWatches(candidate):
-		p := m.liveProgram(candidate)
-		if p.GetReadyNs() != 0 && m.reached(time.Duration(p.ReadyNs)+probationAfter(record.LongestRunMs)) {
-			endSecondLookInDoubt(m.edit(candidate))
+	case rc.onlyWatches(candidate):
+		p := rc.liveProgram(candidate)
+		if p.GetReadyNs() != 0 && rc.reached(time.Duration(p.ReadyNs)+probationAfter(record.LongestRunMs)) {
+			endSecondLookInDoubt(rc.edit(candidate))
 		}
 	}
 }
 
 // endsSecondLook reports whether a program's end is that of the second look. Every start counts, even one whose end is put down to the host,
 // since a build can itself hang its supervisor. A program that has been given the traffic is past its look.
-func (m *Machine) endsSecondLook(r *api.Release, p *api.Program) bool {
-	return m.onlyWatches(r) || (m.takesSecondLook(r) && p.ReadyNs == 0)
+func (rc *recheck) endsSecondLook(r *api.Release, p *api.Program) bool {
+	return rc.onlyWatches(r) || (rc.takesSecondLook(r) && p.ReadyNs == 0)
 }
 
 // endSecondLookInDoubt gives up on a candidate without accusing it.
@@ -112,23 +112,23 @@ func wasWellWithoutTraffic(record *api.Record) bool {
 
 // hasYetToOutlastFailure reports whether the candidate has failed once after it had got ready, and serves again, but not for as long.
 // That restart is its second look.
-func (m *Machine) hasYetToOutlastFailure(candidate *api.Release) bool {
-	record, p := m.record(candidate), m.serving()
-	return m.hasCandidate() && record.GetRounds() == 1 && record.LongestRunMs > 0 && runs(p, candidate) &&
-		!m.reached(time.Duration(p.ReadyNs)+min(fleet.Millis(record.LongestRunMs), forgivenAfter)+probationMargin)
+func (rc *recheck) hasYetToOutlastFailure(candidate *api.Release) bool {
+	record, p := rc.record(candidate), rc.serving()
+	return rc.hasCandidate() && record.GetRounds() == 1 && record.LongestRunMs > 0 && runs(p, candidate) &&
+		!rc.reached(time.Duration(p.ReadyNs)+min(fleet.Millis(record.LongestRunMs), forgivenAfter)+probationMargin)
 }
 
-func (m *Machine) secondLookAt() time.Duration {
-	at := cmp.Or(m.failedAt[m.assigned.Release.Rollout], m.startedAt) + secondLookAfter
-	if exclusive(m.assigned.Release, m.assigned.Fallback) {
-		at += fleet.ForFanIn(m.permits.fanIn, secondLookSpread) * time.Duration(m.Host.GetNumber()%secondLookSlots) / secondLookSlots
+func (rc *recheck) secondLookAt(fanIn uint32) time.Duration {
+	at := cmp.Or(rc.failedAt[rc.assigned.Release.Rollout], rc.startedAt) + secondLookAfter
+	if exclusive(rc.assigned.Release, rc.assigned.Fallback) {
+		at += fleet.ForFanIn(fanIn, secondLookSpread) * time.Duration(rc.Host.GetNumber()%secondLookSlots) / secondLookSlots
 	}
 	return at
 }
 
 // wasWatched reports whether the program has failed while it was watched, and the fallback has yet to be checked. It may have used up
 // what the fallback needs, and nobody is kept waiting, so the check comes after its exit.
-func (m *Machine) wasWatched(p *api.Program) bool {
-	record := m.record(m.assigned.Release)
-	return m.owesFallbackCheck() && record.SecondLook && m.hasLostTraffic(record) && runs(p, m.assigned.Release) && m.served()
+func (rc *recheck) wasWatched(p *api.Program) bool {
+	record := rc.record(rc.assigned.Release)
+	return rc.owesFallbackCheck() && record.SecondLook && rc.hasLostTraffic(record) && runs(p, rc.assigned.Release) && rc.served()
 }

@@ -41,9 +41,9 @@ func (m *Machine) SecretWants() SecretWants {
 }
 
 // secretTrouble says why the host lacks one of the release's secrets, or is nil if it has them all.
-func (m *Machine) secretTrouble(r *api.Release) error {
-	if refs := fleet.SecretsOn(r.GetRun(), m.Host); len(refs) > 0 {
-		return m.MissingSecret(refs)
+func (rs *releases) secretTrouble(r *api.Release) error {
+	if refs := fleet.SecretsOn(r.GetRun(), rs.Host); len(refs) > 0 {
+		return rs.MissingSecret(refs)
 	}
 	return nil
 }

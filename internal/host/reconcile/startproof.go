@@ -27,39 +27,39 @@ type startProof struct {
 }
 
 // proveStart takes a challenge, and answers it if a spare has just got ready.
-func (m *Machine) proveStart(c *api.Challenge) {
-	p := &m.startProof
+func (pv *prover) proveStart(c *api.Challenge) {
+	p := &pv.startProof
 	if !bytes.Equal(p.nonce, c.Nonce) || p.release != c.Release {
 		*p = startProof{nonce: c.Nonce, release: c.Release}
 	}
-	p.askedAt = m.now
-	if p.readyAt != 0 && m.now < p.readyAt+fleet.ChallengeLife {
-		m.act(Action{Proof: &api.Proof{Nonce: c.Nonce, Mac: fleet.Prove(m.ProofKey, c)}, Why: "prove that the release still starts"})
+	p.askedAt = pv.now
+	if p.readyAt != 0 && pv.now < p.readyAt+fleet.ChallengeLife {
+		pv.act(Action{Proof: &api.Proof{Nonce: c.Nonce, Mac: fleet.Prove(pv.ProofKey, c)}, Why: "prove that the release still starts"})
 	}
 }
 
 // needsSpareForProof reports whether a spare is to be started now. None is for a release whose programs could harm each other.
-func (m *Machine) needsSpareForProof() bool {
-	p, r := m.startProof, m.assigned.Release
-	asked := p.nonce != nil && m.now < p.askedAt+fleet.ChallengeLife
-	owed := p.program == 0 && p.readyAt == 0 && m.now >= p.retryAt
-	if !asked || !owed || p.release != r.GetId() || m.hasCandidate() {
+func (pv *prover) needsSpareForProof() bool {
+	p, r := pv.startProof, pv.assigned.Release
+	asked := p.nonce != nil && pv.now < p.askedAt+fleet.ChallengeLife
+	owed := p.program == 0 && p.readyAt == 0 && pv.now >= p.retryAt
+	if !asked || !owed || p.release != r.GetId() || pv.hasCandidate() {
 		return false
 	}
-	servesAlone := m.served() && !faulty(m.serving()) && runs(m.serving(), r) && m.program(m.isSpare) == nil
+	servesAlone := pv.served() && !faulty(pv.serving()) && runs(pv.serving(), r) && pv.program(pv.isSpare) == nil
 	return servesAlone && !exclusive(r, r) && !fleet.KeepsData(r.Run)
 }
 
 // provesStart reports whether the program is the spare, and has yet to show anything.
-func (m *Machine) provesStart(p *api.Program) bool { return p.Id == m.startProof.program }
+func (pv *prover) provesStart(p *api.Program) bool { return p.Id == pv.startProof.program }
 
-func (m *Machine) reviewStartProof() {
-	p := &m.startProof
-	switch spare := m.program(m.provesStart); {
+func (pv *prover) reviewStartProof() {
+	p := &pv.startProof
+	switch spare := pv.program(pv.provesStart); {
 	case p.program == 0:
 	case spare != nil && !faulty(spare) && startedWell(spare):
 		p.program, p.readyAt = 0, time.Duration(spare.ReadyNs)
 	case spare == nil || faulty(spare) || spare.ReadyNs != 0:
-		p.program, p.retryAt = 0, m.now+sparePause
+		p.program, p.retryAt = 0, pv.now+sparePause
 	}
 }

@@ -28,7 +28,7 @@ func (m *Machine) makeWay(old *api.Program, next *api.Release, permitEnds time.D
 	}
 	if !exclusive(old.Release, next) {
 		delete(m.failedAt, next.Rollout) // Its failures beside that program call for no pause.
-		m.crowding.madeWay = true
+		m.obstacle.madeWay = true
 	}
 	m.permits.discard()
 	mayTake := fleet.Millis(old.Release.GetRun().GetDrainMs()) + m.verifyTakes + m.startTimeout(next)

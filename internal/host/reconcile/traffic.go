@@ -12,18 +12,26 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 )
 
-// Traffic returns the requests of the release that is serving, or nil unless the goal asks for them.
-func (m *Machine) Traffic() *api.HostTraffic {
-	t := m.servingTraffic()
-	if t == nil || m.goal.GetTraffic() == nil {
-		return nil
-	}
-	return &api.HostTraffic{Service: m.goal.Service, Release: t.Release, Rollout: t.Rollout, Total: t.Total, Past: m.pastTraffic()}
+// A trafficWatch says how the requests of the serving release compare with this host's past.
+type trafficWatch struct {
+	*situation
+	warmUp    warmUp
+	lateScore lateScore
+	asked     askedAt
 }
 
-func (m *Machine) servingTraffic() *api.ReleaseTraffic {
-	serving := m.serving().GetRelease()
-	for _, t := range m.supervisor.GetTraffic() {
+// Traffic returns the requests of the release that is serving, or nil unless the goal asks for them.
+func (w *trafficWatch) Traffic() *api.HostTraffic {
+	t := w.servingTraffic()
+	if t == nil || w.goal.GetTraffic() == nil {
+		return nil
+	}
+	return &api.HostTraffic{Service: w.goal.Service, Release: t.Release, Rollout: t.Rollout, Total: t.Total, Past: w.pastTraffic()}
+}
+
+func (w *trafficWatch) servingTraffic() *api.ReleaseTraffic {
+	serving := w.serving().GetRelease()
+	for _, t := range w.supervisor.GetTraffic() {
 		if serving != nil && t.Release == serving.Id && t.Rollout == serving.Rollout {
 			return t
 		}
@@ -34,14 +42,14 @@ func (m *Machine) servingTraffic() *api.ReleaseTraffic {
 // pastTraffic returns the recent requests of the newest release that is a fair standard for the serving one, or nil. That is a good
 // release, or one that did no worse here than the standard before it. A canary has little else, since it rarely runs the stable
 // release. One that did worse never counts, since it would make the next look good.
-func (m *Machine) pastTraffic() (past *api.RequestCounts) {
-	good, serving := m.good(), m.serving().Release
-	onTrial := !includes(good, serving) || m.hasCandidate() && serving.Rollout == m.assigned.Release.Rollout
+func (w *trafficWatch) pastTraffic() (past *api.RequestCounts) {
+	good, serving := w.good(), w.serving().Release
+	onTrial := !includes(good, serving) || w.hasCandidate() && serving.Rollout == w.assigned.Release.Rollout
 	var goodContents []string
 	for _, r := range good {
 		goodContents = append(goodContents, fleet.ReleaseID(r.Build, r.Run))
 	}
-	for _, t := range m.supervisor.Traffic { // oldest first
+	for _, t := range w.supervisor.Traffic { // oldest first
 		if onTrial && t.Rollout == serving.Rollout || traffic.Requests(t.Recent) < traffic.MinPast {
 			continue
 		}
@@ -59,16 +67,16 @@ type warmUp struct {
 }
 
 // noteWarmUp runs in each step.
-func (m *Machine) noteWarmUp() {
-	t := m.servingTraffic()
-	if t.GetRollout() != m.warmUp.rollout || !traffic.Follows(m.warmUp.counters, t.GetTotal()) {
-		m.warmUp = warmUp{} // Another release serves, or a new supervisor has begun to count.
+func (w *trafficWatch) noteWarmUp() {
+	t := w.servingTraffic()
+	if t.GetRollout() != w.warmUp.rollout || !traffic.Follows(w.warmUp.counters, t.GetTotal()) {
+		w.warmUp = warmUp{} // Another release serves, or a new supervisor has begun to count.
 	}
-	if t == nil || m.warmUp.rollout != "" {
+	if t == nil || w.warmUp.rollout != "" {
 		return
 	}
-	if time.Duration(m.supervisor.AtNs-m.serving().ReadyNs) >= fleet.Millis(m.goal.GetTraffic().GetWarmUpMs()) {
-		m.warmUp = warmUp{t.Rollout, t.Total}
+	if time.Duration(w.supervisor.AtNs-w.serving().ReadyNs) >= fleet.Millis(w.goal.GetTraffic().GetWarmUpMs()) {
+		w.warmUp = warmUp{t.Rollout, t.Total}
 	}
 }
 
@@ -81,33 +89,33 @@ type lateScore struct {
 }
 
 // weighTraffic runs in each step. It weighs the warm requests about as often as the relay does.
-func (m *Machine) weighTraffic() {
-	if m.warmUp.rollout == "" || m.goal.GetTraffic() == nil || !m.hasCandidate() || fleet.IsCanaryGroup(m.assigned.Group) {
-		m.lateScore = lateScore{}
+func (w *trafficWatch) weighTraffic() {
+	if w.warmUp.rollout == "" || w.goal.GetTraffic() == nil || !w.hasCandidate() || fleet.IsCanaryGroup(w.assigned.Group) {
+		w.lateScore = lateScore{}
 		return
 	}
-	s, at := &m.lateScore, time.Duration(m.supervisor.AtNs)
-	if s.rollout != m.warmUp.rollout {
-		*s = lateScore{traffic.NewScore(m.pastTraffic(), m.warmUp.counters), m.warmUp.rollout, at}
+	s, at := &w.lateScore, time.Duration(w.supervisor.AtNs)
+	if s.rollout != w.warmUp.rollout {
+		*s = lateScore{traffic.NewScore(w.pastTraffic(), w.warmUp.counters), w.warmUp.rollout, at}
 	} else if at >= s.weighedAt+fleet.ReportEvery*3/4 {
-		s.Add(m.servingTraffic().Total)
+		s.Add(w.servingTraffic().Total)
 		s.weighedAt = at
 	}
 }
 
 // trafficHasTurned reports whether the requests of a release in a wave have been worse for some time.
-func (m *Machine) trafficHasTurned(rollout string, ignoreLatency bool) bool {
-	return m.lateScore.rollout == rollout && m.lateScore.IsHighest(ignoreLatency)
+func (w *trafficWatch) trafficHasTurned(rollout string, ignoreLatency bool) bool {
+	return w.lateScore.rollout == rollout && w.lateScore.IsHighest(ignoreLatency)
 }
 
-func (m *Machine) trafficIsWorse(rollout string, ignoreLatency bool) bool {
-	t := m.Traffic()
+func (w *trafficWatch) trafficIsWorse(rollout string, ignoreLatency bool) bool {
+	t := w.Traffic()
 	if t == nil || t.Rollout != rollout {
 		return false
 	}
 	var warm *api.RequestCounts
-	if m.warmUp.rollout == rollout && !ignoreLatency {
-		warm = traffic.Since(m.warmUp.counters, t.Total)
+	if w.warmUp.rollout == rollout && !ignoreLatency {
+		warm = traffic.Since(w.warmUp.counters, t.Total)
 	}
 	return traffic.Worse(t.Past, t.Total, warm)
 }
@@ -120,16 +128,16 @@ type askedAt struct {
 }
 
 // trafficIsWorseSince is trafficIsWorse for the requests since the challenge first came. So the first answer is always no.
-func (m *Machine) trafficIsWorseSince(c *api.Challenge) bool {
-	t := m.Traffic()
+func (w *trafficWatch) trafficIsWorseSince(c *api.Challenge) bool {
+	t := w.Traffic()
 	if t == nil || t.Rollout != c.FailedIn {
 		return false
 	}
-	if !bytes.Equal(m.asked.nonce, c.Nonce) || m.asked.rollout != t.Rollout || !traffic.Follows(m.asked.counters, t.Total) {
-		m.asked = askedAt{c.Nonce, t.Rollout, proto.CloneOf(t.Total)}
+	if !bytes.Equal(w.asked.nonce, c.Nonce) || w.asked.rollout != t.Rollout || !traffic.Follows(w.asked.counters, t.Total) {
+		w.asked = askedAt{c.Nonce, t.Rollout, proto.CloneOf(t.Total)}
 	}
-	since := traffic.Since(m.asked.counters, t.Total)
-	if c.IgnoreLatency || m.warmUp.rollout != t.Rollout {
+	since := traffic.Since(w.asked.counters, t.Total)
+	if c.IgnoreLatency || w.warmUp.rollout != t.Rollout {
 		return traffic.Worse(t.Past, since, nil)
 	}
 	return traffic.Worse(t.Past, since, since)

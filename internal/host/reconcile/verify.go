@@ -11,6 +11,13 @@ import (
 // a file at any time and leave no other trace.
 const verifiedFor = 2 * time.Second
 
+// A verifier says whether a build's files have just been read back and found whole.
+type verifier struct {
+	*situation
+	verifications []*verification
+	verifyTakes   time.Duration // how long the last verification that passed took
+}
+
 // A verification is the latest check of the files of one build.
 type verification struct {
 	build   string
@@ -24,45 +31,61 @@ type verification struct {
 // maxVerifications is more than the releases that a goal and the memory can name.
 const maxVerifications = 8
 
-func (m *Machine) verificationOf(build string) *verification {
-	if i := slices.IndexFunc(m.verifications, func(c *verification) bool { return c.build == build }); i >= 0 {
-		return m.verifications[i]
+func (v *verifier) verificationOf(build string) *verification {
+	if i := slices.IndexFunc(v.verifications, func(c *verification) bool { return c.build == build }); i >= 0 {
+		return v.verifications[i]
 	}
 	return nil
 }
 
-func (m *Machine) forgetVerification(c *verification) {
-	m.verifications = slices.DeleteFunc(m.verifications, func(d *verification) bool { return d == c })
+func (v *verifier) forgetVerification(c *verification) {
+	v.verifications = slices.DeleteFunc(v.verifications, func(d *verification) bool { return d == c })
 }
 
-func (m *Machine) verify(build, why string) {
-	c := m.verificationOf(build)
+func (v *verifier) verify(build, why string) {
+	c := v.verificationOf(build)
 	switch {
 	case c == nil:
-		if i := slices.IndexFunc(m.verifications, func(c *verification) bool { return !c.running }); i >= 0 && len(m.verifications) >= maxVerifications {
-			m.verifications = slices.Delete(m.verifications, i, i+1)
+		if i := slices.IndexFunc(v.verifications, func(c *verification) bool { return !c.running }); i >= 0 && len(v.verifications) >= maxVerifications {
+			v.verifications = slices.Delete(v.verifications, i, i+1)
 		}
 		c = &verification{build: build}
-		m.verifications = append(m.verifications, c)
-	case c.running || !m.reached(c.retryAt):
+		v.verifications = append(v.verifications, c)
+	case c.running || !v.reached(c.retryAt):
 		return
 	}
-	c.running, c.began = true, m.now
-	m.act(Action{Verify: build, Why: "verify build " + fleet.Short(build) + ": " + why})
+	c.running, c.began = true, v.now
+	v.act(Action{Verify: build, Why: "verify build " + fleet.Short(build) + ": " + why})
 }
 
 // Verified takes the result of a Verify.
-func (m *Machine) Verified(now time.Duration, build string, err error) {
-	if c := m.verificationOf(build); c != nil {
+func (v *verifier) Verified(now time.Duration, build string, err error) {
+	if c := v.verificationOf(build); c != nil {
 		c.running, c.err = false, err
 		c.expires = now + verifiedFor
 		if err == nil {
-			m.verifyTakes = now - c.began
+			v.verifyTakes = now - c.began
 		}
 		// A damaged build is verified again once its chunks have been refetched. Any other error needs a pause, or it
 		// would be retried in a tight loop.
-		if err != nil && m.Holding(build).Whole {
+		if err != nil && v.Holding(build).Whole {
 			c.retryAt = now + diskRetry
 		}
 	}
+}
+
+// damagedAt reports whether damaged files may have caused a failure. Known is false until the build has been verified
+// after the failure, which the restart needs anyway.
+func (v *verifier) damagedAt(build string, failure time.Duration) (damaged, known bool) {
+	held, c := v.Holding(build), v.verificationOf(build)
+	switch {
+	case held.Scanning:
+		return false, false
+	case !held.Whole:
+		return true, true
+	case c == nil || c.running || c.began < failure:
+		v.verify(build, "it has failed, perhaps through damage")
+		return false, false
+	}
+	return c.err != nil, true
 }

@@ -21,8 +21,8 @@ const (
 // meters count the requests of the releases that were started last, with the newest at the end. A restart keeps its
 // release's meter.
 type meters struct {
-	releases   []*releaseMeter
-	repertoire proxy.Repertoire
+	releases []*releaseMeter
+	usual    proxy.UsualRequests
 }
 
 type releaseMeter struct {
@@ -40,7 +40,7 @@ func (all *meters) of(release *api.Release) *proxy.Meter {
 		return nil
 	}
 	m := &releaseMeter{
-		Meter: proxy.NewMeter(&all.repertoire), release: release.Id, rollout: release.Rollout, contents: fleet.ReleaseID(release.Build, release.Run),
+		Meter: proxy.NewMeter(&all.usual), release: release.Id, rollout: release.Rollout, contents: fleet.ReleaseID(release.Build, release.Run),
 	}
 	if i := slices.IndexFunc(all.releases, func(o *releaseMeter) bool { return o.release == m.release && o.rollout == m.rollout }); i >= 0 {
 		m = all.releases[i]

@@ -8,7 +8,7 @@ import (
 
 // The price of leaving a stranger's odd requests out: a page that a build adds, and always fails, looks like one of them.
 func TestBugS16ANewPageThatAlwaysFailsIsNotCounted(t *testing.T) {
-	var rep Repertoire
+	var rep UsualRequests
 	serve := func(path string, status int) *Meter {
 		router, meter := meteredProgram(t, &rep, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
 		for range 100 {

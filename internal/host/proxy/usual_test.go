@@ -17,40 +17,40 @@ func requestOf(line string) *http.Request {
 }
 
 func TestARequestIsUnusualOnlyWhereOthersDoNotVary(t *testing.T) {
-	var rep Repertoire
+	var u UsualRequests
 	for i := range 1000 {
 		for _, line := range []string{"GET /", "POST /api/cart", fmt.Sprintf("GET /wiki/page-%d/text", i), fmt.Sprintf("GET /find?q=%d", i)} {
-			rep.learn(requestOf(line), &http.Response{})
+			u.learn(requestOf(line), &http.Response{})
 		}
 	}
 	for line, unusual := range map[string]bool{
 		"GET /": false, "POST /api/cart": false, "GET /wiki/another/text": false, "GET /find?q=new": false,
 		"GET /boom": true, "GET /?boom": true, "PUT /": true, "POST /api/boom": true, "POST /api/cart/boom": true, "POST /api": true,
 	} {
-		if rep.isUnusual(requestOf(line)) != unusual {
+		if u.isUnusual(requestOf(line)) != unusual {
 			t.Errorf("%s: unusual is %v", line, !unusual)
 		}
 	}
 }
 
-func TestARepertoireIsBoundedAndThenTakesRequestsToBeUsual(t *testing.T) {
-	var rep Repertoire
+func TestAUsualRequestsIsBoundedAndThenTakesRequestsToBeUsual(t *testing.T) {
+	var u UsualRequests
 	for i := range 4 * maxPlaces {
-		rep.learn(requestOf(fmt.Sprintf("GET /%d/%d/a/b/c/d/e", i%200, i/200)), &http.Response{})
+		u.learn(requestOf(fmt.Sprintf("GET /%d/%d/a/b/c/d/e", i%200, i/200)), &http.Response{})
 	}
 	for range 1000 {
-		rep.learn(requestOf("POST /late"), &http.Response{})
+		u.learn(requestOf("POST /late"), &http.Response{})
 	}
-	if rep.places > maxPlaces || rep.isUnusual(requestOf("POST /late")) {
-		t.Errorf("it has %d places, and a request that has often been served is unusual: %v", rep.places, rep.isUnusual(requestOf("POST /late")))
+	if u.places > maxPlaces || u.isUnusual(requestOf("POST /late")) {
+		t.Errorf("it has %d places, and a request that has often been served is unusual: %v", u.places, u.isUnusual(requestOf("POST /late")))
 	}
 }
 
 func TestAFailureCountsOnlyIfEarlierProgramsHaveServedSuchRequests(t *testing.T) {
-	var rep Repertoire
+	var u UsualRequests
 	// release returns how to ask a new program, which fails one path, and its meter.
 	release := func(fails string) (func(path string, times int), *Meter) {
-		router, meter := meteredProgram(t, &rep, func(w http.ResponseWriter, r *http.Request) {
+		router, meter := meteredProgram(t, &u, func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == fails {
 				w.WriteHeader(http.StatusInternalServerError)
 			}
@@ -82,11 +82,11 @@ func TestAFailureCountsOnlyIfEarlierProgramsHaveServedSuchRequests(t *testing.T)
 }
 
 // meteredProgram returns a router to a new program, and that program's meter.
-func meteredProgram(t *testing.T, rep *Repertoire, handler http.HandlerFunc) (*Router, *Meter) {
+func meteredProgram(t *testing.T, u *UsualRequests, handler http.HandlerFunc) (*Router, *Meter) {
 	program := httptest.NewServer(handler)
 	t.Cleanup(program.Close)
 	backend, router := NewBackend(program.Listener.Addr().String(), &api.Run{Front: api.Run_FRONT_HTTP}), NewRouter()
-	backend.Meter = NewMeter(rep)
+	backend.Meter = NewMeter(u)
 	router.Switch(backend, func() bool { return true })
 	return router, backend.Meter
 }
@@ -103,15 +103,15 @@ func TestAFailedRequestWithSomethingNewCountsOnlyIfAProgramHasInvitedIt(t *testi
 		{target: "/login?next=shop", header: "Accept"},
 		{target: "/login?next=shop", header: "Accept", invitation: "Location", value: "login?next=shop", counts: true},
 	} {
-		var rep Repertoire
+		var u UsualRequests
 		usual, odd := requestOf("GET /shop"), requestOf("GET "+c.target)
 		usual.Header.Set("Accept", "page")
 		odd.Header.Set(c.header, "harm")
-		stable, _ := meteredProgram(t, &rep, func(http.ResponseWriter, *http.Request) {})
+		stable, _ := meteredProgram(t, &u, func(http.ResponseWriter, *http.Request) {})
 		for range 2 * traffic.MinPast {
 			stable.passRequest(httptest.NewRecorder(), usual.Clone(t.Context()))
 		}
-		candidate, meter := meteredProgram(t, &rep, func(w http.ResponseWriter, r *http.Request) {
+		candidate, meter := meteredProgram(t, &u, func(w http.ResponseWriter, r *http.Request) {
 			if r.Header.Get(c.header) == "harm" {
 				w.WriteHeader(http.StatusInternalServerError)
 			} else if c.invitation != "" {
@@ -129,14 +129,14 @@ func TestAFailedRequestWithSomethingNewCountsOnlyIfAProgramHasInvitedIt(t *testi
 
 func TestANewHeaderIsUsualWhereHeadersVary(t *testing.T) {
 	for _, requests := range []int{maxBranches / 2, 100 * maxBranches} {
-		var rep Repertoire
+		var u UsualRequests
 		r := requestOf("GET /")
 		for i := range requests {
-			rep.learn(r, &http.Response{})
+			u.learn(r, &http.Response{})
 			r.Header = http.Header{fmt.Sprint("Meta-", i): {""}}
 		}
-		if len(rep.headers) > maxBranches || rep.isUnusual(r) {
-			t.Errorf("after %d requests it knows %d headers, and a new one is unusual: %v", requests, len(rep.headers), rep.isUnusual(r))
+		if len(u.headers) > maxBranches || u.isUnusual(r) {
+			t.Errorf("after %d requests it knows %d headers, and a new one is unusual: %v", requests, len(u.headers), u.isUnusual(r))
 		}
 	}
 }

@@ -19,9 +19,9 @@ const (
 	maxBranches, maxPlaces = 256, 1 << 14
 )
 
-// A Repertoire is the tree of the requests that one service's programs have served. When in doubt, it takes a request to be usual.
+// UsualRequests is the tree of the requests that one service's programs have served. When in doubt, it takes a request to be usual.
 // Its zero value is empty, and it is safe for concurrent use.
-type Repertoire struct {
+type UsualRequests struct {
 	mu     sync.Mutex
 	root   place
 	places int
@@ -62,55 +62,55 @@ func partsOf(method, target string, parts []uint64) []uint64 {
 
 // learn adds a request that a program has served, and those that its answer invites. So a build cannot hide its failures by first
 // sending its clients somewhere new.
-func (rep *Repertoire) learn(r *http.Request, answer *http.Response) {
-	rep.mu.Lock()
-	defer rep.mu.Unlock()
-	rep.learnTarget(r.Method, r.RequestURI)
+func (u *UsualRequests) learn(r *http.Request, answer *http.Response) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.learnTarget(r.Method, r.RequestURI)
 	if location := answer.Header.Get("Location"); location != "" {
 		if next, err := r.URL.Parse(location); err == nil {
 			method := http.MethodGet
 			if answer.StatusCode == http.StatusTemporaryRedirect || answer.StatusCode == http.StatusPermanentRedirect {
 				method = r.Method
 			}
-			rep.learnTarget(method, next.RequestURI())
+			u.learnTarget(method, next.RequestURI())
 		}
 	}
-	known := len(rep.headers)
+	known := len(u.headers)
 	for name := range r.Header {
-		rep.learnHeader(name)
+		u.learnHeader(name)
 	}
 	for invitation, name := range invitedHeaders {
 		if answer.Header[invitation] != nil {
-			rep.learnHeader(name)
+			u.learnHeader(name)
 		}
 	}
-	if len(rep.headers) > known {
-		rep.newHeaders++
+	if len(u.headers) > known {
+		u.newHeaders++
 	}
 }
 
-func (rep *Repertoire) learnHeader(name string) {
-	if rep.headers == nil {
-		rep.headers = map[uint64]bool{}
+func (u *UsualRequests) learnHeader(name string) {
+	if u.headers == nil {
+		u.headers = map[uint64]bool{}
 	}
-	if len(rep.headers) < maxBranches {
-		rep.headers[maphash.String(partSeed, name)] = true
+	if len(u.headers) < maxBranches {
+		u.headers[maphash.String(partSeed, name)] = true
 	}
 }
 
-func (rep *Repertoire) learnTarget(method, target string) {
-	at := &rep.root
+func (u *UsualRequests) learnTarget(method, target string) {
+	at := &u.root
 	for _, part := range partsOf(method, target, make([]uint64, 0, targetParts+1)) {
 		at.served++
 		if at.next[part] == nil {
-			if at.full = len(at.next) == maxBranches || rep.places == maxPlaces; at.full {
+			if at.full = len(at.next) == maxBranches || u.places == maxPlaces; at.full {
 				return
 			}
 			if at.next == nil {
 				at.next = map[uint64]*place{}
 			}
 			at.next[part] = &place{}
-			rep.places++
+			u.places++
 		}
 		at = at.next[part]
 	}
@@ -118,17 +118,17 @@ func (rep *Repertoire) learnTarget(method, target string) {
 
 // isUnusual reports whether a request leaves the tree at a place which requests hardly ever leave, or has a new header where they
 // hardly ever do.
-func (rep *Repertoire) isUnusual(r *http.Request) bool {
+func (u *UsualRequests) isUnusual(r *http.Request) bool {
 	parts := partsOf(r.Method, r.RequestURI, make([]uint64, 0, targetParts+1))
-	rep.mu.Lock()
-	defer rep.mu.Unlock()
-	headersVary := len(rep.headers) == maxBranches || rep.newHeaders*variesOneIn > rep.root.served
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	headersVary := len(u.headers) == maxBranches || u.newHeaders*variesOneIn > u.root.served
 	for name := range r.Header {
-		if !headersVary && !rep.headers[maphash.String(partSeed, name)] {
+		if !headersVary && !u.headers[maphash.String(partSeed, name)] {
 			return true
 		}
 	}
-	at := &rep.root
+	at := &u.root
 	for _, part := range parts {
 		if at.next[part] == nil {
 			return !at.varies()
@@ -139,8 +139,8 @@ func (rep *Repertoire) isUnusual(r *http.Request) bool {
 }
 
 // Served returns how many requests it has learnt from.
-func (rep *Repertoire) Served() uint64 {
-	rep.mu.Lock()
-	defer rep.mu.Unlock()
-	return rep.root.served
+func (u *UsualRequests) Served() uint64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.root.served
 }
