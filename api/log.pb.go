@@ -122,6 +122,7 @@ type Command struct {
 	//	*Command_RotateKeys
 	//	*Command_RetireKeys
 	//	*Command_ExtendPermits
+	//	*Command_GrantLongPermits
 	//	*Command_RaiseVersion
 	//	*Command_ApplyService
 	//	*Command_DeleteService
@@ -436,6 +437,15 @@ func (x *Command) GetExtendPermits() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ExtendPermits); ok {
 			return x.ExtendPermits
+		}
+	}
+	return false
+}
+
+func (x *Command) GetGrantLongPermits() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_GrantLongPermits); ok {
+			return x.GrantLongPermits
 		}
 	}
 	return false
@@ -896,6 +906,11 @@ type Command_ExtendPermits struct {
 	ExtendPermits bool `protobuf:"varint,62,opt,name=extend_permits,json=extendPermits,proto3,oneof"`
 }
 
+type Command_GrantLongPermits struct {
+	// Sets the snapshot's grants_long_permits.
+	GrantLongPermits bool `protobuf:"varint,640,opt,name=grant_long_permits,json=grantLongPermits,proto3,oneof"`
+}
+
 type Command_RaiseVersion struct {
 	// Migrates the state to this version, which every voter supports.
 	RaiseVersion uint32 `protobuf:"varint,500,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
@@ -1109,6 +1124,8 @@ func (*Command_RotateKeys) isCommand_Kind() {}
 func (*Command_RetireKeys) isCommand_Kind() {}
 
 func (*Command_ExtendPermits) isCommand_Kind() {}
+
+func (*Command_GrantLongPermits) isCommand_Kind() {}
 
 func (*Command_RaiseVersion) isCommand_Kind() {}
 
@@ -2605,6 +2622,8 @@ type Snapshot struct {
 	SpentHostNumbers uint32 `protobuf:"varint,13,opt,name=spent_host_numbers,json=spentHostNumbers,proto3" json:"spent_host_numbers,omitempty"`
 	// Extended permits may be granted. While this is false, none is alive.
 	ExtendsPermits bool `protobuf:"varint,15,opt,name=extends_permits,json=extendsPermits,proto3" json:"extends_permits,omitempty"`
+	// The same for long permits.
+	GrantsLongPermits bool `protobuf:"varint,640,opt,name=grants_long_permits,json=grantsLongPermits,proto3" json:"grants_long_permits,omitempty"`
 	// Names the unbroken run of the log that this state belongs to. It is chosen anew when the fleet is founded, and whenever
 	// entries may have been lost. It is empty if neither has happened since version 0.1.0.
 	History    string      `protobuf:"bytes,30,opt,name=history,proto3" json:"history,omitempty"`
@@ -2794,6 +2813,13 @@ func (x *Snapshot) GetExtendsPermits() bool {
 	return false
 }
 
+func (x *Snapshot) GetGrantsLongPermits() bool {
+	if x != nil {
+		return x.GrantsLongPermits
+	}
+	return false
+}
+
 func (x *Snapshot) GetHistory() string {
 	if x != nil {
 		return x.History
@@ -2824,8 +2850,10 @@ func (x *Snapshot) GetHasSucceeded() bool {
 
 type ServiceRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Spec  *Service               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	Goal  *Goal                  `protobuf:"bytes,2,opt,name=goal,proto3" json:"goal,omitempty"`
+	// The goal's field of that name.
+	StopFirstThrough uint64   `protobuf:"varint,640,opt,name=stop_first_through,json=stopFirstThrough,proto3" json:"stop_first_through,omitempty"`
+	Spec             *Service `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	Goal             *Goal    `protobuf:"bytes,2,opt,name=goal,proto3" json:"goal,omitempty"`
 	// The last entry that changed this record.
 	ChangedIndex uint64 `protobuf:"varint,3,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
 	// The last entry that ended a rollout, or that did no more than give hosts their turns to follow that rollback.
@@ -2928,6 +2956,13 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ServiceRecord) GetStopFirstThrough() uint64 {
+	if x != nil {
+		return x.StopFirstThrough
+	}
+	return 0
 }
 
 func (x *ServiceRecord) GetSpec() *Service {
@@ -4366,7 +4401,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xa3\x1e\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xd4\x1e\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -4404,7 +4439,8 @@ const file_log_proto_rawDesc = "" +
 	"rotateKeys\x12!\n" +
 	"\vretire_keys\x18= \x01(\rH\x00R\n" +
 	"retireKeys\x12'\n" +
-	"\x0eextend_permits\x18> \x01(\bH\x00R\rextendPermits\x12&\n" +
+	"\x0eextend_permits\x18> \x01(\bH\x00R\rextendPermits\x12/\n" +
+	"\x12grant_long_permits\x18\x80\x05 \x01(\bH\x00R\x10grantLongPermits\x12&\n" +
 	"\rraise_version\x18\xf4\x03 \x01(\rH\x00R\fraiseVersion\x12<\n" +
 	"\rapply_service\x18\x14 \x01(\v2\x15.fleetwave.v1.ServiceH\x00R\fapplyService\x12C\n" +
 	"\x0edelete_service\x18\x15 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\rdeleteService\x124\n" +
@@ -4592,7 +4628,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\x9f\b\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\xd0\b\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\x05rules\x18( \x01(\rB\x02\x18\x01R\x05rules\x12\x19\n" +
@@ -4616,14 +4652,16 @@ const file_log_proto_rawDesc = "" +
 	"\asecrets\x18Z \x03(\v2\x14.fleetwave.v1.SecretR\asecrets\x12,\n" +
 	"\x06access\x18\x0e \x01(\v2\x14.fleetwave.v1.AccessR\x06access\x12,\n" +
 	"\x12spent_host_numbers\x18\r \x01(\rR\x10spentHostNumbers\x12'\n" +
-	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\x12\x18\n" +
+	"\x0fextends_permits\x18\x0f \x01(\bR\x0eextendsPermits\x12/\n" +
+	"\x13grants_long_permits\x18\x80\x05 \x01(\bR\x11grantsLongPermits\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\tR\ahistory\x12:\n" +
 	"\vstores_away\x18\x9a\x03 \x01(\v2\x18.fleetwave.v1.StoresAwayR\n" +
 	"storesAway\x129\n" +
 	"\vkey_records\x18\x10 \x01(\v2\x18.fleetwave.v1.KeyRecordsR\n" +
 	"keyRecords\x12#\n" +
-	"\rhas_succeeded\x18* \x01(\bR\fhasSucceeded\"\xeb\r\n" +
-	"\rServiceRecord\x12)\n" +
+	"\rhas_succeeded\x18* \x01(\bR\fhasSucceeded\"\x9a\x0e\n" +
+	"\rServiceRecord\x12-\n" +
+	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
 	"\rchanged_index\x18\x03 \x01(\x04R\fchangedIndex\x12\x1f\n" +
@@ -5007,6 +5045,7 @@ func file_log_proto_init() {
 		(*Command_RotateKeys)(nil),
 		(*Command_RetireKeys)(nil),
 		(*Command_ExtendPermits)(nil),
+		(*Command_GrantLongPermits)(nil),
 		(*Command_RaiseVersion)(nil),
 		(*Command_ApplyService)(nil),
 		(*Command_DeleteService)(nil),
