@@ -820,8 +820,10 @@ type Grant struct {
 	// Deprecated: Marked as deprecated in link.proto.
 	OutOfTurn       []*HostOfService   `protobuf:"bytes,6,rep,name=out_of_turn,json=outOfTurn,proto3" json:"out_of_turn,omitempty"`
 	StartsElsewhere []*StartsElsewhere `protobuf:"bytes,640,rep,name=starts_elsewhere,json=startsElsewhere,proto3" json:"starts_elsewhere,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The hosts that are being challenged to start a release afresh. A challenge is not signed, so a host starts nothing on that alone.
+	Witnesses     []*Witnesses `protobuf:"bytes,641,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -905,6 +907,65 @@ func (x *Grant) GetStartsElsewhere() []*StartsElsewhere {
 	return nil
 }
 
+func (x *Grant) GetWitnesses() []*Witnesses {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+type Witnesses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Hosts         []uint32               `protobuf:"varint,2,rep,packed,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witnesses) Reset() {
+	*x = Witnesses{}
+	mi := &file_link_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witnesses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witnesses) ProtoMessage() {}
+
+func (x *Witnesses) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
+func (*Witnesses) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Witnesses) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Witnesses) GetHosts() []uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 // A host without the rolled-back release has just proved that it can start the stable one.
 type StartsElsewhere struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -918,7 +979,7 @@ type StartsElsewhere struct {
 
 func (x *StartsElsewhere) Reset() {
 	*x = StartsElsewhere{}
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +991,7 @@ func (x *StartsElsewhere) String() string {
 func (*StartsElsewhere) ProtoMessage() {}
 
 func (x *StartsElsewhere) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1004,7 @@ func (x *StartsElsewhere) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartsElsewhere.ProtoReflect.Descriptor instead.
 func (*StartsElsewhere) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StartsElsewhere) GetService() string {
@@ -978,7 +1039,7 @@ type HostOfService struct {
 
 func (x *HostOfService) Reset() {
 	*x = HostOfService{}
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1051,7 @@ func (x *HostOfService) String() string {
 func (*HostOfService) ProtoMessage() {}
 
 func (x *HostOfService) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1064,7 @@ func (x *HostOfService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostOfService.ProtoReflect.Descriptor instead.
 func (*HostOfService) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{10}
+	return file_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostOfService) GetService() string {
@@ -1031,7 +1092,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1104,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1117,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{11}
+	return file_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Permit) GetGrant() *Signed {
@@ -1112,7 +1173,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1185,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1198,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{12}
+	return file_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Challenge) GetService() string {
@@ -1237,7 +1298,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1310,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[13]
+	mi := &file_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1323,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{13}
+	return file_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Proof) GetNonce() []byte {
@@ -1294,7 +1355,7 @@ type ToLeader struct {
 
 func (x *ToLeader) Reset() {
 	*x = ToLeader{}
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1367,7 @@ func (x *ToLeader) String() string {
 func (*ToLeader) ProtoMessage() {}
 
 func (x *ToLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[14]
+	mi := &file_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1380,7 @@ func (x *ToLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToLeader.ProtoReflect.Descriptor instead.
 func (*ToLeader) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{14}
+	return file_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ToLeader) GetGreeting() *Greeting {
@@ -1369,7 +1430,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1442,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[15]
+	mi := &file_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1455,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{15}
+	return file_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Greeting) GetDirectoryVersion() uint64 {
@@ -1434,7 +1495,7 @@ type FromLeader struct {
 
 func (x *FromLeader) Reset() {
 	*x = FromLeader{}
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1507,7 @@ func (x *FromLeader) String() string {
 func (*FromLeader) ProtoMessage() {}
 
 func (x *FromLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[16]
+	mi := &file_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1520,7 @@ func (x *FromLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromLeader.ProtoReflect.Descriptor instead.
 func (*FromLeader) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{16}
+	return file_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FromLeader) GetTerm() uint64 {
@@ -1539,7 +1600,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1612,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[17]
+	mi := &file_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1625,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{17}
+	return file_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Summary) GetPresentHosts() []byte {
@@ -1597,7 +1658,7 @@ type TrafficSums struct {
 
 func (x *TrafficSums) Reset() {
 	*x = TrafficSums{}
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1670,7 @@ func (x *TrafficSums) String() string {
 func (*TrafficSums) ProtoMessage() {}
 
 func (x *TrafficSums) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[18]
+	mi := &file_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1683,7 @@ func (x *TrafficSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficSums.ProtoReflect.Descriptor instead.
 func (*TrafficSums) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{18}
+	return file_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TrafficSums) GetSums() []*TrafficSum {
@@ -1646,7 +1707,7 @@ type TrafficSum struct {
 
 func (x *TrafficSum) Reset() {
 	*x = TrafficSum{}
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1719,7 @@ func (x *TrafficSum) String() string {
 func (*TrafficSum) ProtoMessage() {}
 
 func (x *TrafficSum) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[19]
+	mi := &file_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1732,7 @@ func (x *TrafficSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficSum.ProtoReflect.Descriptor instead.
 func (*TrafficSum) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{19}
+	return file_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TrafficSum) GetRollout() string {
@@ -1722,7 +1783,7 @@ type TrafficArm struct {
 
 func (x *TrafficArm) Reset() {
 	*x = TrafficArm{}
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1795,7 @@ func (x *TrafficArm) String() string {
 func (*TrafficArm) ProtoMessage() {}
 
 func (x *TrafficArm) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[20]
+	mi := &file_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1808,7 @@ func (x *TrafficArm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficArm.ProtoReflect.Descriptor instead.
 func (*TrafficArm) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{20}
+	return file_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TrafficArm) GetRequests() uint64 {
@@ -1812,7 +1873,7 @@ type Aggregate struct {
 
 func (x *Aggregate) Reset() {
 	*x = Aggregate{}
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1885,7 @@ func (x *Aggregate) String() string {
 func (*Aggregate) ProtoMessage() {}
 
 func (x *Aggregate) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[21]
+	mi := &file_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1898,7 @@ func (x *Aggregate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aggregate.ProtoReflect.Descriptor instead.
 func (*Aggregate) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{21}
+	return file_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Aggregate) GetService() string {
@@ -1878,7 +1939,7 @@ type FactSet struct {
 
 func (x *FactSet) Reset() {
 	*x = FactSet{}
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1951,7 @@ func (x *FactSet) String() string {
 func (*FactSet) ProtoMessage() {}
 
 func (x *FactSet) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1964,7 @@ func (x *FactSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FactSet.ProtoReflect.Descriptor instead.
 func (*FactSet) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{22}
+	return file_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FactSet) GetFact() *Fact {
@@ -1930,7 +1991,7 @@ type AskBatch struct {
 
 func (x *AskBatch) Reset() {
 	*x = AskBatch{}
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2003,7 @@ func (x *AskBatch) String() string {
 func (*AskBatch) ProtoMessage() {}
 
 func (x *AskBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[23]
+	mi := &file_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2016,7 @@ func (x *AskBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskBatch.ProtoReflect.Descriptor instead.
 func (*AskBatch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{23}
+	return file_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AskBatch) GetRoot() []byte {
@@ -1982,7 +2043,7 @@ type GrantReply struct {
 
 func (x *GrantReply) Reset() {
 	*x = GrantReply{}
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2055,7 @@ func (x *GrantReply) String() string {
 func (*GrantReply) ProtoMessage() {}
 
 func (x *GrantReply) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[24]
+	mi := &file_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2068,7 @@ func (x *GrantReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantReply.ProtoReflect.Descriptor instead.
 func (*GrantReply) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{24}
+	return file_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GrantReply) GetRoot() []byte {
@@ -2036,7 +2097,7 @@ type ProofBatch struct {
 
 func (x *ProofBatch) Reset() {
 	*x = ProofBatch{}
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2109,7 @@ func (x *ProofBatch) String() string {
 func (*ProofBatch) ProtoMessage() {}
 
 func (x *ProofBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[25]
+	mi := &file_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2122,7 @@ func (x *ProofBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofBatch.ProtoReflect.Descriptor instead.
 func (*ProofBatch) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{25}
+	return file_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProofBatch) GetNonce() []byte {
@@ -2100,7 +2161,7 @@ type Catalogue struct {
 
 func (x *Catalogue) Reset() {
 	*x = Catalogue{}
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2173,7 @@ func (x *Catalogue) String() string {
 func (*Catalogue) ProtoMessage() {}
 
 func (x *Catalogue) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[26]
+	mi := &file_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2186,7 @@ func (x *Catalogue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalogue.ProtoReflect.Descriptor instead.
 func (*Catalogue) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{26}
+	return file_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Catalogue) GetVersion() uint64 {
@@ -2170,7 +2231,7 @@ type CatalogueEntry struct {
 
 func (x *CatalogueEntry) Reset() {
 	*x = CatalogueEntry{}
-	mi := &file_link_proto_msgTypes[27]
+	mi := &file_link_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2243,7 @@ func (x *CatalogueEntry) String() string {
 func (*CatalogueEntry) ProtoMessage() {}
 
 func (x *CatalogueEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[27]
+	mi := &file_link_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2256,7 @@ func (x *CatalogueEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogueEntry.ProtoReflect.Descriptor instead.
 func (*CatalogueEntry) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{27}
+	return file_link_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CatalogueEntry) GetService() string {
@@ -2244,7 +2305,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_link_proto_msgTypes[28]
+	mi := &file_link_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2317,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[28]
+	mi := &file_link_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2330,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{28}
+	return file_link_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Inventory) GetBuilds() []string {
@@ -2397,7 +2458,7 @@ const file_link_proto_rawDesc = "" +
 	"\x05group\x18\x05 \x01(\tR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bextended\x18\x04 \x01(\bR\bextended\x12\x13\n" +
-	"\x04long\x18\x80\x05 \x01(\bR\x04long\"\xd4\x02\n" +
+	"\x04long\x18\x80\x05 \x01(\bR\x04long\"\x8c\x03\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x122\n" +
 	"\aallowed\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\aallowed\x12\x1a\n" +
@@ -2405,7 +2466,11 @@ const file_link_proto_rawDesc = "" +
 	"\brevoking\x18\x04 \x03(\v2\x18.fleetwave.v1.ActivationR\brevoking\x12%\n" +
 	"\flast_healthy\x18\x05 \x03(\tB\x02\x18\x01R\vlastHealthy\x12?\n" +
 	"\vout_of_turn\x18\x06 \x03(\v2\x1b.fleetwave.v1.HostOfServiceB\x02\x18\x01R\toutOfTurn\x12I\n" +
-	"\x10starts_elsewhere\x18\x80\x05 \x03(\v2\x1d.fleetwave.v1.StartsElsewhereR\x0fstartsElsewhere\"[\n" +
+	"\x10starts_elsewhere\x18\x80\x05 \x03(\v2\x1d.fleetwave.v1.StartsElsewhereR\x0fstartsElsewhere\x126\n" +
+	"\twitnesses\x18\x81\x05 \x03(\v2\x17.fleetwave.v1.WitnessesR\twitnesses\";\n" +
+	"\tWitnesses\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
+	"\x05hosts\x18\x02 \x03(\rR\x05hosts\"[\n" +
 	"\x0fStartsElsewhere\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -2542,7 +2607,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_link_proto_goTypes = []any{
 	(Fact_Kind)(0),          // 0: fleetwave.v1.Fact.Kind
 	(*HostToRelay)(nil),     // 1: fleetwave.v1.HostToRelay
@@ -2554,96 +2619,98 @@ var file_link_proto_goTypes = []any{
 	(*Ask)(nil),             // 7: fleetwave.v1.Ask
 	(*Activation)(nil),      // 8: fleetwave.v1.Activation
 	(*Grant)(nil),           // 9: fleetwave.v1.Grant
-	(*StartsElsewhere)(nil), // 10: fleetwave.v1.StartsElsewhere
-	(*HostOfService)(nil),   // 11: fleetwave.v1.HostOfService
-	(*Permit)(nil),          // 12: fleetwave.v1.Permit
-	(*Challenge)(nil),       // 13: fleetwave.v1.Challenge
-	(*Proof)(nil),           // 14: fleetwave.v1.Proof
-	(*ToLeader)(nil),        // 15: fleetwave.v1.ToLeader
-	(*Greeting)(nil),        // 16: fleetwave.v1.Greeting
-	(*FromLeader)(nil),      // 17: fleetwave.v1.FromLeader
-	(*Summary)(nil),         // 18: fleetwave.v1.Summary
-	(*TrafficSums)(nil),     // 19: fleetwave.v1.TrafficSums
-	(*TrafficSum)(nil),      // 20: fleetwave.v1.TrafficSum
-	(*TrafficArm)(nil),      // 21: fleetwave.v1.TrafficArm
-	(*Aggregate)(nil),       // 22: fleetwave.v1.Aggregate
-	(*FactSet)(nil),         // 23: fleetwave.v1.FactSet
-	(*AskBatch)(nil),        // 24: fleetwave.v1.AskBatch
-	(*GrantReply)(nil),      // 25: fleetwave.v1.GrantReply
-	(*ProofBatch)(nil),      // 26: fleetwave.v1.ProofBatch
-	(*Catalogue)(nil),       // 27: fleetwave.v1.Catalogue
-	(*CatalogueEntry)(nil),  // 28: fleetwave.v1.CatalogueEntry
-	(*Inventory)(nil),       // 29: fleetwave.v1.Inventory
-	nil,                     // 30: fleetwave.v1.Aggregate.TroublesEntry
-	nil,                     // 31: fleetwave.v1.Catalogue.HostsEntry
-	(*RequestCounts)(nil),   // 32: fleetwave.v1.RequestCounts
-	(*Signed)(nil),          // 33: fleetwave.v1.Signed
-	(*Neighbourhood)(nil),   // 34: fleetwave.v1.Neighbourhood
-	(*Flow)(nil),            // 35: fleetwave.v1.Flow
-	(*Node)(nil),            // 36: fleetwave.v1.Node
-	(*ServiceStatus)(nil),   // 37: fleetwave.v1.ServiceStatus
-	(*Stage)(nil),           // 38: fleetwave.v1.Stage
-	(*Build)(nil),           // 39: fleetwave.v1.Build
-	(*Selector)(nil),        // 40: fleetwave.v1.Selector
+	(*Witnesses)(nil),       // 10: fleetwave.v1.Witnesses
+	(*StartsElsewhere)(nil), // 11: fleetwave.v1.StartsElsewhere
+	(*HostOfService)(nil),   // 12: fleetwave.v1.HostOfService
+	(*Permit)(nil),          // 13: fleetwave.v1.Permit
+	(*Challenge)(nil),       // 14: fleetwave.v1.Challenge
+	(*Proof)(nil),           // 15: fleetwave.v1.Proof
+	(*ToLeader)(nil),        // 16: fleetwave.v1.ToLeader
+	(*Greeting)(nil),        // 17: fleetwave.v1.Greeting
+	(*FromLeader)(nil),      // 18: fleetwave.v1.FromLeader
+	(*Summary)(nil),         // 19: fleetwave.v1.Summary
+	(*TrafficSums)(nil),     // 20: fleetwave.v1.TrafficSums
+	(*TrafficSum)(nil),      // 21: fleetwave.v1.TrafficSum
+	(*TrafficArm)(nil),      // 22: fleetwave.v1.TrafficArm
+	(*Aggregate)(nil),       // 23: fleetwave.v1.Aggregate
+	(*FactSet)(nil),         // 24: fleetwave.v1.FactSet
+	(*AskBatch)(nil),        // 25: fleetwave.v1.AskBatch
+	(*GrantReply)(nil),      // 26: fleetwave.v1.GrantReply
+	(*ProofBatch)(nil),      // 27: fleetwave.v1.ProofBatch
+	(*Catalogue)(nil),       // 28: fleetwave.v1.Catalogue
+	(*CatalogueEntry)(nil),  // 29: fleetwave.v1.CatalogueEntry
+	(*Inventory)(nil),       // 30: fleetwave.v1.Inventory
+	nil,                     // 31: fleetwave.v1.Aggregate.TroublesEntry
+	nil,                     // 32: fleetwave.v1.Catalogue.HostsEntry
+	(*RequestCounts)(nil),   // 33: fleetwave.v1.RequestCounts
+	(*Signed)(nil),          // 34: fleetwave.v1.Signed
+	(*Neighbourhood)(nil),   // 35: fleetwave.v1.Neighbourhood
+	(*Flow)(nil),            // 36: fleetwave.v1.Flow
+	(*Node)(nil),            // 37: fleetwave.v1.Node
+	(*ServiceStatus)(nil),   // 38: fleetwave.v1.ServiceStatus
+	(*Stage)(nil),           // 39: fleetwave.v1.Stage
+	(*Build)(nil),           // 40: fleetwave.v1.Build
+	(*Selector)(nil),        // 41: fleetwave.v1.Selector
 }
 var file_link_proto_depIdxs = []int32{
 	4,  // 0: fleetwave.v1.HostToRelay.report:type_name -> fleetwave.v1.Report
 	7,  // 1: fleetwave.v1.HostToRelay.ask:type_name -> fleetwave.v1.Ask
-	14, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
+	15, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
 	2,  // 3: fleetwave.v1.HostToRelay.traffic:type_name -> fleetwave.v1.HostTraffic
-	32, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	32, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
-	33, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
-	33, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
-	34, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
-	12, // 9: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
-	13, // 10: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
+	33, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	33, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
+	34, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
+	34, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
+	35, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
+	13, // 9: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
+	14, // 10: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
 	5,  // 11: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
 	6,  // 12: fleetwave.v1.Report.facts:type_name -> fleetwave.v1.Fact
 	6,  // 13: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
-	35, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
+	36, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
 	0,  // 15: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
 	8,  // 16: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
 	8,  // 17: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
 	8,  // 18: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
 	8,  // 19: fleetwave.v1.Grant.revoking:type_name -> fleetwave.v1.Activation
-	11, // 20: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
-	10, // 21: fleetwave.v1.Grant.starts_elsewhere:type_name -> fleetwave.v1.StartsElsewhere
-	33, // 22: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
-	16, // 23: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
-	18, // 24: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
-	24, // 25: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
-	26, // 26: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
-	29, // 27: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	33, // 28: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
-	33, // 29: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	36, // 30: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	33, // 31: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	25, // 32: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	13, // 33: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	37, // 34: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	27, // 35: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	22, // 36: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	19, // 37: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
-	20, // 38: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
-	21, // 39: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
-	21, // 40: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
-	23, // 41: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	30, // 42: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	35, // 43: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	6,  // 44: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	8,  // 45: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	33, // 46: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	28, // 47: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	31, // 48: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
-	38, // 49: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	39, // 50: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
-	40, // 51: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	12, // 20: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
+	11, // 21: fleetwave.v1.Grant.starts_elsewhere:type_name -> fleetwave.v1.StartsElsewhere
+	10, // 22: fleetwave.v1.Grant.witnesses:type_name -> fleetwave.v1.Witnesses
+	34, // 23: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	17, // 24: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
+	19, // 25: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
+	25, // 26: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
+	27, // 27: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
+	30, // 28: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
+	34, // 29: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
+	34, // 30: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	37, // 31: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	34, // 32: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	26, // 33: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	14, // 34: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	38, // 35: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	28, // 36: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	23, // 37: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	20, // 38: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	21, // 39: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	22, // 40: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	22, // 41: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	24, // 42: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	31, // 43: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	36, // 44: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 45: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 46: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	34, // 47: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	29, // 48: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	32, // 49: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
+	39, // 50: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	40, // 51: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	41, // 52: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2654,15 +2721,15 @@ func file_link_proto_init() {
 	file_fleet_proto_init()
 	file_control_proto_init()
 	file_swarm_proto_init()
-	file_link_proto_msgTypes[16].OneofWrappers = []any{}
 	file_link_proto_msgTypes[17].OneofWrappers = []any{}
+	file_link_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,8 @@ On real processes (`rollback-in-the-way.txtar`), the program stayed while the ea
 
 - A challenge first got one spare. A failure that lasted a second then cost a whole round, which is `start_timeout` and at least 10 s. The witness now tries again every 5 s.
 - A witness first declined the challenge until it was ready, and so wrote two lines a second to its log. It is now silent.
+- A challenge alone first made a host start a spare. Challenges are not signed, so a stolen relay could have had all of its hosts do that without end. The permit now names the witnesses.
+  A stolen host can still keep two busy, by claiming to be a keeper.
 - The order was first to be a flag in the goal. That would have stayed set for later rollbacks. It names a sequence, and lapses when another success is withdrawn.
 
 ## Cost

@@ -126,9 +126,12 @@ func (w *wayBack) takeProofs(batch *api.ProofBatch) {
 	}
 }
 
-// addTo tells the hosts that ask for an activation whether they may stop their programs for it.
+// addTo tells the hosts that ask for an activation whether they are to start it afresh, or may stop their programs for it.
 func (w *wayBack) addTo(grant *api.Grant, want *api.Activation) {
 	for _, q := range w.inquiries {
+		if q.release.Id == want.Release && q.round != nil {
+			grant.Witnesses = append(grant.Witnesses, &api.Witnesses{Service: want.Service, Hosts: q.round.wanted.ToArray()})
+		}
 		if q.release.Id != want.Release || q.mayStop == nil || w.now() >= q.shownUntil {
 			continue
 		}

@@ -50,6 +50,9 @@ func TestAHealthyProgramMayBeStoppedOnlyWhileAnotherHostHasJustStartedTheStableR
 	if got := f.mayStop(5 * time.Minute); !got.IsEmpty() {
 		t.Errorf("no host has started it, and %v may stop", got)
 	}
+	if named := f.ask(f.stable, false).Witnesses; len(named) != 1 || !roaring.BitmapOf(named[0].Hosts...).Equals(f.healthy) {
+		t.Errorf("the witnesses are %v", named)
+	}
 	f.startsSucceed(true)
 	for _, after := range []time.Duration{time.Second, time.Minute} {
 		if got := f.mayStop(after); !got.Equals(f.keepers) {

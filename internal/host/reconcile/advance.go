@@ -32,7 +32,7 @@ func (m *Machine) advance() {
 	case api.Program_PHASE_SERVING:
 		m.noteServing(m.want, p)
 		spare := m.program(func(p *api.Program) bool { return m.checksFallback(p) || m.provesStart(p) })
-		if m.needsSpare() || m.needsSpareForProof() {
+		if m.needsSpare() || (m.needsSpareForProof() && m.isWitness()) {
 			m.start()
 		} else if runs(spare, m.want) {
 			m.renewPermit(spare)

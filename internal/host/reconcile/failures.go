@@ -9,6 +9,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 )
 
 const (
@@ -212,7 +213,7 @@ func (f *failures) noteHostError(r *api.Release, why string) {
 		f.hostError = hostError{release: r.Id}
 	}
 	f.hostError.why = why
-	f.hostError.until = f.now + doubled(quickRetry, f.hostError.count, maxHostErrorPause) - quickRetry
+	f.hostError.until = f.now + backoff.Doubled(quickRetry, f.hostError.count, maxHostErrorPause) - quickRetry
 	if f.canStartNothing() {
 		f.hostError.until = f.now + maxHostErrorPause/2 // It takes turns between two releases.
 	}
@@ -260,9 +261,9 @@ func (f *failures) retryAt(r *api.Release) (at time.Duration) {
 	case !recently:
 		return at
 	case record.GetGaveUp() && f.serving() != nil && !includes(f.good(), f.serving().Release):
-		return max(at, failed+doubled(firstBackOff, int(record.Strikes)-MaxTries, maxRollbackBackOff))
+		return max(at, failed+backoff.Doubled(firstBackOff, int(record.Strikes)-MaxTries, maxRollbackBackOff))
 	case record.GetGaveUp():
-		pause := doubled(firstBackOff, int(record.Strikes)-MaxTries, maxBackOff)
+		pause := backoff.Doubled(firstBackOff, int(record.Strikes)-MaxTries, maxBackOff)
 		// The time for which the last program ran counts as part of the pause, unless the host needs that to fetch its fallback.
 		if fallback := f.assigned.Fallback; fallback == nil || !f.lacks(fallback) {
 			pause = max(firstBackOff, pause-fleet.Millis(record.RanMs))
@@ -290,7 +291,7 @@ func (f *failures) cooldownEnds(r *api.Release) time.Duration {
 	if sharedFailure && f.served() && r == f.assigned.Release && f.record(r).GetRelapses() == 0 && !exclusive(r, fallback) {
 		return failed
 	}
-	return cmp.Or(f.failedAt[r.Rollout], f.startedAt) + doubled(firstCooldown, int(f.record(r).GetRelapses()), maxCooldown)
+	return cmp.Or(f.failedAt[r.Rollout], f.startedAt) + backoff.Doubled(firstCooldown, int(f.record(r).GetRelapses()), maxCooldown)
 }
 
 // probation is how long a ready program must stay healthy before it gets the traffic.

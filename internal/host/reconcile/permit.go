@@ -6,6 +6,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 )
 
 const (
@@ -202,7 +203,7 @@ func (p *permits) reviewAnswer(a *ask) {
 		p.late++
 		p.lateAt = p.now
 		if p.late > 1 {
-			spread += doubled(firstAskBackoff, p.late-2, maxAskBackoff)
+			spread += backoff.Doubled(firstAskBackoff, p.late-2, maxAskBackoff)
 		}
 		p.backoffUntil = p.now + spread*time.Duration(a.nonce[0])/256
 	}

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -43,11 +44,19 @@ func (pv *prover) needsSpareForProof() bool {
 	p, r := pv.startProof, pv.assigned.Release
 	asked := p.nonce != nil && pv.now < p.askedAt+fleet.ChallengeLife
 	owed := p.program == 0 && p.readyAt == 0 && pv.now >= p.retryAt
-	if !asked || !owed || p.release != r.GetId() || pv.hasCandidate() {
+	if !asked || !owed || p.release != r.GetId() || pv.hasCandidate() || pv.goal.Service == fleet.AgentService {
 		return false
 	}
 	servesAlone := pv.served() && !faulty(pv.serving()) && runs(pv.serving(), r) && pv.program(pv.isSpare) == nil
 	return servesAlone && !exclusive(r, r) && !fleet.KeepsData(r.Run)
+}
+
+// isWitness reports whether the host's permit says that the leader wants a spare of it. If it has no permit, it asks.
+func (m *Machine) isWitness() bool {
+	_, permitted := m.permit(m.want)
+	return permitted && slices.ContainsFunc(m.permits.grant.Witnesses, func(w *api.Witnesses) bool {
+		return w.Service == m.goal.Service && slices.Contains(w.Hosts, m.Host.GetNumber())
+	})
 }
 
 // provesStart reports whether the program is the spare, and has yet to show anything.

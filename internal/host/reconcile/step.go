@@ -23,11 +23,3 @@ func (s *step) reached(moment time.Duration) bool {
 	}
 	return false
 }
-
-// doubled is base doubled the given number of times, but no more than limit.
-func doubled(base time.Duration, times int, limit time.Duration) time.Duration {
-	for ; times > 0 && base < limit; times-- {
-		base *= 2
-	}
-	return min(base, limit)
-}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/backoff"
 )
 
 // target returns the release that the goal assigns, or the fallback if the host has given up on that release, cannot
@@ -99,7 +100,7 @@ func (f *failures) considerTemporaryFallback(r *api.Release) {
 			f.temporaryFallback = temporaryFallback{rollout: release.Rollout}
 		}
 		f.temporaryFallback.why = f.hostError.why
-		f.temporaryFallback.until = f.now + doubled(firstCooldown, f.temporaryFallback.times, maxCooldown)
+		f.temporaryFallback.until = f.now + backoff.Doubled(firstCooldown, f.temporaryFallback.times, maxCooldown)
 		f.temporaryFallback.times++
 	case r.Id == fallback.Id:
 		f.temporaryFallback = temporaryFallback{} // the fallback cannot start either

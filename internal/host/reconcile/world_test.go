@@ -135,7 +135,8 @@ func (w *world) do(words []string) {
 		w.set[verb] = args[0]
 	case "elsewhere": // RELEASE that another host has just started | nothing; [for-another], if this host is not yet to act on that
 		w.set[verb], w.set["named"] = args[0], args[1]
-	case "challenge-start": // RELEASE NONCE
+	case "challenge-start": // RELEASE NONCE [forged]
+		w.set["challenge"] = cmp.Or(args[2], "real")
 		w.m.Challenge(&api.Challenge{Release: args[0], Nonce: []byte(args[1]), StartAfresh: true})
 		return
 	case "drains": // slowly | quickly. A program that drains slowly is listed until it exits.
@@ -398,6 +399,9 @@ func (w *world) grant(ask *api.Ask, how string) {
 	}
 	if how == "revoking" && w.set["withdrawing"] != "" {
 		grant.Revoking = append(grant.Revoking, &api.Activation{Service: ask.Activation.Service, Release: w.set["withdrawing"]})
+	}
+	if w.set["challenge"] == "real" {
+		grant.Witnesses = []*api.Witnesses{{Service: ask.Activation.Service, Hosts: []uint32{w.m.Host.Number}}}
 	}
 	if release := w.set["elsewhere"]; release != "" {
 		named := roaring.BitmapOf(w.m.Host.Number)
