@@ -2038,7 +2038,10 @@ type RollbackRequest struct {
 	// when the newest rollout has been rolled back already.
 	Rollout string `protobuf:"bytes,4,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	// If set, the order is about the release that this stage is rolling out or else runs, and not about the newest.
-	Stage         string `protobuf:"bytes,170,opt,name=stage,proto3" json:"stage,omitempty"`
+	Stage string `protobuf:"bytes,170,opt,name=stage,proto3" json:"stage,omitempty"`
+	// Hosts stop a program that has been rolled back before they start its successor, even if it is healthy. If the rollout has been
+	// rolled back already, that is all that the order does.
+	StopFirst     bool `protobuf:"varint,640,opt,name=stop_first,json=stopFirst,proto3" json:"stop_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2106,6 +2109,13 @@ func (x *RollbackRequest) GetStage() string {
 		return x.Stage
 	}
 	return ""
+}
+
+func (x *RollbackRequest) GetStopFirst() bool {
+	if x != nil {
+		return x.StopFirst
+	}
+	return false
 }
 
 type ApproveRequest struct {
@@ -4929,8 +4939,9 @@ type ServiceHealth struct {
 	FallenBack *SomeHosts `protobuf:"bytes,4,opt,name=fallen_back,json=fallenBack,proto3" json:"fallen_back,omitempty"`
 	Silent     *SomeHosts `protobuf:"bytes,5,opt,name=silent,proto3" json:"silent,omitempty"`
 	// The name and the error of one host that is down or, if there is none, that has fallen back.
-	Error         string       `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
-	OldPrograms   *OldPrograms `protobuf:"bytes,620,opt,name=old_programs,json=oldPrograms,proto3" json:"old_programs,omitempty"`
+	Error         string        `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	OldPrograms   *OldPrograms  `protobuf:"bytes,620,opt,name=old_programs,json=oldPrograms,proto3" json:"old_programs,omitempty"`
+	Kept          *KeptPrograms `protobuf:"bytes,640,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5014,6 +5025,76 @@ func (x *ServiceHealth) GetOldPrograms() *OldPrograms {
 	return nil
 }
 
+func (x *ServiceHealth) GetKept() *KeptPrograms {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+// The hosts that keep a healthy program which was rolled back, because the stable release does not start beside it.
+type KeptPrograms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hosts *SomeHosts             `protobuf:"bytes,1,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// The newest rollout whose release one of them serves.
+	Rollout string `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// The name and the error of one of them.
+	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptPrograms) Reset() {
+	*x = KeptPrograms{}
+	mi := &file_control_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptPrograms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptPrograms) ProtoMessage() {}
+
+func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptPrograms.ProtoReflect.Descriptor instead.
+func (*KeptPrograms) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *KeptPrograms) GetHosts() *SomeHosts {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *KeptPrograms) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *KeptPrograms) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 // What has become of the programs that a service's hosts have told to stop.
 type OldPrograms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5032,7 +5113,7 @@ type OldPrograms struct {
 
 func (x *OldPrograms) Reset() {
 	*x = OldPrograms{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5044,7 +5125,7 @@ func (x *OldPrograms) String() string {
 func (*OldPrograms) ProtoMessage() {}
 
 func (x *OldPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5057,7 +5138,7 @@ func (x *OldPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
 func (*OldPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *OldPrograms) GetKilled() *SomeHosts {
@@ -5106,7 +5187,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5118,7 +5199,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5131,7 +5212,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -5164,7 +5245,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5176,7 +5257,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5189,7 +5270,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *StageStatus) GetName() string {
@@ -5254,7 +5335,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5266,7 +5347,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5279,7 +5360,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -5358,7 +5439,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5370,7 +5451,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5383,7 +5464,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -5429,7 +5510,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5441,7 +5522,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5454,7 +5535,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -5501,7 +5582,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5513,7 +5594,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5526,7 +5607,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -5590,7 +5671,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5602,7 +5683,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5615,7 +5696,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -5656,7 +5737,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5668,7 +5749,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5681,7 +5762,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -5716,7 +5797,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5728,7 +5809,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5741,7 +5822,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Flow) GetBuild() string {
@@ -5806,7 +5887,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5818,7 +5899,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5831,7 +5912,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -5865,7 +5946,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5877,7 +5958,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5890,7 +5971,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -5913,7 +5994,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5925,7 +6006,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5938,7 +6019,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -5970,7 +6051,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5982,7 +6063,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5995,7 +6076,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 type GetRosterRequest struct {
@@ -6006,7 +6087,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6018,7 +6099,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6031,7 +6112,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 type ObserveCommitsRequest struct {
@@ -6049,7 +6130,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6061,7 +6142,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6074,7 +6155,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -6130,7 +6211,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6142,7 +6223,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6155,7 +6236,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -6208,7 +6289,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6220,7 +6301,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6233,7 +6314,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Setback) GetCommit() string {
@@ -6285,7 +6366,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6297,7 +6378,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6310,7 +6391,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -6374,7 +6455,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6386,7 +6467,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6399,7 +6480,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Change) GetCommit() string {
@@ -6426,7 +6507,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6438,7 +6519,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6451,7 +6532,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -6486,7 +6567,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6498,7 +6579,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6511,7 +6592,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -6605,7 +6686,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6617,7 +6698,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6630,7 +6711,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -6705,7 +6786,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6717,7 +6798,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6730,7 +6811,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -6781,7 +6862,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6793,7 +6874,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6806,7 +6887,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -6851,7 +6932,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6863,7 +6944,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6876,7 +6957,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -7108,13 +7189,15 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"I\n" +
 	"\x14ListRolloutsResponse\x121\n" +
-	"\brollouts\x18\x01 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\"\x86\x01\n" +
+	"\brollouts\x18\x01 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\"\xa6\x01\n" +
 	"\x0fRollbackRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
 	"\arollout\x18\x04 \x01(\tR\arollout\x12\x15\n" +
-	"\x05stage\x18\xaa\x01 \x01(\tR\x05stage\"\xb2\x01\n" +
+	"\x05stage\x18\xaa\x01 \x01(\tR\x05stage\x12\x1e\n" +
+	"\n" +
+	"stop_first\x18\x80\x05 \x01(\bR\tstopFirst\"\xb2\x01\n" +
 	"\x0eApproveRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -7391,7 +7474,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"lost_build\x18\x84\x02 \x01(\tR\tlostBuild\x12\"\n" +
 	"\frefused_step\x18\xc1\x01 \x01(\tR\vrefusedStep\x12$\n" +
-	"\rlacks_replace\x18\xec\x04 \x01(\bR\flacksReplace\"\xac\x02\n" +
+	"\rlacks_replace\x18\xec\x04 \x01(\bR\flacksReplace\"\xdd\x02\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -7400,7 +7483,12 @@ const file_control_proto_rawDesc = "" +
 	"fallenBack\x12/\n" +
 	"\x06silent\x18\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x06silent\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12=\n" +
-	"\fold_programs\x18\xec\x04 \x01(\v2\x19.fleetwave.v1.OldProgramsR\voldPrograms\"\xe7\x01\n" +
+	"\fold_programs\x18\xec\x04 \x01(\v2\x19.fleetwave.v1.OldProgramsR\voldPrograms\x12/\n" +
+	"\x04kept\x18\x80\x05 \x01(\v2\x1a.fleetwave.v1.KeptProgramsR\x04kept\"m\n" +
+	"\fKeptPrograms\x12-\n" +
+	"\x05hosts\x18\x01 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x05hosts\x12\x18\n" +
+	"\arollout\x18\x02 \x01(\tR\arollout\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xe7\x01\n" +
 	"\vOldPrograms\x12/\n" +
 	"\x06killed\x18\x01 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x06killed\x121\n" +
 	"\aawaited\x18\x02 \x01(\v2\x17.fleetwave.v1.SomeHostsR\aawaited\x122\n" +
@@ -7650,7 +7738,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 103)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -7720,271 +7808,274 @@ var file_control_proto_goTypes = []any{
 	(*StatusResponse)(nil),              // 65: fleetwave.v1.StatusResponse
 	(*ServiceStatus)(nil),               // 66: fleetwave.v1.ServiceStatus
 	(*ServiceHealth)(nil),               // 67: fleetwave.v1.ServiceHealth
-	(*OldPrograms)(nil),                 // 68: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 69: fleetwave.v1.SomeHosts
-	(*StageStatus)(nil),                 // 70: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 71: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 72: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 73: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 74: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 75: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 76: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 77: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 78: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 79: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 80: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 81: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 82: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 83: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 84: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 85: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 86: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 87: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 88: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 89: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 90: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 91: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 92: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 93: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 94: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 95: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 96: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 97: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 98: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 99: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 100: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 101: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 102: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 103: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 104: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 105: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 106: fleetwave.v1.Stamp
-	(*Selector)(nil),                    // 107: fleetwave.v1.Selector
-	(*Release)(nil),                     // 108: fleetwave.v1.Release
-	(*Stage)(nil),                       // 109: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 110: fleetwave.v1.Signed
-	(*Node)(nil),                        // 111: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 112: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 113: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 114: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 115: fleetwave.v1.Role
-	(*Limits)(nil),                      // 116: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 117: fleetwave.v1.Incident
-	(*Proposal)(nil),                    // 118: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 119: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 120: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 121: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 122: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 123: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 124: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 125: fleetwave.v1.ListProvidersResponse
+	(*KeptPrograms)(nil),                // 68: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 69: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 70: fleetwave.v1.SomeHosts
+	(*StageStatus)(nil),                 // 71: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 72: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 73: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 74: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 75: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 76: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 77: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 78: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 79: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 80: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 81: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 82: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 83: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 84: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 85: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 86: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 87: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 88: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 89: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 90: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 91: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 92: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 93: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 94: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 95: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 96: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 97: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 98: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 99: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 100: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 101: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 102: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 103: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 104: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 105: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 106: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 107: fleetwave.v1.Stamp
+	(*Selector)(nil),                    // 108: fleetwave.v1.Selector
+	(*Release)(nil),                     // 109: fleetwave.v1.Release
+	(*Stage)(nil),                       // 110: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 111: fleetwave.v1.Signed
+	(*Node)(nil),                        // 112: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 113: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 114: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 115: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 116: fleetwave.v1.Role
+	(*Limits)(nil),                      // 117: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 118: fleetwave.v1.Incident
+	(*Proposal)(nil),                    // 119: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 120: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 121: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 122: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 123: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 124: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 125: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 126: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	105, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	106, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	106, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	107, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	94,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	105, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	95,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	106, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	70,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	71,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	107, // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	108, // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	108, // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	108, // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	109, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	108, // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	109, // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	109, // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	109, // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	110, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	16,  // 16: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	110, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	111, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	112, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	111, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	112, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	113, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 20: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	113, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	114, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	35,  // 22: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	113, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	114, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	36,  // 24: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	113, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	114, // 26: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	107, // 27: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	114, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	115, // 26: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	108, // 27: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
 	45,  // 28: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	111, // 29: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	112, // 29: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
 	46,  // 30: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 31: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	95,  // 32: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	115, // 33: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	107, // 34: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	116, // 35: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	96,  // 32: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	116, // 33: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	108, // 34: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	117, // 35: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
 	54,  // 36: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	106, // 37: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	111, // 38: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	96,  // 39: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	97,  // 40: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	98,  // 41: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	99,  // 42: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	100, // 43: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	107, // 37: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	112, // 38: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	97,  // 39: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	98,  // 40: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	99,  // 41: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	100, // 42: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	101, // 43: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
 	2,   // 44: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	111, // 45: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	112, // 45: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
 	66,  // 46: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	106, // 47: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	112, // 48: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	74,  // 49: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	75,  // 50: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	77,  // 51: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	107, // 47: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	113, // 48: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	75,  // 49: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	76,  // 50: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	78,  // 51: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
 	19,  // 52: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	73,  // 53: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	72,  // 54: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	113, // 55: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	113, // 56: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	117, // 57: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	70,  // 58: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	74,  // 53: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	73,  // 54: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	114, // 55: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	114, // 56: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	118, // 57: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	71,  // 58: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
 	67,  // 59: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	69,  // 60: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	69,  // 61: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	69,  // 62: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	68,  // 63: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	69,  // 64: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	69,  // 65: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	69,  // 66: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	71,  // 67: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	106, // 68: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	114, // 69: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	74,  // 70: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	77,  // 71: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	76,  // 72: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	74,  // 73: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	111, // 74: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	110, // 75: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	113, // 76: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	101, // 77: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	102, // 78: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	103, // 79: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	104, // 80: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	105, // 81: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	113, // 82: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	87,  // 83: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	87,  // 84: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	84,  // 85: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	105, // 86: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	87,  // 87: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	118, // 88: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	118, // 89: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	85,  // 90: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	85,  // 91: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 92: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 93: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 94: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 95: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 96: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 97: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 98: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 99: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 100: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 101: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 102: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 103: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 104: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 105: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 106: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 107: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 108: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 109: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 110: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	39,  // 111: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	41,  // 112: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	38,  // 113: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	37,  // 114: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	43,  // 115: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	47,  // 116: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	49,  // 117: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	48,  // 118: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	119, // 119: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	120, // 120: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	51,  // 121: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	52,  // 122: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	58,  // 123: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	60,  // 124: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	59,  // 125: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	59,  // 126: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	55,  // 127: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	57,  // 128: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	61,  // 129: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	63,  // 130: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	64,  // 131: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	64,  // 132: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	78,  // 133: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	121, // 134: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	122, // 135: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	79,  // 136: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	82,  // 137: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 138: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	81,  // 139: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	83,  // 140: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	84,  // 141: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	91,  // 142: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	93,  // 143: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	88,  // 144: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	90,  // 145: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 146: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 147: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 148: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 149: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 150: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 151: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 152: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 153: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 154: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 155: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	123, // 156: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	112, // 157: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	112, // 158: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 159: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	112, // 160: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 161: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	112, // 162: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	112, // 163: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 164: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	40,  // 165: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	42,  // 166: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 167: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 168: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	44,  // 169: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	111, // 170: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	50,  // 171: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 172: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 173: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	124, // 174: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 175: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	53,  // 176: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 177: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	61,  // 178: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 179: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 180: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	56,  // 181: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 182: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	62,  // 183: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 184: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	65,  // 185: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	65,  // 186: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	80,  // 187: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	125, // 188: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	80,  // 189: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	80,  // 190: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	110, // 191: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 192: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 193: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 194: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	86,  // 195: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	92,  // 196: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 197: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	89,  // 198: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 199: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	146, // [146:200] is the sub-list for method output_type
-	92,  // [92:146] is the sub-list for method input_type
-	92,  // [92:92] is the sub-list for extension type_name
-	92,  // [92:92] is the sub-list for extension extendee
-	0,   // [0:92] is the sub-list for field type_name
+	70,  // 60: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	70,  // 61: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	70,  // 62: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	69,  // 63: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	68,  // 64: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	70,  // 65: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	70,  // 66: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	70,  // 67: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	70,  // 68: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	72,  // 69: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	107, // 70: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	115, // 71: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	75,  // 72: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	78,  // 73: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	77,  // 74: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	75,  // 75: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	112, // 76: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	111, // 77: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	114, // 78: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	102, // 79: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	103, // 80: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	104, // 81: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	105, // 82: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	106, // 83: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	114, // 84: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	88,  // 85: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	88,  // 86: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	85,  // 87: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	106, // 88: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	88,  // 89: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	119, // 90: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	119, // 91: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	86,  // 92: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	86,  // 93: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 94: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 95: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 96: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 97: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 98: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 99: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 100: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 101: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 102: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 103: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 104: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 105: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 106: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 107: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 108: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 109: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 110: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 111: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 112: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	39,  // 113: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	41,  // 114: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	38,  // 115: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	37,  // 116: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	43,  // 117: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	47,  // 118: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	49,  // 119: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	48,  // 120: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	120, // 121: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	121, // 122: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	51,  // 123: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	52,  // 124: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	58,  // 125: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	60,  // 126: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	59,  // 127: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	59,  // 128: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	55,  // 129: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	57,  // 130: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	61,  // 131: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	63,  // 132: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	64,  // 133: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	64,  // 134: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	79,  // 135: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	122, // 136: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	123, // 137: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	80,  // 138: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	83,  // 139: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 140: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	82,  // 141: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	84,  // 142: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	85,  // 143: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	92,  // 144: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	94,  // 145: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	89,  // 146: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	91,  // 147: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 148: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 149: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 150: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 151: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 152: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 153: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 154: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 155: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 156: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 157: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	124, // 158: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	113, // 159: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	113, // 160: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 161: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	113, // 162: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 163: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	113, // 164: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	113, // 165: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 166: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	40,  // 167: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	42,  // 168: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 169: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 170: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	44,  // 171: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	112, // 172: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	50,  // 173: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 174: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 175: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	125, // 176: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 177: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	53,  // 178: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 179: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	61,  // 180: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 181: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 182: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	56,  // 183: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 184: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	62,  // 185: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 186: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	65,  // 187: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	65,  // 188: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	81,  // 189: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	126, // 190: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	81,  // 191: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	81,  // 192: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	111, // 193: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 194: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 195: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 196: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	87,  // 197: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	93,  // 198: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 199: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	90,  // 200: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 201: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	148, // [148:202] is the sub-list for method output_type
+	94,  // [94:148] is the sub-list for method input_type
+	94,  // [94:94] is the sub-list for extension type_name
+	94,  // [94:94] is the sub-list for extension extendee
+	0,   // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -8001,7 +8092,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   102,
+			NumMessages:   103,
 			NumExtensions: 0,
 			NumServices:   4,
 		},
