@@ -15,7 +15,9 @@ func stopFirst(rollout string) *api.Command {
 
 func TestAnOrderToStopFirstCoversOnlyWhatHasBeenRolledBackSoFar(t *testing.T) {
 	l := New(t, 3, nil)
-	covers := func(rollout string) bool { return l.Svc().Rollout(rollout).Release.Sequence <= l.Svc().Goal.StopFirstThrough }
+	covers := func(rollout string) bool {
+		return l.Svc().Rollout(rollout).Release.Sequence <= l.Svc().Goal.StopFirstThrough
+	}
 	v1, v2, v3 := shipped(l, "v1"), shipped(l, "v2"), shipped(l, "v3")
 	if l.Must(stopFirst("")); !covers(v3) || l.Svc().Stable().Rollout != v2 {
 		t.Errorf("the goal is {%v}", l.Svc().Goal)
