@@ -50,6 +50,7 @@ day and a 10 GB program.
 
 | | |
 |---|---|
+| [records](records.md) | The log holds the records that changed, so rules can change without a frozen copy. |
 | [boot-guard](boot-guard.md) | Raft trusts a disk, so every boot is suspect, and the stores are witnesses. |
 | [failover](failover.md) | A transport and timeouts that give a new leader in about 2 s. |
 | [models](models.md) | What spin found in the guard and the permits. |
