@@ -23,6 +23,9 @@ A warning means that a source was missing, except for those that begin with "Pro
 missing data would have stopped those users' rollouts for good. A partial answer that is *above* the limit is missing data too, since a ratio with half its denominator can be anything.
 `if_missing: pass` still passes without data, whatever the cause: that is what it asks for.
 
+A token or a tenant's header comes from a secret, under the rule that a forge's token already had: no program gets it, and the first `apply` ties it to one site. A file on the controllers was
+the other option, and would let any deployer send it to a server of their own.
+
 ## Forges
 
 A redirect is followed only on the forge's own scheme, host and folder, so the token goes nowhere else. Following it was not enough: GitHub finds a pull request by `OWNER:BRANCH`, so after a transfer

@@ -112,20 +112,3 @@ func keepsTokenPrivate(address string) bool {
 	ip, _ := netip.ParseAddr(u.Hostname())
 	return u.Scheme == "https" || u.Hostname() == "localhost" || ip.IsLoopback()
 }
-
-// checkForgeToken keeps a token from going to any site but the first that it was used for. Otherwise whoever may change the
-// service file could read it, by naming a server of their own.
-func checkForgeToken(service *api.Service, versions []*api.Secret) error {
-	forge := service.GetSource().GetForge()
-	switch token := NewestSecret(versions, service.GetName(), forge.GetTokenSecret()); {
-	case forge == nil:
-	case token == nil:
-		return fmt.Errorf("%[1]s has no secret called %[2]s: first run `fleetwave secret set %[1]s %[2]s`", service.Name, forge.TokenSecret)
-	case token.Binary:
-		return fmt.Errorf("secret %s is not text, so it cannot be a forge's token", token.Name)
-	case token.ForgeUrl != "" && token.ForgeUrl != forge.Url:
-		return fmt.Errorf("secret %s is the token for %s, and is sent nowhere else: set a secret of another name for %s",
-			token.Name, token.ForgeUrl, forge.Url)
-	}
-	return nil
-}

@@ -240,7 +240,7 @@ func CheckService(s *api.Service) error {
 	need(len(p.GetComparisons()) <= maxComparisons, "rollout.compare may have %d entries at most", maxComparisons)
 	for i, c := range p.GetComparisons() {
 		entry := fmt.Sprintf("rollout.compare[%d]", i)
-		problems = append(problems, CheckName(entry+".name", c.Name))
+		problems = append(problems, CheckName(entry+".name", c.Name), checkQueryHeaders(entry, c))
 		need(c.IntervalMs > 0, "%s.interval must be positive", entry)
 		need(c.GetLooksBackMs() >= 0, "%s.looks_back cannot be negative", entry)
 		if len(c.Command) > 0 {

@@ -194,14 +194,14 @@ func PinSecrets(service *api.Service, versions []*api.Secret) error {
 		switch {
 		case secret == nil:
 			return fmt.Errorf("%[1]s has no secret called %[2]s: first run `fleetwave secret set %[1]s %[2]s`", service.Name, ref.GetName())
-		case secret.ForgeUrl != "" || ref.Name == service.GetSource().GetForge().GetTokenSecret():
-			return fmt.Errorf("secret %s is a forge's token, which no program may have", ref.Name)
+		case secret.ForgeUrl != "" || SendsToSite(service, ref.Name):
+			return fmt.Errorf("secret %s is a forge's token or a comparison's, which no program may have", ref.Name)
 		case secret.Binary && !ref.AsFile:
 			return fmt.Errorf("secret %s is not text, so it cannot be a variable's value: use secret_file", ref.Name)
 		}
 		ref.Version, ref.Id = secret.Version, secret.Id
 	}
-	return checkForgeToken(service, versions)
+	return checkSiteSecrets(service, versions)
 }
 
 // NewestSecret returns the last version of a secret in the list, or nil.

@@ -17,15 +17,19 @@ const (
 	maxSawBytes = 300
 )
 
-// Run answers an analysis. The secrets are folders that a comparison's command must not be able to open. Their modes
-// must admit only their owner.
-func Run(ctx context.Context, q *rollout.Analysis, secrets ...string) rollout.Finding {
+// Run answers an analysis. Secrets has the values, by name, of those that its query is sent with. The hidden folders are those that its
+// command must not be able to open. Their modes must admit only their owner.
+func Run(ctx context.Context, q *rollout.Analysis, secrets map[string]string, hidden ...string) rollout.Finding {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if len(q.Command) > 0 {
-		return runCommand(ctx, q, secrets)
+		return runCommand(ctx, q, hidden)
 	}
-	return askPrometheus(ctx, q)
+	s, err := newServer(q.Comparison, secrets)
+	if err != nil {
+		return missing(true, "%v", err)
+	}
+	return s.compare(ctx, q)
 }
 
 func found(result rollout.Result, format string, args ...any) rollout.Finding {

@@ -33,7 +33,7 @@ func TestACommandAnswersByItsExitStatus(t *testing.T) {
 			Comparison: &api.Comparison{Command: []string{"sh", "-c", script}},
 			New:        rollout.Cohort{Build: "new", Hosts: []string{"h1"}},
 		}
-		if got := analysis.Run(t.Context(), q); got != want {
+		if got := analysis.Run(t.Context(), q, nil); got != want {
 			t.Errorf("%s: got %+v, want %+v", script, got, want)
 		}
 	}
@@ -60,7 +60,7 @@ func TestAnEmptyAnswerIsToldFromNone(t *testing.T) {
 		{expired, &api.Comparison{Prometheus: server.URL, Query: "empty"}, true},
 		{expired, &api.Comparison{Command: []string{"sleep", "600"}}, true},
 	} {
-		if got := analysis.Run(c.ctx, &rollout.Analysis{Comparison: c.spec}); got.Result != rollout.Missing || got.Unanswered != c.unanswered {
+		if got := analysis.Run(c.ctx, &rollout.Analysis{Comparison: c.spec}, nil); got.Result != rollout.Missing || got.Unanswered != c.unanswered {
 			t.Errorf("%v: got %+v", c.spec, got)
 		}
 	}

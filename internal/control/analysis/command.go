@@ -30,7 +30,7 @@ var systemFolders = []string{
 
 // runCommand gives the command the analysis as JSON on its standard input. Exit status 0 is good, 1 is bad, and anything
 // else is missing data. The finding quotes the last line of the output.
-func runCommand(ctx context.Context, q *rollout.Analysis, secrets []string) rollout.Finding {
+func runCommand(ctx context.Context, q *rollout.Analysis, hidden []string) rollout.Finding {
 	input, err := json.Marshal(map[string]any{
 		"service": q.Service, "rollout": q.Rollout, "wave": q.Wave, "window_s": q.Window.Seconds(), "new": q.New, "old": q.Old,
 	})
@@ -39,7 +39,7 @@ func runCommand(ctx context.Context, q *rollout.Analysis, secrets []string) roll
 	}
 
 	output := tail.Buffer{MaxBytes: maxSawBytes}
-	err = runConfined(ctx, q, secrets, bytes.NewReader(input), &output)
+	err = runConfined(ctx, q, hidden, bytes.NewReader(input), &output)
 	exit, _ := errors.AsType[*sandbox.ExitError](err)
 	switch said := cmp.Or(output.LastLine(), "it printed nothing"); {
 	case err == nil:
@@ -51,8 +51,8 @@ func runCommand(ctx context.Context, q *rollout.Analysis, secrets []string) roll
 	}
 }
 
-// runConfined runs the command so that it cannot read the secrets. If that cannot be arranged, it fails without running it.
-func runConfined(ctx context.Context, q *rollout.Analysis, secrets []string, input io.Reader, output io.Writer) error {
+// runConfined runs the command so that it cannot read the hidden folders. If that cannot be arranged, it fails without running it.
+func runConfined(ctx context.Context, q *rollout.Analysis, hidden []string, input io.Reader, output io.Writer) error {
 	tmp, err := os.MkdirTemp("", "fleetwave-comparison")
 	if err != nil {
 		return err
@@ -72,7 +72,7 @@ func runConfined(ctx context.Context, q *rollout.Analysis, secrets []string, inp
 		if err := sandbox.CheckLandlock(); err != nil {
 			return fmt.Errorf("not run, since it could read the fleet's keys: %w. Enable it, or run the controllers as root", err)
 		}
-		command.Files = &sandbox.Files{Read: systemFolders, Write: []string{tmp, os.DevNull}, Hidden: secrets}
+		command.Files = &sandbox.Files{Read: systemFolders, Write: []string{tmp, os.DevNull}, Hidden: hidden}
 		if program, err := exec.LookPath(q.Command[0]); err == nil {
 			command.Files.Read = append([]string{program}, systemFolders...)
 		}

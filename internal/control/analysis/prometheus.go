@@ -19,15 +19,12 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// maxAnswerBytes is far more than one number takes. A query that matches millions of series must not fill the leader's memory.
-const maxAnswerBytes = 1 << 20
-
 // errAsking marks a query that failed, wholly or in part, as opposed to one whose answer holds no number.
 var errAsking = errors.New("asking Prometheus")
 
-// askPrometheus finds a comparison good only on whole answers that are finite numbers.
-func askPrometheus(ctx context.Context, q *rollout.Analysis) rollout.Finding {
-	value, err := query(ctx, q, q.New)
+// compare finds a comparison good only on whole answers that are finite numbers.
+func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Finding {
+	value, err := s.query(ctx, q, q.New)
 	hasOld := q.Old.Build != "" && len(q.Old.Hosts) > 0
 	switch {
 	case err != nil:
@@ -40,7 +37,7 @@ func askPrometheus(ctx context.Context, q *rollout.Analysis) rollout.Finding {
 		return passIfFinite(value, ", and there are no old ones")
 	}
 
-	old, err := query(ctx, q, q.Old)
+	old, err := s.query(ctx, q, q.Old)
 	if err == nil && math.IsInf(old, 0) {
 		err = fmt.Errorf("the query gives %g", old)
 	}
@@ -61,8 +58,8 @@ func passIfFinite(value float64, more string) rollout.Finding {
 }
 
 // query never returns NaN.
-func query(ctx context.Context, q *rollout.Analysis, of rollout.Cohort) (float64, error) {
-	client, err := prometheus.NewClient(prometheus.Config{Address: q.Prometheus, RoundTripper: transport{}})
+func (s server) query(ctx context.Context, q *rollout.Analysis, of rollout.Cohort) (float64, error) {
+	client, err := prometheus.NewClient(prometheus.Config{Address: q.Prometheus, RoundTripper: s})
 	if err != nil {
 		return 0, err
 	}
@@ -75,12 +72,12 @@ func query(ctx context.Context, q *rollout.Analysis, of rollout.Cohort) (float64
 	if _, tooLong := errors.AsType[*http.MaxBytesError](err); tooLong {
 		return 0, errors.New("the query matches thousands of series, and must give one")
 	} else if err != nil {
-		return 0, fmt.Errorf("%w: %w", errAsking, fleet.WithoutURL(err))
+		return 0, fmt.Errorf("%w: %s", errAsking, s.redact(fleet.WithoutURL(err).Error()))
 	}
 	for _, warning := range warnings {
 		// Some versions put mere advice among the warnings.
 		if !strings.HasPrefix(warning, "PromQL info:") {
-			return 0, fmt.Errorf("%w: it warns that %s", errAsking, warning)
+			return 0, fmt.Errorf("%w: it warns that %s", errAsking, s.redact(warning))
 		}
 	}
 	return numberIn(answer)
@@ -105,17 +102,6 @@ func numberIn(answer model.Value) (float64, error) {
 		return 0, errors.New("the query gives NaN")
 	}
 	return float64(value), nil
-}
-
-// transport bounds the answers.
-type transport struct{}
-
-func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := prometheus.DefaultRoundTripper.RoundTrip(request)
-	if err == nil {
-		response.Body = http.MaxBytesReader(nil, response.Body, maxAnswerBytes)
-	}
-	return response, err
 }
 
 // wholeAnswers refuses the answers that the library would take for a number, although they hold only a part of one, or none.

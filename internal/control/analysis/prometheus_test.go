@@ -11,6 +11,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/analysis"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 )
 
 func vector(sample, more string) string {
@@ -48,7 +49,7 @@ func TestOnlyAWholeFiniteNumberPasses(t *testing.T) {
 		got := analysis.Run(t.Context(), &rollout.Analysis{
 			Comparison: &api.Comparison{Prometheus: echo.URL, Query: "$build", MaxRatio: new(2.0)},
 			New:        rollout.Cohort{Build: c.newer}, Old: rollout.Cohort{Build: c.older, Hosts: []string{"h1"}},
-		})
+		}, nil)
 		if got.Result != c.want || !strings.Contains(got.Saw, c.saw) {
 			t.Errorf("%.200s against %s gave %+v", c.newer, c.older, got)
 		}
@@ -62,8 +63,73 @@ func TestVariablesMayHaveBraces(t *testing.T) {
 	analysis.Run(t.Context(), &rollout.Analysis{
 		Comparison: &api.Comparison{Prometheus: server.URL, Query: "$build ${build} ${hosts:regex} ${window} ${1}"},
 		New:        rollout.Cohort{Build: "b", Hosts: []string{"h1", "h2"}}, Window: time.Minute,
-	})
+	}, nil)
 	if got := <-asked; got != "b b h1|h2 60s ${1}" {
 		t.Errorf("the query is %q", got)
 	}
+}
+
+func TestSecretsGoOnlyToTheirServer(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("another site was called") }))
+	defer other.Close()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch given := r.Header.Get("Authorization") + " " + r.Header.Get("X-Scope-OrgID") + " " + r.Header.Get("X-Plain"); {
+		case given != "Bearer right shop text":
+			w.WriteHeader(http.StatusBadRequest)
+			fmt.Fprintf(w, `{"status": "error", "errorType": "bad_data", "error": %q}`, given)
+		case r.FormValue("query") == "moved":
+			http.Redirect(w, r, other.URL, http.StatusTemporaryRedirect)
+		default:
+			fmt.Fprint(w, number("1", ""))
+		}
+	}))
+	defer server.Close()
+	for _, c := range []struct{ token, query, saw string }{
+		{"right\n", "up", "1 on the new hosts"}, {"wrong", "up", "Bearer *** *** text"}, {"right", "moved", "redirects"}, {"", "up", "secret token"},
+	} {
+		got := analysis.Run(t.Context(), &rollout.Analysis{Comparison: &api.Comparison{
+			Prometheus: server.URL, Query: c.query, TokenSecret: "token",
+			Headers: map[string]string{"x-plain": "text"}, HeaderSecrets: map[string]string{"X-Scope-OrgID": "tenant"},
+		}}, map[string]string{"token": c.token, "tenant": "shop"})
+		if !strings.Contains(got.Saw, c.saw) {
+			t.Errorf("%+v gave %+v", c, got)
+		}
+	}
+}
+
+func TestTheLeaderSendsAComparisonsSecrets(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "Bearer the-token" || r.Header.Get("X-Scope-OrgID") != "the-tenant" {
+			w.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		fmt.Fprint(w, number("0.25", ""))
+	}))
+	defer server.Close()
+	fleet, dir := devtest.Start(t), t.TempDir()
+	expect := func(want, input string, args ...string) {
+		t.Helper()
+		command := fleet.Command(args...)
+		command.Stdin = strings.NewReader(input)
+		if output, _ := command.CombinedOutput(); !strings.Contains(string(output), want) {
+			t.Fatalf("want %q from %q, which said:\n%s", want, args, output)
+		}
+	}
+	apply := func(want, address, env string) {
+		t.Helper()
+		write(t, dir+"/service.yaml", fmt.Sprintf(`{name: site, run: {command: sleep 600, env: {%s}}, rollout: {waves: [100], bake: 1s, compare: [
+			{name: errors, prometheus: %q, query: "errors{b='${build}'}", max: 1, token: {secret: token}, headers: {X-Scope-OrgID: {secret: tenant}}}]}}`,
+			env, address))
+		expect(want, "", "apply", dir+"/service.yaml")
+	}
+	apply("secret set site tenant", server.URL, "")
+	expect("token", "the-token\n", "secret", "set", "site", "token")
+	expect("tenant", "the-tenant", "secret", "set", "site", "tenant")
+	apply("site", server.URL, "")
+	write(t, dir+"/build/file", "1")
+	expect("0.25 on the new hosts", "", "ship", dir+"/build", "--service", "site", "--json")
+
+	apply("sent nowhere else", server.URL+"/other", "")
+	apply("no program may have", server.URL, "TOKEN: {secret: token}")
+	expect("rollout.compare", "", "secret", "delete", "site", "token")
 }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
@@ -89,4 +90,17 @@ func (m membership) FetchSecrets(ctx context.Context, req *api.FetchSecretsReque
 		answer.Values[secret.Id] = value
 	}
 	return answer, nil
+}
+
+// comparisonSecrets returns, by name, those of a comparison's secrets that can be read and may go to its server. The caller holds the lock.
+func (t *term) comparisonSecrets(request *rollout.Analysis) map[string]string {
+	values := map[string]string{}
+	for _, use := range fleet.ComparisonSecrets(request.Comparison) {
+		if secret := t.state.SecretForSite(request.Service, use); secret != nil {
+			if value, err := t.Identity.Authority().DecryptSecret(secret, t.Identity.MemberList().GetKeys()); err == nil {
+				values[use.Name] = string(value)
+			}
+		}
+	}
+	return values
 }

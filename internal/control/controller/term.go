@@ -143,8 +143,9 @@ func (e environment) Sign(m proto.Message) *api.Signed { return e.Identity.Autho
 func (e environment) MemberList() *api.Signed          { return e.Identity.SignedMemberList() }
 
 func (e environment) Compare(request *rollout.Analysis, done func(rollout.Finding)) {
+	secrets := e.comparisonSecrets(request)
 	e.work.Go(func() {
-		finding := analysis.Run(e.ctx, request, e.Identity.Dir(), e.DataDir)
+		finding := analysis.Run(e.ctx, request, secrets, e.Identity.Dir(), e.DataDir)
 		e.locked(func() { done(finding) })
 	})
 }

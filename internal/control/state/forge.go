@@ -16,6 +16,36 @@ func (s *State) ForgeToken(spec *api.Service) *api.Secret {
 	return fleet.NewestSecret(s.data.Secrets, spec.Name, spec.Source.GetForge().GetTokenSecret())
 }
 
+// checkSiteSecrets refuses a file that would send a site a secret which the service's programs have been given.
+func (svc *Service) checkSiteSecrets(spec *api.Service) error {
+	for _, secret := range fleet.SiteSecrets(spec) {
+		if svc.usesSecretCalled(secret.Name) {
+			return reject(Invalid, "programs of %s have been given secret %s: put the token for %s in a secret of its own",
+				spec.Name, secret.Name, secret.Site)
+		}
+	}
+	return nil
+}
+
+// tieSiteSecrets ties each secret that a file sends to a site to that site, for good.
+func (s *State) tieSiteSecrets(spec *api.Service) {
+	for _, use := range fleet.SiteSecrets(spec) {
+		secret := fleet.NewestSecret(s.data.Secrets, spec.Name, use.Name)
+		tied := proto.CloneOf(secret)
+		tied.ForgeUrl = use.Site
+		s.data.Secrets = slices.Clone(s.data.Secrets) // A dry run shares the list with the real state.
+		s.data.Secrets[slices.Index(s.data.Secrets, secret)] = tied
+	}
+}
+
+// SecretForSite returns the newest version of a secret if that is tied to the site, and otherwise nil.
+func (s *State) SecretForSite(service string, use fleet.SiteSecret) *api.Secret {
+	if secret := fleet.NewestSecret(s.data.Secrets, service, use.Name); secret != nil && secret.ForgeUrl == use.Site {
+		return secret
+	}
+	return nil
+}
+
 func (svc *Service) usesSecretCalled(name string) bool {
 	return slices.ContainsFunc(svc.liveSettings(), func(run *api.Run) bool {
 		return slices.ContainsFunc(fleet.SecretRefs(run), func(ref *api.SecretRef) bool { return ref.Name == name })
@@ -29,16 +59,10 @@ func withoutForge(src *api.Source) *api.Source {
 	return src
 }
 
-// applyForge takes the forge of a file that is being applied, before that replaces the service's own. It ties the token to the
-// site, and forgets what was known of any other project.
+// applyForge takes the forge of a file that is being applied, before that replaces the service's own. It forgets what was known of
+// any other project.
 func (s *State) applyForge(svc *Service, spec *api.Service) {
 	old, next := svc.Spec.Source.GetForge(), spec.Source.GetForge()
-	if token := s.ForgeToken(spec); token != nil {
-		tied := proto.CloneOf(token)
-		tied.ForgeUrl = next.Url
-		s.data.Secrets = slices.Clone(s.data.Secrets) // A dry run shares the list with the real state.
-		s.data.Secrets[slices.Index(s.data.Secrets, token)] = tied
-	}
 	if svc.Forge != nil && old.GetUrl() == next.GetUrl() && old.GetProject() == next.GetProject() {
 		return
 	}

@@ -72,8 +72,8 @@ func (s *State) deleteSecret(by string, req *api.DeleteSecretRequest) error {
 		return reject(Conflict, "secret %s is used by the settings of %s, or by one of the %d releases that a rollback could return to",
 			req.Name, req.Service, keptGoodReleases)
 	}
-	if svc != nil && svc.Spec.Source.GetForge().GetTokenSecret() == req.Name {
-		return reject(Conflict, "secret %s is the token in source.forge of %s", req.Name, req.Service)
+	if svc != nil && fleet.SendsToSite(svc.Spec, req.Name) {
+		return reject(Conflict, "secret %s is used by source.forge or rollout.compare of %s", req.Name, req.Service)
 	}
 	s.dropSecrets(named)
 	if svc != nil {

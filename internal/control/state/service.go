@@ -139,9 +139,10 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	}
 
 	svc := s.services[spec.Name]
-	switch token := s.ForgeToken(spec); {
-	case token != nil && svc.usesSecretCalled(token.Name):
-		return nil, reject(Invalid, "programs of %s have been given secret %s: put the forge's token in a secret of its own", spec.Name, token.Name)
+	if err := svc.checkSiteSecrets(spec); err != nil {
+		return nil, err
+	}
+	switch {
 	case (svc == nil || svc.Deleted) && len(slices.DeleteFunc(s.Services(), (*Service).GetDeleted)) >= maxServices:
 		return nil, reject(Conflict, "the fleet has %d services, which is the limit", maxServices)
 	case svc == nil:
@@ -173,6 +174,7 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	if !proto.Equal(withoutForge(svc.Spec.Source), withoutForge(spec.Source)) {
 		s.sourceChanged(svc, spec.Source)
 	}
+	s.tieSiteSecrets(spec)
 	s.applyForge(svc, spec)
 	s.applySettings(svc, cmd, spec.Run)
 	svc.Spec, svc.Deleted = spec, false

@@ -76,13 +76,7 @@ func forgeFields(f *api.Forge) fields {
 		// Such as `corvane/search`. Default: from `repository`.
 		"project": text(&f.Project),
 		// `{secret: NAME}`. Only the leader uses it.
-		"token": func(v value) {
-			if v.isSection() {
-				v.fields(fields{"secret": text(&f.TokenSecret)})
-			} else {
-				v.complain("must be {secret: NAME}, and not the token itself")
-			}
-		},
+		"token": secretName(&f.TokenSecret),
 		// The shared dashboard, to which statuses link.
 		"dashboard": text(&f.Dashboard),
 		// `merge`, `squash` or `rebase` a proposed revert once its checks pass. Default: a person merges.
@@ -296,6 +290,21 @@ func comparisonFields(c *api.Comparison) fields {
 		"name": text(&c.Name),
 		// The server to query.
 		"prometheus": text(&c.Prometheus),
+		// `{secret: NAME}`, to send as a bearer token. The server must then have HTTPS.
+		"token": secretName(&c.TokenSecret),
+		// Further headers, each a value or `{secret: NAME}`, as in `{X-Scope-OrgID: shop}`.
+		"headers": func(v value) {
+			c.Headers, c.HeaderSecrets = map[string]string{}, map[string]string{}
+			for name, entry := range v.entries() {
+				if entry.isSection() {
+					var secret string
+					secretName(&secret)(entry)
+					c.HeaderSecrets[name] = secret
+				} else {
+					c.Headers[name] = entry.text()
+				}
+			}
+		},
 		// Gives one number, of which lower is better. `$build`, `$hosts` (a pattern for up to 200 names) and `$window` are filled in, also as `${build}`.
 		"query": text(&c.Query),
 		// The new value is bad above this.
@@ -313,6 +322,18 @@ func comparisonFields(c *api.Comparison) fields {
 		// How long a build still shows in the result after it has left the hosts. After a bad one, commits may wait for that long.
 		// Default: the query's longest range, or 15 minutes if a command or a recording rule may hide one.
 		"looks_back": func(v value) { c.LooksBackMs = new(v.millis(0)) },
+	}
+}
+
+// secretName reads {secret: NAME}.
+func secretName(into *string) func(value) {
+	return func(v value) {
+		if v.isSection() {
+			v.fields(fields{"secret": text(into)})
+		}
+		if *into == "" {
+			v.complain("must be {secret: NAME}, and not the token itself")
+		}
 	}
 }
 
