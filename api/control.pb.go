@@ -538,7 +538,7 @@ type Secret struct {
 	// The value, encrypted with a key of this generation of the fleet's keys. The API leaves it out.
 	Ciphertext []byte `protobuf:"bytes,8,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
 	Generation uint32 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Set once it has been a forge's token: the only site to which it, or any later version, may be sent. No program can have it.
+	// Set once it has been a forge's token or a comparison's: the only site to which it, or any later version, may be sent. No program can have it.
 	ForgeUrl      string `protobuf:"bytes,250,opt,name=forge_url,json=forgeUrl,proto3" json:"forge_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

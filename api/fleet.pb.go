@@ -3187,7 +3187,12 @@ type Comparison struct {
 	// Without this, a wave waits for missing data until the deadline. Either way it does not count against the build.
 	PassIfMissing bool `protobuf:"varint,9,opt,name=pass_if_missing,json=passIfMissing,proto3" json:"pass_if_missing,omitempty"`
 	// How long a build still shows in the result after it has left the hosts. Absent unless the file says.
-	LooksBackMs   *int64 `protobuf:"varint,580,opt,name=looks_back_ms,json=looksBackMs,proto3,oneof" json:"looks_back_ms,omitempty"`
+	LooksBackMs *int64 `protobuf:"varint,580,opt,name=looks_back_ms,json=looksBackMs,proto3,oneof" json:"looks_back_ms,omitempty"`
+	// The name of the secret that is sent to Prometheus as a bearer token.
+	TokenSecret string `protobuf:"bytes,660,opt,name=token_secret,json=tokenSecret,proto3" json:"token_secret,omitempty"`
+	// Further headers of each query: their values, and the names of the secrets that are their values.
+	Headers       map[string]string `protobuf:"bytes,661,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	HeaderSecrets map[string]string `protobuf:"bytes,662,rep,name=header_secrets,json=headerSecrets,proto3" json:"header_secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3290,6 +3295,27 @@ func (x *Comparison) GetLooksBackMs() int64 {
 		return *x.LooksBackMs
 	}
 	return 0
+}
+
+func (x *Comparison) GetTokenSecret() string {
+	if x != nil {
+		return x.TokenSecret
+	}
+	return ""
+}
+
+func (x *Comparison) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
+func (x *Comparison) GetHeaderSecrets() map[string]string {
+	if x != nil {
+		return x.HeaderSecrets
+	}
+	return nil
 }
 
 type Build struct {
@@ -5898,7 +5924,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\rRequestCounts\x12\x16\n" +
 	"\x06failed\x18\x01 \x01(\x04R\x06failed\x12\x1d\n" +
 	"\n" +
-	"by_latency\x18\x02 \x03(\x04R\tbyLatency\"\xe2\x02\n" +
+	"by_latency\x18\x02 \x03(\x04R\tbyLatency\"\x9b\x05\n" +
 	"\n" +
 	"Comparison\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
@@ -5913,7 +5939,16 @@ const file_fleet_proto_rawDesc = "" +
 	"\vinterval_ms\x18\b \x01(\x03R\n" +
 	"intervalMs\x12&\n" +
 	"\x0fpass_if_missing\x18\t \x01(\bR\rpassIfMissing\x12(\n" +
-	"\rlooks_back_ms\x18\xc4\x04 \x01(\x03H\x02R\vlooksBackMs\x88\x01\x01B\x06\n" +
+	"\rlooks_back_ms\x18\xc4\x04 \x01(\x03H\x02R\vlooksBackMs\x88\x01\x01\x12\"\n" +
+	"\ftoken_secret\x18\x94\x05 \x01(\tR\vtokenSecret\x12@\n" +
+	"\aheaders\x18\x95\x05 \x03(\v2%.fleetwave.v1.Comparison.HeadersEntryR\aheaders\x12S\n" +
+	"\x0eheader_secrets\x18\x96\x05 \x03(\v2+.fleetwave.v1.Comparison.HeaderSecretsEntryR\rheaderSecrets\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
+	"\x12HeaderSecretsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x06\n" +
 	"\x04_maxB\f\n" +
 	"\n" +
 	"_max_ratioB\x10\n" +
@@ -6214,7 +6249,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -6284,7 +6319,9 @@ var file_fleet_proto_goTypes = []any{
 	nil,                   // 65: fleetwave.v1.Override.SecretsEntry
 	nil,                   // 66: fleetwave.v1.Health.HeadersEntry
 	nil,                   // 67: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 68: fleetwave.v1.Goal.UnchangedSinceEntry
+	nil,                   // 68: fleetwave.v1.Comparison.HeadersEntry
+	nil,                   // 69: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                   // 70: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
@@ -6335,71 +6372,73 @@ var file_fleet_proto_depIdxs = []int32{
 	11,  // 45: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
 	11,  // 46: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
 	7,   // 47: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	11,  // 48: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	11,  // 49: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	11,  // 50: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	11,  // 51: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	25,  // 52: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	31,  // 53: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	45,  // 54: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	42,  // 55: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	42,  // 56: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	68,  // 57: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	43,  // 58: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	25,  // 59: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	38,  // 60: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	42,  // 61: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	42,  // 62: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	43,  // 63: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	46,  // 64: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	42,  // 65: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	42,  // 66: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	42,  // 67: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	42,  // 68: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	33,  // 69: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	11,  // 70: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	49,  // 71: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	50,  // 72: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	54,  // 73: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	11,  // 74: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	11,  // 75: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 76: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 77: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	11,  // 78: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	11,  // 79: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	53,  // 80: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	8,   // 81: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	11,  // 82: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	11,  // 83: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	48,  // 84: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	37,  // 85: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	58,  // 86: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	58,  // 87: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	51,  // 88: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	11,  // 89: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	11,  // 90: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	11,  // 91: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	56,  // 92: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	9,   // 93: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	11,  // 94: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	11,  // 95: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	11,  // 96: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	11,  // 97: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	55,  // 98: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	57,  // 99: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	58,  // 100: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	11,  // 101: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	37,  // 102: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	0,   // 103: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	29,  // 104: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	26,  // 105: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	29,  // 106: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	32,  // 107: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	68,  // 48: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	69,  // 49: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	11,  // 50: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	11,  // 51: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	11,  // 52: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	11,  // 53: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	25,  // 54: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	31,  // 55: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	45,  // 56: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	42,  // 57: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	42,  // 58: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	70,  // 59: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	43,  // 60: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	25,  // 61: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	38,  // 62: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	42,  // 63: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	42,  // 64: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	43,  // 65: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	46,  // 66: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	42,  // 67: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	42,  // 68: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	42,  // 69: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	42,  // 70: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	33,  // 71: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	11,  // 72: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	49,  // 73: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	50,  // 74: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	54,  // 75: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	11,  // 76: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	11,  // 77: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 78: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 79: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	11,  // 80: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	11,  // 81: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	53,  // 82: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	8,   // 83: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	11,  // 84: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	11,  // 85: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	48,  // 86: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	37,  // 87: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	58,  // 88: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	58,  // 89: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	51,  // 90: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	11,  // 91: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	11,  // 92: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	11,  // 93: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	56,  // 94: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	9,   // 95: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	11,  // 96: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	11,  // 97: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	11,  // 98: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	11,  // 99: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	55,  // 100: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	57,  // 101: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	58,  // 102: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	11,  // 103: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	37,  // 104: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	0,   // 105: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	29,  // 106: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	26,  // 107: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	29,  // 108: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	32,  // 109: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -6414,7 +6453,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   59,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
