@@ -57,9 +57,10 @@ const (
 	// granted for a candidate, so it does not slow the rollback of a candidate.
 	ExtendedPermitLife  = 5 * time.Second
 	ExtendedPermitDrain = ExtendedPermitLife + ExtendedPermitLife/50
-	// LongPermitLife is the life of a permit for a host that could not otherwise obey a rollback. It is the longest round trip with which
-	// a host can keep a relay, and a second more.
-	LongPermitLife  = 4*ReportAckTimeout + time.Second
+	// MaxRoundTrip is the longest with which a node can connect to another.
+	MaxRoundTrip = 10 * time.Second
+	// LongPermitLife is the life of a permit for a host that could not otherwise obey a rollback.
+	LongPermitLife  = MaxRoundTrip + time.Second
 	LongPermitDrain = LongPermitLife + LongPermitLife/50
 	// ExtendPermitsAfter is how slow the answers to a host's asks must be for it to ask for extended permits.
 	ExtendPermitsAfter = PermitLife * 3 / 4
@@ -70,7 +71,7 @@ const (
 	// SearchAfter is how long the host waits for a permit from its own relay before it also tries others.
 	SearchAfter = 2 * time.Second
 	// RelayStepTimeout is how long one of those relays has for each step: to accept the connection, to finish the
-	// handshake, to send its goals, and to answer an ask. It is the longest round trip that a host can work with.
+	// handshake, to send its goals, and to answer an ask. It is the longest round trip at which a host takes part in everything.
 	RelayStepTimeout = 3 * time.Second
 	// CutOffAfter is how long the host must ask in vain before it may start its last good build without a permit.
 	CutOffAfter = 6 * time.Second

@@ -1,6 +1,6 @@
 # F10. A host with a round trip over 3 s stayed on a withdrawn build
 
-Fixed, in two steps, for every round trip with which a host can keep a relay. That is up to 12 s.
+Fixed, in two steps, for every round trip with which a host can connect. That is under 10 s.
 
 ## How it showed
 
@@ -43,10 +43,13 @@ The two histories were read. They hold for a host that never stops serving. One 
 Counting a withdrawn program as "nothing healthy" would have let the host start its last good build with no permit. That widens P4's exception, and was ruled out.
 
 The guess above, that a longer wait must keep every host from its permits, was wrong. The leader can stop granting the long ones first, and go on granting the others until 5.1 s before the last long one ends. So no host goes
-without for longer than before, and the length is free. A *long* permit lasts 13 s. A host asks for one only while it serves a healthy release that was rolled back, and answers take 4 s or more. The leader grants one only for a good release,
+without for longer than before, and the length is free. A *long* permit lasts 11 s. A host asks for one only while it serves a healthy release that was rolled back, and answers take 4 s or more. The leader grants one only for a good release,
 and only while some host that reports has yet to come back from a rollback. The log records that they are in use, as it does for extended ones, so a new leader outwaits them only then.
 
-In the model of a host, it is back in 12 s at a round trip of 6 s, and within a minute at one of 12 s (`very-slow-link.txt`). It has not been run on real processes.
+In the model of a host, it is back in 12 s at a round trip of 6 s, and within a minute at one of 10 s (`very-slow-link.txt`).
 
-The cost: for 13 s after such a permit, in place of 5 s, that release cannot be withdrawn and no wave can open. A stolen host can keep that up for as long as a rollback is unfinished. A term that has lost entries waits as long once,
+That was not enough on real processes. At 6.5 s the host lost its relay and never got another, since connecting and the handshake take a round trip each, and had 10 s between them. Each now has its own.
+The scenario `very-far-host` of `check/fleet` plays that. In one run the host was connected 49 s after its link had slowed, and back on the earlier build 24 s later.
+
+The cost: for 11 s after such a permit, in place of 5 s, that release cannot be withdrawn and no wave can open. A stolen host can keep that up for as long as a rollback is unfinished. A term that has lost entries waits as long once,
 for a service that has had a rollback.

@@ -54,9 +54,7 @@ func (c *relayConn) dial(relay *api.Node) (err error) {
 			c.post(c.events.Accepted)
 		}
 	}}
-	ctx, cancel := context.WithTimeout(httptrace.WithClientTrace(c.ctx, trace), wire.HandshakeTimeout)
-	defer cancel()
-	if c.conn, err = wire.Dial(ctx, c.loop.Identity, relay, wire.HostLink); err != nil {
+	if c.conn, err = wire.Dial(httptrace.WithClientTrace(c.ctx, trace), c.loop.Identity, relay, wire.HostLink); err != nil {
 		return err
 	}
 	context.AfterFunc(c.ctx, func() { c.conn.Close() })

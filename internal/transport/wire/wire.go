@@ -10,7 +10,6 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -28,8 +27,8 @@ const (
 	Download   = "fleetwave-download/1"
 )
 
-// HandshakeTimeout bounds connecting and the handshake together, at both ends.
-const HandshakeTimeout = 10 * time.Second
+// HandshakeTimeout bounds connecting, and then the handshake at both ends. Each takes one round trip.
+const HandshakeTimeout = fleet.MaxRoundTrip
 
 // Dial opens a stream to a node, which must have to's role and name. An empty name stands for any.
 //
@@ -70,12 +69,12 @@ func dial(ctx context.Context, id *identity.Identity, address string, protocols 
 }
 
 func handshake(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
-	defer cancel()
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	tcp, err := (&net.Dialer{Timeout: HandshakeTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
+	defer cancel()
 	conn := tls.Client(newSocket(tcp), config)
 	err = conn.HandshakeContext(ctx)
 	if err == nil && conn.ConnectionState().NegotiatedProtocol == "" ||
