@@ -45,6 +45,11 @@ var Bugs = []Bug{
 		Check: []string{"run", "scenarios/host-faults.yaml"},
 	},
 	{
+		Name: "stop-on-a-guess", Promise: "P3", What: "a host stops a healthy program as soon as the earlier build has failed beside it",
+		Edits: []Edit{{"internal/host/reconcile/obstacle.go", " && o.startsElsewhere(old, next, grant):", ":"}},
+		Check: []string{"explore", "--with", "outages", "--without", "stop-first", "--seeds", "40"},
+	},
+	{
 		Name: "two-at-once", Promise: "P3", What: "a stop-first program starts while the old one is still draining",
 		Edits: []Edit{{"internal/host/reconcile/advance.go", "if m.awaitsExit(r) {", "if false {"}},
 		Check: []string{"explore", "--with", "stop-first", "--seeds", "20"},
