@@ -26,3 +26,8 @@ Versions do not tell: two builds can have one, and every installed agent has the
 Hosts draw their wave by lot. Nothing judges the first wave but the services' own health and an operator, who has three minutes. That is a known weakness.
 
 A busy service may always have a program that drains, and would never have handed over. After one more drain, the successor now adopts those too, unless they have inherited a socket.
+
+## On real processes
+
+Four hosts were upgraded under about 70 requests a second each, with `drain: 5s`. Two had supervisors of 6f79f99f, and one of each pair had a client that stayed.
+All four supervisors were replaced, 5 to 7 minutes after the upgrade, and the programs kept their process ids. None of 115,660 requests failed, and the slowest took 0.13 s.
