@@ -28,6 +28,11 @@ Any other tip has a commit that no earlier state had, so no replica that is behi
 | Confirm by a dry push, which reads the primary | Most builders may not push. |
 | Decide in the replicated state | It would need a command for each doubt, and the leader cannot ask git anything. |
 
+## Under load
+
+Two builders followed 80 commits while the repository was swapped 97 times, for up to 6 s at a time, with copies up to eight commits behind. One builder was killed and lost its disk four times, and each controller was
+paused for 8 s. No commit was dropped, all went live, and none of 18,558 requests failed or got an older version than its host had served before.
+
 ## What it costs, and what is left
 
 Winding a branch back takes 30 s longer. So does any force push that is first seen by a builder which never had the old head, on a server that has pruned it:

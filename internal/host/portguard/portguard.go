@@ -21,6 +21,8 @@ import (
 
 	"github.com/cilium/ebpf"
 	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/support/filelock"
 )
 
 const (
@@ -50,7 +52,7 @@ func Open(dir string) (*Table, error) {
 		return nil, err
 	}
 	defer lock.Close()
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
+	if err := filelock.Lock(lock); err != nil {
 		return nil, err
 	}
 	t := &Table{dir: dir}
