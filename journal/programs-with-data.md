@@ -25,6 +25,10 @@ Hosts do need to know whether a drain was stated. A drain other than 30 s can on
 with data whose file says exactly 30 s. Every stored id stays, and a stored 30 s counts as not stated, which is the safe reading.
 `max_draining` has no filled-in default for the same reason. A `:rw` mount counts as data for both rules.
 
+A stored service that lacks the mark starts no rollout and no canary run. The check is on each release's own settings, and not on the file: after `stop-first` has been applied, a release
+that waits at a later stage, or a secret that goes ahead of held settings, would otherwise still be switched the old way. Rollbacks are not held up, since the bad build is the greater danger.
+Freezing such services in a migration was considered, but `thaw` and `--despite-freeze` would get round it.
+
 ## Waiting, and how the wait ends
 
 A program that is saving and one that hangs look the same, so the host waits. The old program is drained under its own settings, which cannot change, so at first

@@ -29,6 +29,9 @@ type placement struct {
 
 // plan gives the available groups, best first, the most urgent rounds that they can make.
 func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []placement) {
+	if svc.LacksReplace() {
+		return nil
+	}
 	incident, frozen := svc.Incident(api.Incident_KIND_PROGRAMS), k.commitsMustWait(svc)
 	if len(available) == 0 || frozen && incident == nil {
 		return nil

@@ -140,6 +140,8 @@ func (s *service) heldAtGate(svc *state.Service, stage int, w *api.WaitingReleas
 	switch failing := s.tooManyFailingIn(svc, stage-1); {
 	case svc.Running() != nil && svc.FrozenBecause == "":
 		return waitf("rollout %s to end", svc.Running().Id)
+	case fleet.SharesDataUnasked(svc.Spec, w.Release.Run):
+		return waitf("a release whose file states run.replace")
 	case !s.hadTimeForReports():
 		return waitf("hosts to report to the new leader")
 	case svc.Spec.Stages[stage].SoakMs > 0 && failing != nil:

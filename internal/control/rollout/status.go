@@ -65,6 +65,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		Health: s.health(svc), NeedsFix: live.waiting.needsFix || failsOnTopOfAFault(svc), RefusedStep: live.rejections.repeated(s.now()),
 		Incident: proto.CloneOf(cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), svc.Incident(api.Incident_KIND_BUILDS))),
 	}
+	status.LacksReplace = svc.LacksReplace()
 	if s.now() > s.began+buildqueue.LostAfter {
 		status.LostBuild = s.stores.lostBuild(svc)
 	}

@@ -135,6 +135,8 @@ func (t *train) cannotStart(svc *state.Service, stage int) wait {
 	switch shortage := t.hostShortageIn(svc, stage, svc.PendingSettings() == nil); {
 	case svc.FrozenBecause != "":
 		return waitf("an operator to thaw it (%s)", svc.FrozenBecause)
+	case stage == 0 && svc.LacksReplace():
+		return waitf("its file to state run.replace")
 	case t.now() < svc.FloorSettles():
 		return waitf("builders to see whatever was merged before the thaw").until(svc.FloorSettles())
 	case t.state.CountedIn(svc, stage).IsEmpty() && stage > 0:

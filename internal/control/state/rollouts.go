@@ -172,6 +172,9 @@ func (s *State) rolloutOfBuild(svc *Service, by string, build *api.Build, commit
 
 // newRollout returns a rollout of a release, which it takes over, with its counted hosts and policy fixed. It does not change the state.
 func (s *State) newRollout(svc *Service, stage int, by string, release *api.Release) (*api.Rollout, error) {
+	if err := svc.checkReplace(release); err != nil {
+		return nil, err
+	}
 	counted, stageName := s.CountedIn(svc, stage), at(svc.Spec.Stages, stage).GetName()
 	if counted.IsEmpty() {
 		return nil, reject(Conflict, "no host matches %s%s: enrol some, or change `hosts` in its service file",

@@ -8,6 +8,13 @@ import (
 
 // dataProblems returns what has put a program's data at risk, and the waits that protect it.
 func dataProblems(s *api.ServiceStatus) (problems []Problem) {
+	if s.LacksReplace {
+		problems = append(problems, Problem{
+			Kind: Stuck, Grave: true, Title: "No rollout of " + s.Service + " starts until its file states run.replace", HoldsUp: []string{s.Service},
+			Detail: "It has run.data or a :rw mount, so writes could be lost while the old and the new program both run. Its programs keep running.",
+			Next:   "write `replace: stop-first` under run or, if two programs can share those files, `replace: start-first`; then `fleetwave apply FILE`",
+		})
+	}
 	old := s.Health.GetOldPrograms()
 	if hosts := old.GetAwaited(); hosts.GetCount() > 0 {
 		problems = append(problems, Problem{
