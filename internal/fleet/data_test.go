@@ -57,3 +57,11 @@ func TestStatingWhatWasAlreadySoKeepsAReleasesID(t *testing.T) {
 		}
 	}
 }
+
+func TestStatedDefaultsAreDescribedUnderTheFilesKeys(t *testing.T) {
+	before := DescribeService(filledIn(&api.Run{Data: "db"}, false))
+	after := DescribeService(filledIn(&api.Run{Data: "db", DrainStated: true, SignalMainFirst: true}, true))
+	if got := strings.Join(DifferingKeys(before, after), " "); got != "run.drain run.replace run.stop_signal_to" {
+		t.Errorf("these differ: %s", got)
+	}
+}

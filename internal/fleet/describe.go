@@ -27,6 +27,9 @@ func DescribeService(s *api.Service) map[string]string {
 		ref.Version, ref.Id = 0, ""
 	}
 	sections := map[string]map[string]string{"source.": describeFields(s.Source), "run.": DescribeSettings(s.Run), "rollout.": describeFields(s.Policy)}
+	if s.StartFirstStated {
+		sections["run."]["replace"], s.StartFirstStated = "start-first", false
+	}
 	hosts := DescribeSelector(s.Hosts)
 	s.Source, s.Run, s.Policy, s.Hosts = nil, nil, nil, nil
 	described := describeFields(s)
@@ -46,6 +49,15 @@ func DescribeSettings(run *api.Run) map[string]string {
 	described := describeFields(run)
 	for _, variables := range []string{"env", "secrets", "overrides"} {
 		delete(described, variables)
+	}
+	if run.GetDrainStated() {
+		described["drain"] += ", stated"
+	}
+	if run.GetSignalMainFirst() {
+		described["stop_signal_to"] = "main"
+	}
+	for field := range keyOfSetting {
+		delete(described, field)
 	}
 	maps.Copy(described, DescribeVariables(run))
 	return described

@@ -5,10 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func TestAStoredServiceThatCouldLoseDataStartsNothingUntilItsFileIsExplicit(t *testing.T) {
@@ -21,20 +20,21 @@ func TestAStoredServiceThatCouldLoseDataStartsNothingUntilItsFileIsExplicit(t *t
 			r.applyChange(func(s *api.Service) { s.Run.Data, s.StartFirstStated = "db", true })
 			r.land("first")
 			r.untilShipped("first")
+			r.runFor(fleet.ReportLife) // The canaries follow.
 			r.Svc().Spec.StartFirstStated = false
 			r.RestartAsReleased()
 			r.elect()
-			stable, goal := r.Svc().Stable().Id, proto.CloneOf(r.Svc().Goal)
-
-			r.land("second")
-			r.runFor(2 * time.Minute)
-			if now := r.Svc().Goal; now.Stable.Id != stable || len(now.Assignments) > len(goal.Assignments) || len(r.Svc().CommitByID("second").Results) > 1 {
-				t.Fatalf("the goal was {%v}, and is {%v}", goal, now)
-			}
-			for _, h := range r.hosts {
-				if h.serving.GetId() != stable {
-					t.Errorf("%s has been given another release", h.Name)
+			starts := func() (n int) {
+				for _, h := range r.hosts {
+					n += len(h.started)
 				}
+				return n
+			}
+
+			before := starts()
+			r.land("second")
+			if r.runFor(2 * time.Minute); starts() != before {
+				t.Errorf("hosts have started %d more programs", starts()-before)
 			}
 			if status := r.leader.Status(r.Svc()); !status.LacksReplace || !strings.Contains(status.WaitingFor, "run.replace") || status.RefusedStep != "" {
 				t.Errorf("the status is {%v}", status)
