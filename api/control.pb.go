@@ -1535,9 +1535,9 @@ type RegisterBuildRequest struct {
 	// The earlier builds that the publisher can make deltas against, best first.
 	Bases []string `protobuf:"bytes,6,rep,name=bases,proto3" json:"bases,omitempty"`
 	// Shows that the caller has the build, and does not merely know its id: the state of SHA-256 after the manifest and before
-	// the padding, as Go marshals it. A role that is limited to some services needs it for a build that another service has had.
+	// the padding, as Go marshals it. A role that is limited to some services always needs it.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
-	// Set by the leader, whatever the caller has sent. See Build.unproven.
+	// Deprecated: Marked as deprecated in control.proto.
 	Unproven      bool `protobuf:"varint,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1622,6 +1622,7 @@ func (x *RegisterBuildRequest) GetProof() []byte {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in control.proto.
 func (x *RegisterBuildRequest) GetUnproven() bool {
 	if x != nil {
 		return x.Unproven
@@ -7155,7 +7156,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06frozen\x18\a \x01(\bR\x06frozen\"\x15\n" +
 	"\x13ListServicesRequest\"T\n" +
 	"\x14ListServicesResponse\x12<\n" +
-	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xdf\x01\n" +
+	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\"\xe3\x01\n" +
 	"\x14RegisterBuildRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
@@ -7164,8 +7165,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06commit\x18\x05 \x01(\tR\x06commit\x12\x18\n" +
 	"\aattempt\x18\a \x01(\rR\aattempt\x12\x14\n" +
 	"\x05bases\x18\x06 \x03(\tR\x05bases\x12\x14\n" +
-	"\x05proof\x18\b \x01(\fR\x05proof\x12\x1a\n" +
-	"\bunproven\x18\t \x01(\bR\bunproven\"\x86\x01\n" +
+	"\x05proof\x18\b \x01(\fR\x05proof\x12\x1e\n" +
+	"\bunproven\x18\t \x01(\bB\x02\x18\x01R\bunproven\"\x86\x01\n" +
 	"\x15RegisterBuildResponse\x12-\n" +
 	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
 	"\x06stores\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\x06stores\x12\x12\n" +

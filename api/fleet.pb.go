@@ -155,19 +155,22 @@ const (
 	Cause_CAUSE_STALLED Cause = 6
 	// The build failed on hosts, but so did the stable release.
 	Cause_CAUSE_INCIDENT Cause = 7
+	// A bare majority of controllers could not rule out that the deadline had passed, or could not confirm an earlier ending in time.
+	Cause_CAUSE_UNCONFIRMED Cause = 600
 )
 
 // Enum value maps for Cause.
 var (
 	Cause_name = map[int32]string{
-		0: "CAUSE_UNSPECIFIED",
-		1: "CAUSE_VERDICT",
-		2: "CAUSE_OPERATOR",
-		3: "CAUSE_DEADLINE",
-		4: "CAUSE_OVERTAKEN",
-		5: "CAUSE_ABORTED",
-		6: "CAUSE_STALLED",
-		7: "CAUSE_INCIDENT",
+		0:   "CAUSE_UNSPECIFIED",
+		1:   "CAUSE_VERDICT",
+		2:   "CAUSE_OPERATOR",
+		3:   "CAUSE_DEADLINE",
+		4:   "CAUSE_OVERTAKEN",
+		5:   "CAUSE_ABORTED",
+		6:   "CAUSE_STALLED",
+		7:   "CAUSE_INCIDENT",
+		600: "CAUSE_UNCONFIRMED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -178,6 +181,7 @@ var (
 		"CAUSE_ABORTED":     5,
 		"CAUSE_STALLED":     6,
 		"CAUSE_INCIDENT":    7,
+		"CAUSE_UNCONFIRMED": 600,
 	}
 )
 
@@ -257,7 +261,7 @@ func (x Source_OnCulprit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Source_OnCulprit.Descriptor instead.
 func (Source_OnCulprit) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{13, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Run_Front int32
@@ -320,7 +324,7 @@ func (x Run_Front) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Front.Descriptor instead.
 func (Run_Front) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Run_Replace int32
@@ -368,7 +372,7 @@ func (x Run_Replace) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Replace.Descriptor instead.
 func (Run_Replace) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{16, 1}
 }
 
 type Run_Runtime int32
@@ -415,7 +419,7 @@ func (x Run_Runtime) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Runtime.Descriptor instead.
 func (Run_Runtime) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15, 2}
+	return file_fleet_proto_rawDescGZIP(), []int{16, 2}
 }
 
 type CanaryRun_Result int32
@@ -470,7 +474,7 @@ func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CanaryRun_Result.Descriptor instead.
 func (CanaryRun_Result) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{27, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Incident_Kind int32
@@ -520,7 +524,7 @@ func (x Incident_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Incident_Kind.Descriptor instead.
 func (Incident_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{41, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type Proposal_State int32
@@ -578,7 +582,7 @@ func (x Proposal_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Proposal_State.Descriptor instead.
 func (Proposal_State) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{46, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{47, 0}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -984,7 +988,7 @@ type MemberList struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Controllers, relays and stores.
 	Servers []*Node `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
-	// The revoked keys that have no serial. The latest of the others are here too, for version 0.1.0, which reads only this.
+	// The revoked keys that have no serial.
 	RevokedKeys [][]byte `protobuf:"bytes,3,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
 	Limits      *Limits  `protobuf:"bytes,4,opt,name=limits,proto3" json:"limits,omitempty"`
 	// No host has a higher number. It rises in steps, and tells a restored log which numbers may be in certificates.
@@ -998,9 +1002,11 @@ type MemberList struct {
 	// The serials of the revoked keys, as a 64-bit roaring bitmap. See Node.key_serial.
 	RevokedSerials []byte `protobuf:"bytes,23,opt,name=revoked_serials,json=revokedSerials,proto3" json:"revoked_serials,omitempty"`
 	// The public key and the key serial of each admin on record, so that a controller with no leader can renew their certificates.
-	Admins        []*Node `protobuf:"bytes,24,rep,name=admins,proto3" json:"admins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Admins []*Node `protobuf:"bytes,24,rep,name=admins,proto3" json:"admins,omitempty"`
+	// The key serials that entries may have given out before a restore lost them. Operators and builders with one count as revoked.
+	ForgottenSerials []*SerialRange `protobuf:"bytes,600,rep,name=forgotten_serials,json=forgottenSerials,proto3" json:"forgotten_serials,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MemberList) Reset() {
@@ -1103,6 +1109,65 @@ func (x *MemberList) GetAdmins() []*Node {
 	return nil
 }
 
+func (x *MemberList) GetForgottenSerials() []*SerialRange {
+	if x != nil {
+		return x.ForgottenSerials
+	}
+	return nil
+}
+
+type SerialRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SerialRange) Reset() {
+	*x = SerialRange{}
+	mi := &file_fleet_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SerialRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SerialRange) ProtoMessage() {}
+
+func (x *SerialRange) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SerialRange.ProtoReflect.Descriptor instead.
+func (*SerialRange) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SerialRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SerialRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // The progress of the rotation of the fleet's keys. The keys that the fleet was created with are generation 0.
 type Keys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1120,7 +1185,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1197,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1210,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{6}
+	return file_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Keys) GetGeneration() uint32 {
@@ -1201,7 +1266,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_fleet_proto_msgTypes[7]
+	mi := &file_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1278,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[7]
+	mi := &file_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1291,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{7}
+	return file_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Envelope) GetPublicKey() []byte {
@@ -1255,7 +1320,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_fleet_proto_msgTypes[8]
+	mi := &file_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1332,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[8]
+	mi := &file_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1345,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{8}
+	return file_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Limits) GetHostMbit() float64 {
@@ -1315,7 +1380,7 @@ type WanLimit struct {
 
 func (x *WanLimit) Reset() {
 	*x = WanLimit{}
-	mi := &file_fleet_proto_msgTypes[9]
+	mi := &file_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1392,7 @@ func (x *WanLimit) String() string {
 func (*WanLimit) ProtoMessage() {}
 
 func (x *WanLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[9]
+	mi := &file_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1405,7 @@ func (x *WanLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WanLimit.ProtoReflect.Descriptor instead.
 func (*WanLimit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{9}
+	return file_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WanLimit) GetRegionA() string {
@@ -1385,7 +1450,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_fleet_proto_msgTypes[10]
+	mi := &file_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1462,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[10]
+	mi := &file_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1475,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{10}
+	return file_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Service) GetName() string {
@@ -1486,7 +1551,7 @@ type RolloutStage struct {
 
 func (x *RolloutStage) Reset() {
 	*x = RolloutStage{}
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1563,7 @@ func (x *RolloutStage) String() string {
 func (*RolloutStage) ProtoMessage() {}
 
 func (x *RolloutStage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1576,7 @@ func (x *RolloutStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutStage.ProtoReflect.Descriptor instead.
 func (*RolloutStage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{11}
+	return file_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RolloutStage) GetName() string {
@@ -1565,7 +1630,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1642,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1655,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{12}
+	return file_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Window) GetDays() []uint32 {
@@ -1653,7 +1718,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1730,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1743,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{13}
+	return file_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Source) GetRepository() string {
@@ -1802,7 +1867,7 @@ type Forge struct {
 
 func (x *Forge) Reset() {
 	*x = Forge{}
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1879,7 @@ func (x *Forge) String() string {
 func (*Forge) ProtoMessage() {}
 
 func (x *Forge) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1892,7 @@ func (x *Forge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forge.ProtoReflect.Descriptor instead.
 func (*Forge) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14}
+	return file_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Forge) GetKind() string {
@@ -1923,7 +1988,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2000,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2013,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15}
+	return file_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Run) GetCommand() []string {
@@ -2113,7 +2178,7 @@ type Port struct {
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2190,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2203,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16}
+	return file_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Port) GetListen() string {
@@ -2176,7 +2241,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2253,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2266,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17}
+	return file_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resources) GetMemoryBytes() int64 {
@@ -2237,7 +2302,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2314,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2327,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{18}
+	return file_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Override) GetHosts() *Selector {
@@ -2301,7 +2366,7 @@ type SecretRef struct {
 
 func (x *SecretRef) Reset() {
 	*x = SecretRef{}
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2378,7 @@ func (x *SecretRef) String() string {
 func (*SecretRef) ProtoMessage() {}
 
 func (x *SecretRef) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2391,7 @@ func (x *SecretRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretRef.ProtoReflect.Descriptor instead.
 func (*SecretRef) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19}
+	return file_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SecretRef) GetName() string {
@@ -2375,7 +2440,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2452,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2465,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Health) GetHttpPath() string {
@@ -2462,7 +2527,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2539,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2552,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Selector) GetLabels() map[string]*Values {
@@ -2506,7 +2571,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2583,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2596,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Values) GetAnyOf() []string {
@@ -2567,7 +2632,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2644,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2657,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Policy) GetWavesPercent() []float64 {
@@ -2683,7 +2748,7 @@ type Amount struct {
 
 func (x *Amount) Reset() {
 	*x = Amount{}
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2760,7 @@ func (x *Amount) String() string {
 func (*Amount) ProtoMessage() {}
 
 func (x *Amount) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2773,7 @@ func (x *Amount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amount.ProtoReflect.Descriptor instead.
 func (*Amount) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{24}
+	return file_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Amount) GetHosts() uint32 {
@@ -2736,7 +2801,7 @@ type IgnoreSilent struct {
 
 func (x *IgnoreSilent) Reset() {
 	*x = IgnoreSilent{}
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2813,7 @@ func (x *IgnoreSilent) String() string {
 func (*IgnoreSilent) ProtoMessage() {}
 
 func (x *IgnoreSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2826,7 @@ func (x *IgnoreSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IgnoreSilent.ProtoReflect.Descriptor instead.
 func (*IgnoreSilent) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{25}
+	return file_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IgnoreSilent) GetAfterMs() int64 {
@@ -2790,7 +2855,7 @@ type Canaries struct {
 
 func (x *Canaries) Reset() {
 	*x = Canaries{}
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2867,7 @@ func (x *Canaries) String() string {
 func (*Canaries) ProtoMessage() {}
 
 func (x *Canaries) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2880,7 @@ func (x *Canaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canaries.ProtoReflect.Descriptor instead.
 func (*Canaries) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{26}
+	return file_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Canaries) GetHosts() *Selector {
@@ -2880,7 +2945,7 @@ type CanaryRun struct {
 
 func (x *CanaryRun) Reset() {
 	*x = CanaryRun{}
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +2957,7 @@ func (x *CanaryRun) String() string {
 func (*CanaryRun) ProtoMessage() {}
 
 func (x *CanaryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +2970,7 @@ func (x *CanaryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRun.ProtoReflect.Descriptor instead.
 func (*CanaryRun) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{27}
+	return file_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CanaryRun) GetId() string {
@@ -3074,7 +3139,7 @@ type TrafficPolicy struct {
 
 func (x *TrafficPolicy) Reset() {
 	*x = TrafficPolicy{}
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3151,7 @@ func (x *TrafficPolicy) String() string {
 func (*TrafficPolicy) ProtoMessage() {}
 
 func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3164,7 @@ func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficPolicy.ProtoReflect.Descriptor instead.
 func (*TrafficPolicy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28}
+	return file_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TrafficPolicy) GetObserveOnly() bool {
@@ -3128,7 +3193,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3205,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3218,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{29}
+	return file_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RequestCounts) GetFailed() uint64 {
@@ -3199,7 +3264,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3276,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3289,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{30}
+	return file_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Comparison) GetName() string {
@@ -3337,12 +3402,11 @@ type Build struct {
 	AbsentStores []string `protobuf:"bytes,17,rep,name=absent_stores,json=absentStores,proto3" json:"absent_stores,omitempty"`
 	// When the last store that had the build lost it, if none has it now.
 	Lost *Stamp `protobuf:"bytes,18,opt,name=lost,proto3" json:"lost,omitempty"`
-	// A limited role has registered it without a proof, and no store has had it since. The role may know nothing but the id.
+	// Deprecated: Marked as deprecated in fleet.proto.
 	Unproven bool `protobuf:"varint,19,opt,name=unproven,proto3" json:"unproven,omitempty"`
-	// While it was unproven, somebody else registered the same id for another service. What the stores get is then not this service's.
+	// Deprecated: Marked as deprecated in fleet.proto.
 	Disputed bool `protobuf:"varint,20,opt,name=disputed,proto3" json:"disputed,omitempty"`
-	// Entries were lost while it was unproven, and a dispute may have been among them. It is treated as disputed until a store
-	// says that it has kept the build for this service, or it is registered again.
+	// Deprecated: Marked as deprecated in fleet.proto.
 	Questioned    bool `protobuf:"varint,21,opt,name=questioned,proto3" json:"questioned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3350,7 +3414,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3426,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3439,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{31}
+	return file_fleet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Build) GetId() string {
@@ -3455,6 +3519,7 @@ func (x *Build) GetLost() *Stamp {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *Build) GetUnproven() bool {
 	if x != nil {
 		return x.Unproven
@@ -3462,6 +3527,7 @@ func (x *Build) GetUnproven() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *Build) GetDisputed() bool {
 	if x != nil {
 		return x.Disputed
@@ -3469,6 +3535,7 @@ func (x *Build) GetDisputed() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *Build) GetQuestioned() bool {
 	if x != nil {
 		return x.Questioned
@@ -3501,7 +3568,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3580,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3593,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{32}
+	return file_fleet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Release) GetId() string {
@@ -3620,7 +3687,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3632,7 +3699,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3645,7 +3712,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{33}
+	return file_fleet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Stage) GetBuild() string {
@@ -3726,6 +3793,8 @@ type Goal struct {
 	Incident bool `protobuf:"varint,13,opt,name=incident,proto3" json:"incident,omitempty"`
 	// The default assignment's older_good.
 	OlderGood []string `protobuf:"bytes,14,rep,name=older_good,json=olderGood,proto3" json:"older_good,omitempty"`
+	// This only tells hosts that it does not select to leave the service. Members ignore it.
+	Dismissal bool `protobuf:"varint,600,opt,name=dismissal,proto3" json:"dismissal,omitempty"`
 	// An operator's order: a program of a release with this sequence or a lower one, if that has been rolled back, is stopped before its
 	// successor starts.
 	StopFirstThrough uint64 `protobuf:"varint,640,opt,name=stop_first_through,json=stopFirstThrough,proto3" json:"stop_first_through,omitempty"`
@@ -3735,7 +3804,7 @@ type Goal struct {
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3816,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3829,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{34}
+	return file_fleet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Goal) GetService() string {
@@ -3877,6 +3946,13 @@ func (x *Goal) GetOlderGood() []string {
 	return nil
 }
 
+func (x *Goal) GetDismissal() bool {
+	if x != nil {
+		return x.Dismissal
+	}
+	return false
+}
+
 func (x *Goal) GetStopFirstThrough() uint64 {
 	if x != nil {
 		return x.StopFirstThrough
@@ -3916,7 +3992,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4004,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4017,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{35}
+	return file_fleet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -4032,7 +4108,7 @@ type GoodReleases struct {
 
 func (x *GoodReleases) Reset() {
 	*x = GoodReleases{}
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4120,7 @@ func (x *GoodReleases) String() string {
 func (*GoodReleases) ProtoMessage() {}
 
 func (x *GoodReleases) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4133,7 @@ func (x *GoodReleases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoodReleases.ProtoReflect.Descriptor instead.
 func (*GoodReleases) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{36}
+	return file_fleet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GoodReleases) GetStable() *Release {
@@ -4085,7 +4161,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4097,7 +4173,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4110,7 +4186,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{37}
+	return file_fleet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -4173,7 +4249,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4185,7 +4261,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4198,7 +4274,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{38}
+	return file_fleet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Rollout) GetId() string {
@@ -4398,7 +4474,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4410,7 +4486,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4423,7 +4499,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{39}
+	return file_fleet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -4501,7 +4577,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4513,7 +4589,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4526,7 +4602,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{40}
+	return file_fleet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -4627,7 +4703,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4715,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4728,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{41}
+	return file_fleet_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Incident) GetKind() Incident_Kind {
@@ -4726,7 +4802,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4738,7 +4814,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4751,7 +4827,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{42}
+	return file_fleet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Notification) GetType() string {
@@ -4813,7 +4889,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4825,7 +4901,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4838,7 +4914,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{43}
+	return file_fleet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MissingHost) GetName() string {
@@ -4867,7 +4943,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4879,7 +4955,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4892,7 +4968,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{44}
+	return file_fleet_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -4943,7 +5019,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4955,7 +5031,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4968,7 +5044,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{45}
+	return file_fleet_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -5038,7 +5114,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_fleet_proto_msgTypes[46]
+	mi := &file_fleet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5050,7 +5126,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[46]
+	mi := &file_fleet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5063,7 +5139,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{46}
+	return file_fleet_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Proposal) GetBranch() string {
@@ -5164,7 +5240,7 @@ type BuildResult struct {
 
 func (x *BuildResult) Reset() {
 	*x = BuildResult{}
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5176,7 +5252,7 @@ func (x *BuildResult) String() string {
 func (*BuildResult) ProtoMessage() {}
 
 func (x *BuildResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5189,7 +5265,7 @@ func (x *BuildResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
 func (*BuildResult) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{47}
+	return file_fleet_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BuildResult) GetWithout() []string {
@@ -5356,7 +5432,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5368,7 +5444,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5381,7 +5457,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{48}
+	return file_fleet_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Commit) GetId() string {
@@ -5684,7 +5760,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x05value:\x028\x01\"&\n" +
 	"\aSession\x12\x1b\n" +
-	"\tsign_outs\x18\x01 \x01(\rR\bsignOuts\"\x98\x03\n" +
+	"\tsign_outs\x18\x01 \x01(\rR\bsignOuts\"\xe1\x03\n" +
 	"\n" +
 	"MemberList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
@@ -5696,7 +5772,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\x11token_revocations\x18\x15 \x01(\rR\x10tokenRevocations\x12\x1b\n" +
 	"\tsign_outs\x18\x16 \x01(\rR\bsignOuts\x12'\n" +
 	"\x0frevoked_serials\x18\x17 \x01(\fR\x0erevokedSerials\x12*\n" +
-	"\x06admins\x18\x18 \x03(\v2\x12.fleetwave.v1.NodeR\x06admins\"\xf4\x01\n" +
+	"\x06admins\x18\x18 \x03(\v2\x12.fleetwave.v1.NodeR\x06admins\x12G\n" +
+	"\x11forgotten_serials\x18\xd8\x04 \x03(\v2\x19.fleetwave.v1.SerialRangeR\x10forgottenSerials\"7\n" +
+	"\vSerialRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xf4\x01\n" +
 	"\x04Keys\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -5952,7 +6032,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04_maxB\f\n" +
 	"\n" +
 	"_max_ratioB\x10\n" +
-	"\x0e_looks_back_ms\"\xe7\x03\n" +
+	"\x0e_looks_back_ms\"\xf3\x03\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -5968,11 +6048,11 @@ const file_fleet_proto_rawDesc = "" +
 	"uploadBase\x121\n" +
 	"\trecovered\x18\x10 \x01(\v2\x13.fleetwave.v1.StampR\trecovered\x12#\n" +
 	"\rabsent_stores\x18\x11 \x03(\tR\fabsentStores\x12'\n" +
-	"\x04lost\x18\x12 \x01(\v2\x13.fleetwave.v1.StampR\x04lost\x12\x1a\n" +
-	"\bunproven\x18\x13 \x01(\bR\bunproven\x12\x1a\n" +
-	"\bdisputed\x18\x14 \x01(\bR\bdisputed\x12\x1e\n" +
+	"\x04lost\x18\x12 \x01(\v2\x13.fleetwave.v1.StampR\x04lost\x12\x1e\n" +
+	"\bunproven\x18\x13 \x01(\bB\x02\x18\x01R\bunproven\x12\x1e\n" +
+	"\bdisputed\x18\x14 \x01(\bB\x02\x18\x01R\bdisputed\x12\"\n" +
 	"\n" +
-	"questioned\x18\x15 \x01(\bR\n" +
+	"questioned\x18\x15 \x01(\bB\x02\x18\x01R\n" +
 	"questioned\"\xa8\x02\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -5994,7 +6074,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12\x16\n" +
 	"\x06urgent\x18\x04 \x01(\bR\x06urgent\x12\x1b\n" +
 	"\tfor_group\x18d \x01(\bR\bforGroup\x12\x16\n" +
-	"\x06stored\x18e \x01(\bR\x06stored\"\xae\x06\n" +
+	"\x06stored\x18e \x01(\bR\x06stored\"\xcd\x06\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -6013,7 +6093,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x14rollback_deadline_ms\x18\f \x01(\x03B\x02\x18\x01R\x12rollbackDeadlineMs\x12\x1e\n" +
 	"\bincident\x18\r \x01(\bB\x02\x18\x01R\bincident\x12\x1d\n" +
 	"\n" +
-	"older_good\x18\x0e \x03(\tR\tolderGood\x12-\n" +
+	"older_good\x18\x0e \x03(\tR\tolderGood\x12\x1d\n" +
+	"\tdismissal\x18\xd8\x04 \x01(\bR\tdismissal\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -6225,7 +6306,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_SUCCEEDED\x10\x01\x12\x17\n" +
-	"\x13OUTCOME_ROLLED_BACK\x10\x02*\xa8\x01\n" +
+	"\x13OUTCOME_ROLLED_BACK\x10\x02*\xc0\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_VERDICT\x10\x01\x12\x12\n" +
@@ -6234,7 +6315,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0fCAUSE_OVERTAKEN\x10\x04\x12\x11\n" +
 	"\rCAUSE_ABORTED\x10\x05\x12\x11\n" +
 	"\rCAUSE_STALLED\x10\x06\x12\x12\n" +
-	"\x0eCAUSE_INCIDENT\x10\aB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\x0eCAUSE_INCIDENT\x10\a\x12\x16\n" +
+	"\x11CAUSE_UNCONFIRMED\x10\xd8\x04B$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_fleet_proto_rawDescOnce sync.Once
@@ -6249,7 +6331,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -6267,178 +6349,180 @@ var file_fleet_proto_goTypes = []any{
 	(*Scope)(nil),         // 13: fleetwave.v1.Scope
 	(*Session)(nil),       // 14: fleetwave.v1.Session
 	(*MemberList)(nil),    // 15: fleetwave.v1.MemberList
-	(*Keys)(nil),          // 16: fleetwave.v1.Keys
-	(*Envelope)(nil),      // 17: fleetwave.v1.Envelope
-	(*Limits)(nil),        // 18: fleetwave.v1.Limits
-	(*WanLimit)(nil),      // 19: fleetwave.v1.WanLimit
-	(*Service)(nil),       // 20: fleetwave.v1.Service
-	(*RolloutStage)(nil),  // 21: fleetwave.v1.RolloutStage
-	(*Window)(nil),        // 22: fleetwave.v1.Window
-	(*Source)(nil),        // 23: fleetwave.v1.Source
-	(*Forge)(nil),         // 24: fleetwave.v1.Forge
-	(*Run)(nil),           // 25: fleetwave.v1.Run
-	(*Port)(nil),          // 26: fleetwave.v1.Port
-	(*Resources)(nil),     // 27: fleetwave.v1.Resources
-	(*Override)(nil),      // 28: fleetwave.v1.Override
-	(*SecretRef)(nil),     // 29: fleetwave.v1.SecretRef
-	(*Health)(nil),        // 30: fleetwave.v1.Health
-	(*Selector)(nil),      // 31: fleetwave.v1.Selector
-	(*Values)(nil),        // 32: fleetwave.v1.Values
-	(*Policy)(nil),        // 33: fleetwave.v1.Policy
-	(*Amount)(nil),        // 34: fleetwave.v1.Amount
-	(*IgnoreSilent)(nil),  // 35: fleetwave.v1.IgnoreSilent
-	(*Canaries)(nil),      // 36: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 37: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 38: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 39: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 40: fleetwave.v1.Comparison
-	(*Build)(nil),         // 41: fleetwave.v1.Build
-	(*Release)(nil),       // 42: fleetwave.v1.Release
-	(*Stage)(nil),         // 43: fleetwave.v1.Stage
-	(*Goal)(nil),          // 44: fleetwave.v1.Goal
-	(*Assignment)(nil),    // 45: fleetwave.v1.Assignment
-	(*GoodReleases)(nil),  // 46: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),   // 47: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 48: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 49: fleetwave.v1.Wave
-	(*Ending)(nil),        // 50: fleetwave.v1.Ending
-	(*Incident)(nil),      // 51: fleetwave.v1.Incident
-	(*Notification)(nil),  // 52: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 53: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 54: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 55: fleetwave.v1.Revert
-	(*Proposal)(nil),      // 56: fleetwave.v1.Proposal
-	(*BuildResult)(nil),   // 57: fleetwave.v1.BuildResult
-	(*Commit)(nil),        // 58: fleetwave.v1.Commit
-	nil,                   // 59: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 60: fleetwave.v1.Scope.ServicesEntry
-	nil,                   // 61: fleetwave.v1.Run.EnvEntry
-	nil,                   // 62: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 63: fleetwave.v1.Run.PortsEntry
-	nil,                   // 64: fleetwave.v1.Override.EnvEntry
-	nil,                   // 65: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 66: fleetwave.v1.Health.HeadersEntry
-	nil,                   // 67: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 68: fleetwave.v1.Comparison.HeadersEntry
-	nil,                   // 69: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                   // 70: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*SerialRange)(nil),   // 16: fleetwave.v1.SerialRange
+	(*Keys)(nil),          // 17: fleetwave.v1.Keys
+	(*Envelope)(nil),      // 18: fleetwave.v1.Envelope
+	(*Limits)(nil),        // 19: fleetwave.v1.Limits
+	(*WanLimit)(nil),      // 20: fleetwave.v1.WanLimit
+	(*Service)(nil),       // 21: fleetwave.v1.Service
+	(*RolloutStage)(nil),  // 22: fleetwave.v1.RolloutStage
+	(*Window)(nil),        // 23: fleetwave.v1.Window
+	(*Source)(nil),        // 24: fleetwave.v1.Source
+	(*Forge)(nil),         // 25: fleetwave.v1.Forge
+	(*Run)(nil),           // 26: fleetwave.v1.Run
+	(*Port)(nil),          // 27: fleetwave.v1.Port
+	(*Resources)(nil),     // 28: fleetwave.v1.Resources
+	(*Override)(nil),      // 29: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 30: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 31: fleetwave.v1.Health
+	(*Selector)(nil),      // 32: fleetwave.v1.Selector
+	(*Values)(nil),        // 33: fleetwave.v1.Values
+	(*Policy)(nil),        // 34: fleetwave.v1.Policy
+	(*Amount)(nil),        // 35: fleetwave.v1.Amount
+	(*IgnoreSilent)(nil),  // 36: fleetwave.v1.IgnoreSilent
+	(*Canaries)(nil),      // 37: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 38: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 39: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 40: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 41: fleetwave.v1.Comparison
+	(*Build)(nil),         // 42: fleetwave.v1.Build
+	(*Release)(nil),       // 43: fleetwave.v1.Release
+	(*Stage)(nil),         // 44: fleetwave.v1.Stage
+	(*Goal)(nil),          // 45: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 46: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),  // 47: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),   // 48: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 49: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 50: fleetwave.v1.Wave
+	(*Ending)(nil),        // 51: fleetwave.v1.Ending
+	(*Incident)(nil),      // 52: fleetwave.v1.Incident
+	(*Notification)(nil),  // 53: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 54: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 55: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 56: fleetwave.v1.Revert
+	(*Proposal)(nil),      // 57: fleetwave.v1.Proposal
+	(*BuildResult)(nil),   // 58: fleetwave.v1.BuildResult
+	(*Commit)(nil),        // 59: fleetwave.v1.Commit
+	nil,                   // 60: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 61: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 62: fleetwave.v1.Run.EnvEntry
+	nil,                   // 63: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 64: fleetwave.v1.Run.PortsEntry
+	nil,                   // 65: fleetwave.v1.Override.EnvEntry
+	nil,                   // 66: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 67: fleetwave.v1.Health.HeadersEntry
+	nil,                   // 68: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 69: fleetwave.v1.Comparison.HeadersEntry
+	nil,                   // 70: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                   // 71: fleetwave.v1.Goal.UnchangedSinceEntry
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	59,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	60,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	13,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
 	14,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
 	0,   // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	60,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	61,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
 	12,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	18,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	16,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	19,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	17,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
 	12,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
-	11,  // 10: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	17,  // 11: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	19,  // 12: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	23,  // 13: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	25,  // 14: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	31,  // 15: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	33,  // 16: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	21,  // 17: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	31,  // 18: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	22,  // 19: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
-	3,   // 20: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	24,  // 21: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
-	61,  // 22: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	62,  // 23: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	28,  // 24: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	4,   // 25: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	30,  // 26: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	5,   // 27: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	27,  // 28: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	6,   // 29: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	63,  // 30: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	31,  // 31: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	64,  // 32: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	65,  // 33: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	66,  // 34: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	67,  // 35: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	40,  // 36: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	38,  // 37: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	36,  // 38: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	34,  // 39: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	34,  // 40: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	35,  // 41: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	34,  // 42: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	31,  // 43: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	11,  // 44: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	11,  // 45: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	11,  // 46: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	7,   // 47: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	68,  // 48: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	69,  // 49: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	11,  // 50: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	11,  // 51: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	11,  // 52: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	11,  // 53: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	25,  // 54: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	31,  // 55: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	45,  // 56: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	42,  // 57: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	42,  // 58: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	70,  // 59: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	43,  // 60: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	25,  // 61: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	38,  // 62: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	42,  // 63: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	42,  // 64: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	43,  // 65: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	46,  // 66: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	42,  // 67: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	42,  // 68: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	42,  // 69: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	42,  // 70: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	33,  // 71: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	11,  // 72: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	49,  // 73: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	50,  // 74: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	54,  // 75: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	11,  // 76: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	11,  // 77: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 78: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 79: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	11,  // 80: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	11,  // 81: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	53,  // 82: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	8,   // 83: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	11,  // 84: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	11,  // 85: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	48,  // 86: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	37,  // 87: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	58,  // 88: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	58,  // 89: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	51,  // 90: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	11,  // 91: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	11,  // 92: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	11,  // 93: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	56,  // 94: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	9,   // 95: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	11,  // 96: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	11,  // 97: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	11,  // 98: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	11,  // 99: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	55,  // 100: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	57,  // 101: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	58,  // 102: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	11,  // 103: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	37,  // 104: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	0,   // 105: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	29,  // 106: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	26,  // 107: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	29,  // 108: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	32,  // 109: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	16,  // 10: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
+	11,  // 11: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	18,  // 12: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	20,  // 13: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	24,  // 14: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	26,  // 15: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	32,  // 16: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	34,  // 17: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	22,  // 18: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	32,  // 19: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	23,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	3,   // 21: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
+	25,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	62,  // 23: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	63,  // 24: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	29,  // 25: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	4,   // 26: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	31,  // 27: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	5,   // 28: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	28,  // 29: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	6,   // 30: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	64,  // 31: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	32,  // 32: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	65,  // 33: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	66,  // 34: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	67,  // 35: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	68,  // 36: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	41,  // 37: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	39,  // 38: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	37,  // 39: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	35,  // 40: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	35,  // 41: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	36,  // 42: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	35,  // 43: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	32,  // 44: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	11,  // 45: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	11,  // 46: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	11,  // 47: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	7,   // 48: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	69,  // 49: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	70,  // 50: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	11,  // 51: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	11,  // 52: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	11,  // 53: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	11,  // 54: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	26,  // 55: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	32,  // 56: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	46,  // 57: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	43,  // 58: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	43,  // 59: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	71,  // 60: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	44,  // 61: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	26,  // 62: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	39,  // 63: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	43,  // 64: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	43,  // 65: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	44,  // 66: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	47,  // 67: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	43,  // 68: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	43,  // 69: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	43,  // 70: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	43,  // 71: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	34,  // 72: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	11,  // 73: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	50,  // 74: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	51,  // 75: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	55,  // 76: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	11,  // 77: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	11,  // 78: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 79: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 80: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	11,  // 81: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	11,  // 82: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	54,  // 83: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	8,   // 84: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	11,  // 85: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	11,  // 86: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	49,  // 87: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	38,  // 88: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	59,  // 89: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	59,  // 90: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	52,  // 91: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	11,  // 92: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	11,  // 93: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	11,  // 94: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	57,  // 95: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	9,   // 96: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	11,  // 97: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	11,  // 98: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	11,  // 99: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	11,  // 100: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	56,  // 101: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	58,  // 102: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	59,  // 103: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	11,  // 104: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	38,  // 105: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	0,   // 106: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	30,  // 107: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	27,  // 108: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	30,  // 109: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	33,  // 110: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	111, // [111:111] is the sub-list for method output_type
+	111, // [111:111] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -6446,14 +6530,14 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
-	file_fleet_proto_msgTypes[30].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

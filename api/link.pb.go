@@ -1483,6 +1483,8 @@ type FromLeader struct {
 	// Hosts that have been silent for so long that the swarm should do without them.
 	AbsentHosts []byte    `protobuf:"bytes,4,opt,name=absent_hosts,json=absentHosts,proto3,oneof" json:"absent_hosts,omitempty"`
 	Goals       []*Signed `protobuf:"bytes,5,rep,name=goals,proto3" json:"goals,omitempty"`
+	// For hosts that go by a goal which no longer selects them. See fleet.Dismissal.
+	Dismissals []*Signed `protobuf:"bytes,600,rep,name=dismissals,proto3" json:"dismissals,omitempty"`
 	// To relays only.
 	Grants     []*GrantReply    `protobuf:"bytes,6,rep,name=grants,proto3" json:"grants,omitempty"`
 	Challenges []*Challenge     `protobuf:"bytes,7,rep,name=challenges,proto3" json:"challenges,omitempty"`
@@ -1554,6 +1556,13 @@ func (x *FromLeader) GetAbsentHosts() []byte {
 func (x *FromLeader) GetGoals() []*Signed {
 	if x != nil {
 		return x.Goals
+	}
+	return nil
+}
+
+func (x *FromLeader) GetDismissals() []*Signed {
+	if x != nil {
+		return x.Dismissals
 	}
 	return nil
 }
@@ -2508,7 +2517,7 @@ const file_link_proto_rawDesc = "" +
 	"\bGreeting\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x125\n" +
 	"\vmember_list\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\n" +
-	"memberList\"\xc9\x03\n" +
+	"memberList\"\x80\x04\n" +
 	"\n" +
 	"FromLeader\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x125\n" +
@@ -2516,7 +2525,10 @@ const file_link_proto_rawDesc = "" +
 	"memberList\x120\n" +
 	"\tdirectory\x18\x03 \x03(\v2\x12.fleetwave.v1.NodeR\tdirectory\x12&\n" +
 	"\fabsent_hosts\x18\x04 \x01(\fH\x00R\vabsentHosts\x88\x01\x01\x12*\n" +
-	"\x05goals\x18\x05 \x03(\v2\x14.fleetwave.v1.SignedR\x05goals\x120\n" +
+	"\x05goals\x18\x05 \x03(\v2\x14.fleetwave.v1.SignedR\x05goals\x125\n" +
+	"\n" +
+	"dismissals\x18\xd8\x04 \x03(\v2\x14.fleetwave.v1.SignedR\n" +
+	"dismissals\x120\n" +
 	"\x06grants\x18\x06 \x03(\v2\x18.fleetwave.v1.GrantReplyR\x06grants\x127\n" +
 	"\n" +
 	"challenges\x18\a \x03(\v2\x17.fleetwave.v1.ChallengeR\n" +
@@ -2686,31 +2698,32 @@ var file_link_proto_depIdxs = []int32{
 	34, // 30: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
 	37, // 31: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
 	34, // 32: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	26, // 33: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	14, // 34: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	38, // 35: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	28, // 36: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	23, // 37: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	20, // 38: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
-	21, // 39: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
-	22, // 40: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
-	22, // 41: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
-	24, // 42: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	31, // 43: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	36, // 44: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	6,  // 45: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	8,  // 46: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	34, // 47: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	29, // 48: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	32, // 49: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
-	39, // 50: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	40, // 51: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
-	41, // 52: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	34, // 33: fleetwave.v1.FromLeader.dismissals:type_name -> fleetwave.v1.Signed
+	26, // 34: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	14, // 35: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	38, // 36: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	28, // 37: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	23, // 38: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	20, // 39: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	21, // 40: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	22, // 41: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	22, // 42: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	24, // 43: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	31, // 44: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	36, // 45: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 46: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 47: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	34, // 48: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	29, // 49: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	32, // 50: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
+	39, // 51: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	40, // 52: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	41, // 53: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }

@@ -1228,10 +1228,12 @@ type BeginTerm struct {
 	ByStores bool `protobuf:"varint,5,opt,name=by_stores,json=byStores,proto3" json:"by_stores,omitempty"`
 	// With lost entries: the most by which the fleet's clock is behind that of a lost leader. Absent if only the wall clock can tell.
 	BehindMs *int64 `protobuf:"varint,6,opt,name=behind_ms,json=behindMs,proto3,oneof" json:"behind_ms,omitempty"`
-	// With lost entries: unproven builds become questioned. Leaders always set this, but older entries lack it, and keep their results.
+	// Deprecated: Marked as deprecated in log.proto.
 	QuestionsBuilds bool `protobuf:"varint,7,opt,name=questions_builds,json=questionsBuilds,proto3" json:"questions_builds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Some controller has stayed up since it lately heard a leader's clock. So the fleet's clock has not stood still for long.
+	ClockRan      bool `protobuf:"varint,600,opt,name=clock_ran,json=clockRan,proto3" json:"clock_ran,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginTerm) Reset() {
@@ -1306,9 +1308,17 @@ func (x *BeginTerm) GetBehindMs() int64 {
 	return 0
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *BeginTerm) GetQuestionsBuilds() bool {
 	if x != nil {
 		return x.QuestionsBuilds
+	}
+	return false
+}
+
+func (x *BeginTerm) GetClockRan() bool {
+	if x != nil {
+		return x.ClockRan
 	}
 	return false
 }
@@ -1361,7 +1371,7 @@ type Enrolment struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	TokenHash []byte                 `protobuf:"bytes,1,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
 	Node      *Node                  `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	// A new name counts towards the bounds of its token. Leaders always set this, but older entries lack it, and keep their results.
+	// Deprecated: Marked as deprecated in log.proto.
 	Bounded       bool `protobuf:"varint,3,opt,name=bounded,proto3" json:"bounded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1411,6 +1421,7 @@ func (x *Enrolment) GetNode() *Node {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *Enrolment) GetBounded() bool {
 	if x != nil {
 		return x.Bounded
@@ -1430,15 +1441,15 @@ type Token struct {
 	Labels   *Selector `protobuf:"bytes,90,opt,name=labels,proto3" json:"labels,omitempty"`
 	Services []string  `protobuf:"bytes,7,rep,name=services,proto3" json:"services,omitempty"`
 	MayLeave bool      `protobuf:"varint,160,opt,name=may_leave,json=mayLeave,proto3" json:"may_leave,omitempty"`
-	// The most hosts that it may have in the fleet at a time. Version 0.1.0 set none, and its tokens keep that version's rules.
+	// The most hosts that it may have in the fleet at a time. Version 0.1.0 set none, and such a token is refused.
 	MaxHosts uint32 `protobuf:"varint,8,opt,name=max_hosts,json=maxHosts,proto3" json:"max_hosts,omitempty"`
-	// Hosts that enrol before the fleet's first success do not count towards max_hosts.
+	// Deprecated: Marked as deprecated in log.proto.
 	FoundingIsFree bool `protobuf:"varint,9,opt,name=founding_is_free,json=foundingIsFree,proto3" json:"founding_is_free,omitempty"`
 	// The set of hosts that count towards max_hosts unless they have been retired.
 	Hosts []byte `protobuf:"bytes,10,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// What the names that it has enrolled take in the state.
 	EnrolledBytes uint64 `protobuf:"varint,11,opt,name=enrolled_bytes,json=enrolledBytes,proto3" json:"enrolled_bytes,omitempty"`
-	// The relays or stores that it has enrolled, but for some that have been retired.
+	// For a token of version 0.2.0, which needed no name: the relays or stores that it has enrolled, but for some that have been retired.
 	Servers       []string `protobuf:"bytes,12,rep,name=servers,proto3" json:"servers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1544,6 +1555,7 @@ func (x *Token) GetMaxHosts() uint32 {
 	return 0
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *Token) GetFoundingIsFree() bool {
 	if x != nil {
 		return x.FoundingIsFree
@@ -2629,7 +2641,7 @@ type Snapshot struct {
 	History    string      `protobuf:"bytes,30,opt,name=history,proto3" json:"history,omitempty"`
 	StoresAway *StoresAway `protobuf:"bytes,410,opt,name=stores_away,json=storesAway,proto3" json:"stores_away,omitempty"`
 	KeyRecords *KeyRecords `protobuf:"bytes,16,opt,name=key_records,json=keyRecords,proto3" json:"key_records,omitempty"`
-	// Some release has succeeded, even if it has been withdrawn or its service deleted since. Version 0.1.0 did not set it.
+	// Deprecated: Marked as deprecated in log.proto.
 	HasSucceeded  bool `protobuf:"varint,42,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2841,6 +2853,7 @@ func (x *Snapshot) GetKeyRecords() *KeyRecords {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *Snapshot) GetHasSucceeded() bool {
 	if x != nil {
 		return x.HasSucceeded
@@ -4107,12 +4120,12 @@ type KeyRecords struct {
 	LastSerial uint64 `protobuf:"varint,1,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"`
 	// The keys that the member list revokes by their serials.
 	Revoked [][]byte `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
-	// Those of them that the member list names by value too, oldest first: the keys of hosts that have left, been retired or
-	// enrolled again, and all others.
+	// Deprecated: Marked as deprecated in log.proto.
 	ListedDepartures [][]byte `protobuf:"bytes,3,rep,name=listed_departures,json=listedDepartures,proto3" json:"listed_departures,omitempty"`
-	ListedOthers     [][]byte `protobuf:"bytes,4,rep,name=listed_others,json=listedOthers,proto3" json:"listed_others,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Deprecated: Marked as deprecated in log.proto.
+	ListedOthers  [][]byte `protobuf:"bytes,4,rep,name=listed_others,json=listedOthers,proto3" json:"listed_others,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyRecords) Reset() {
@@ -4159,6 +4172,7 @@ func (x *KeyRecords) GetRevoked() [][]byte {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *KeyRecords) GetListedDepartures() [][]byte {
 	if x != nil {
 		return x.ListedDepartures
@@ -4166,6 +4180,7 @@ func (x *KeyRecords) GetListedDepartures() [][]byte {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *KeyRecords) GetListedOthers() [][]byte {
 	if x != nil {
 		return x.ListedOthers
@@ -4489,7 +4504,7 @@ const file_log_proto_rawDesc = "" +
 	"\vbranch_read\x18\xae\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\n" +
 	"branchRead\x12I\n" +
 	"\x10name_old_release\x18\xb0\x01 \x01(\v2\x1c.fleetwave.v1.NameOldReleaseH\x00R\x0enameOldReleaseB\x06\n" +
-	"\x04kind\"\xb0\x02\n" +
+	"\x04kind\"\xd2\x02\n" +
 	"\tBeginTerm\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
 	"\n" +
@@ -4498,20 +4513,21 @@ const file_log_proto_rawDesc = "" +
 	"\vmember_list\x18\x04 \x01(\v2\x18.fleetwave.v1.MemberListR\n" +
 	"memberList\x12\x1b\n" +
 	"\tby_stores\x18\x05 \x01(\bR\bbyStores\x12 \n" +
-	"\tbehind_ms\x18\x06 \x01(\x03H\x00R\bbehindMs\x88\x01\x01\x12)\n" +
-	"\x10questions_builds\x18\a \x01(\bR\x0fquestionsBuildsB\f\n" +
+	"\tbehind_ms\x18\x06 \x01(\x03H\x00R\bbehindMs\x88\x01\x01\x12-\n" +
+	"\x10questions_builds\x18\a \x01(\bB\x02\x18\x01R\x0fquestionsBuilds\x12\x1c\n" +
+	"\tclock_ran\x18\xd8\x04 \x01(\bR\bclockRanB\f\n" +
 	"\n" +
 	"_behind_ms\"E\n" +
 	"\n" +
 	"Enrolments\x127\n" +
 	"\n" +
 	"enrolments\x18\x01 \x03(\v2\x17.fleetwave.v1.EnrolmentR\n" +
-	"enrolments\"l\n" +
+	"enrolments\"p\n" +
 	"\tEnrolment\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x01 \x01(\fR\ttokenHash\x12&\n" +
-	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x18\n" +
-	"\abounded\x18\x03 \x01(\bR\abounded\"\xbe\x03\n" +
+	"\x04node\x18\x02 \x01(\v2\x12.fleetwave.v1.NodeR\x04node\x12\x1c\n" +
+	"\abounded\x18\x03 \x01(\bB\x02\x18\x01R\abounded\"\xc2\x03\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x12\n" +
@@ -4522,8 +4538,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06labels\x18Z \x01(\v2\x16.fleetwave.v1.SelectorR\x06labels\x12\x1a\n" +
 	"\bservices\x18\a \x03(\tR\bservices\x12\x1c\n" +
 	"\tmay_leave\x18\xa0\x01 \x01(\bR\bmayLeave\x12\x1b\n" +
-	"\tmax_hosts\x18\b \x01(\rR\bmaxHosts\x12(\n" +
-	"\x10founding_is_free\x18\t \x01(\bR\x0efoundingIsFree\x12\x14\n" +
+	"\tmax_hosts\x18\b \x01(\rR\bmaxHosts\x12,\n" +
+	"\x10founding_is_free\x18\t \x01(\bB\x02\x18\x01R\x0efoundingIsFree\x12\x14\n" +
 	"\x05hosts\x18\n" +
 	" \x01(\fR\x05hosts\x12%\n" +
 	"\x0eenrolled_bytes\x18\v \x01(\x04R\renrolledBytes\x12\x18\n" +
@@ -4628,7 +4644,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\xd0\b\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\xd4\b\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\x05rules\x18( \x01(\rB\x02\x18\x01R\x05rules\x12\x19\n" +
@@ -4658,8 +4674,8 @@ const file_log_proto_rawDesc = "" +
 	"\vstores_away\x18\x9a\x03 \x01(\v2\x18.fleetwave.v1.StoresAwayR\n" +
 	"storesAway\x129\n" +
 	"\vkey_records\x18\x10 \x01(\v2\x18.fleetwave.v1.KeyRecordsR\n" +
-	"keyRecords\x12#\n" +
-	"\rhas_succeeded\x18* \x01(\bR\fhasSucceeded\"\x9a\x0e\n" +
+	"keyRecords\x12'\n" +
+	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\"\x9a\x0e\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -4787,14 +4803,14 @@ const file_log_proto_rawDesc = "" +
 	"\x0erejection_kind\x18\x04 \x01(\rR\rrejectionKind\x12\x1c\n" +
 	"\trejection\x18\x05 \x01(\tR\trejection\x12\x14\n" +
 	"\x05order\x18\x06 \x01(\tR\x05order\x12\x16\n" +
-	"\x06digest\x18\a \x01(\fR\x06digest\"\x99\x01\n" +
+	"\x06digest\x18\a \x01(\fR\x06digest\"\xa1\x01\n" +
 	"\n" +
 	"KeyRecords\x12\x1f\n" +
 	"\vlast_serial\x18\x01 \x01(\x04R\n" +
 	"lastSerial\x12\x18\n" +
-	"\arevoked\x18\x02 \x03(\fR\arevoked\x12+\n" +
-	"\x11listed_departures\x18\x03 \x03(\fR\x10listedDepartures\x12#\n" +
-	"\rlisted_others\x18\x04 \x03(\fR\flistedOthersB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\arevoked\x18\x02 \x03(\fR\arevoked\x12/\n" +
+	"\x11listed_departures\x18\x03 \x03(\fB\x02\x18\x01R\x10listedDepartures\x12'\n" +
+	"\rlisted_others\x18\x04 \x03(\fB\x02\x18\x01R\flistedOthersB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once

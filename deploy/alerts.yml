@@ -87,8 +87,8 @@ groups:
       - alert: FleetwaveRolledBack
         # The counter misses a rollback around an election. The gauge misses one that a very busy service no longer keeps.
         expr: >
-          max by (service, ending) (fleetwave_recent_rollouts{ending=~"verdict|deadline|stalled"}) > 0
-          or sum by (service, ending) (increase(fleetwave_rollouts_total{ending=~"verdict|deadline|stalled"}[15m])) > 0
+          max by (service, ending) (fleetwave_recent_rollouts{ending=~"verdict|deadline|stalled|unconfirmed"}) > 0
+          or sum by (service, ending) (increase(fleetwave_rollouts_total{ending=~"verdict|deadline|stalled|unconfirmed"}[15m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "A rollout of {{ $labels.service }} was rolled back ({{ $labels.ending }})."

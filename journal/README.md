@@ -52,6 +52,7 @@ day and a 10 GB program.
 |---|---|
 | [records](records.md) | The log holds the records that changed, so rules can change without a frozen copy. |
 | [boot-guard](boot-guard.md) | Raft trusts a disk, so every boot is suspect, and the stores are witnesses. |
+| [no-full-fix](no-full-fix.md) | The open bugs in which two histories look the same, and the safe side of each. |
 | [failover](failover.md) | A transport and timeouts that give a new leader in about 2 s. |
 | [models](models.md) | What spin found in the guard and the permits. |
 
@@ -120,6 +121,10 @@ day and a 10 GB program.
 | [sign-in](sign-in.md) | Roles for named services travel in a short-lived certificate, so only signing in needs the provider. |
 | [key-rotation](key-rotation.md) | Replacing the fleet's keys while some hosts are switched off. |
 | [sandbox](sandbox.md) | Keeping builds from each other, comparisons from the keys, and passwords out of arguments. |
+| [least-version](least-version.md) | Refusing 0.1.0, although its handshake is the same as its successor's. |
+| [who-reads-a-build](who-reads-a-build.md) | A host reads only its own services' builds and variables, and a token says whom it is for. |
+| [copies-of-a-host](copies-of-a-host.md) | Seeing machines that share one identity, without a guess. |
+| [rights-and-records](rights-and-records.md) | No rights without a record after a restore, and when the wall clock may end a token. |
 | [break-in](break-in.md) | What stolen credentials could do, and the choices made in closing that. |
 | [quotas](quotas.md) | Bounding the memory that a stranger or a stolen key can take, and why a small upload once timed out. |
 

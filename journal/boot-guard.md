@@ -85,3 +85,13 @@ controller is dead and the other two lose power, one of them with a damaged log.
 starting, with nothing lost.
 
 One alarm was the simulated disk's own fault: when it was both hung and full, it made a write and reported it failed.
+
+## A member list counts once it is saved
+
+"A majority has a member list that names the store" was first taken from the version that each controller had in force. But a list takes effect even if
+it cannot be saved, so that a full disk keeps no stolen key alive. A follower with such a list did not ask the new store after a restart, and a decision
+that only that store had marked was lost in 10 runs of 10, in virtual time.
+
+Acknowledging only the saved version in the existing field would have had the whole list sent with every message while the disk stayed full. So replies
+carry both versions, the leader holds itself to the same rule, and a failed save is tried again each second. The cost: a bare majority of which one
+cannot write its identity folder confirms nothing, and says why.

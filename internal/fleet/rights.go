@@ -243,3 +243,16 @@ func (a Account) nodeName(access *api.Access) string {
 	hash := sha256.Sum256([]byte(a.Provider + " " + a.User))
 	return fmt.Sprintf("%.78s@%.31s@%x", cmp.Or(strings.TrimLeft(user, "._-"), "user"), domain, hash[:8])
 }
+
+// NeedsRecord reports whether a certificate's holder has rights only while the controllers have its key on record. Other nodes
+// cannot give orders, and outlast a restore.
+func NeedsRecord(n *api.Node) bool {
+	return n.GetSession() == nil && (IsOperator(n.GetRole()) || n.GetRole() == api.Role_ROLE_BUILDER)
+}
+
+// IsForgotten reports whether a member list shows that a restore has lost the record which a certificate's holder needs.
+func IsForgotten(list *api.MemberList, n *api.Node) bool {
+	return NeedsRecord(n) && slices.ContainsFunc(list.GetForgottenSerials(), func(r *api.SerialRange) bool {
+		return r.First <= n.KeySerial && n.KeySerial <= r.Last
+	})
+}

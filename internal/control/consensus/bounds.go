@@ -97,8 +97,19 @@ func (t *Term) ShareClock(clock Clock) {
 // if the stores have vouched, and a controller has stayed up since it heard, within boundsLast, from the leader that wrote the last command.
 func (t *Term) Behind(clock Clock) (least, most time.Duration, known bool) {
 	b, now := t.r.bounds.read()
-	if !t.ByStores || b == nil || b.Term != t.lastCommandTerm || time.Duration(b.MostNs-b.LeastNs) > 2*boundsLast/driftParts {
+	if !t.ByStores || !areFresh(b) || b.Term != t.lastCommandTerm {
 		return 0, 0, false
 	}
 	return max(0, time.Duration(b.LeastNs)-clock(now)), max(0, time.Duration(b.MostNs)-clock(now)), true
+}
+
+// ClockRan reports whether some controller has stayed up since it heard, within boundsLast, from a leader of this log. Otherwise the
+// fleet's clock may have stood still for any time, or have gone back with a restore.
+func (t *Term) ClockRan() bool {
+	b, _ := t.r.bounds.read()
+	return areFresh(b) && t.LostEntries == t.ByStores
+}
+
+func areFresh(b *api.ClockBounds) bool {
+	return b != nil && time.Duration(b.MostNs-b.LeastNs) <= 2*boundsLast/driftParts
 }

@@ -157,3 +157,18 @@ func TestAnOverruledLeaderSharesNoClock(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaderKnowsThatTheClockRanUnlessEveryControllerHasRestarted(t *testing.T) {
+	withASharedClock(t, func(w *world, a, b *box, _ time.Time) {
+		w.powerCut(a)
+		w.start(a)
+		if !w.mustTerm().ClockRan() {
+			w.t.Error("the clock may have stood still, although a controller has stayed up")
+		}
+		w.powerCut(a, b)
+		w.start(a, b)
+		if w.mustTerm().ClockRan() {
+			w.t.Error("the clock is said to have run while no controller did")
+		}
+	})
+}

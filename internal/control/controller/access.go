@@ -151,6 +151,10 @@ func (c *controller) handler() http.Handler {
 		}
 		switch t := c.termForCall(ctx); {
 		case t != nil:
+			if err := t.checkRecord(ctx, who, r.URL.Path); err != nil {
+				writeError(w, r, refusal(err))
+				return
+			}
 			mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, termKey{}, t)))
 		case slices.Contains(answeredHere, r.URL.Path),
 			r.URL.Path == apiconnect.MembershipRenewProcedure && c.raft.Status().Leader == "" && c.lapsedAdmin(who) != nil:
@@ -192,6 +196,27 @@ func (c *controller) authorise(r *http.Request) (who *api.Node, forwarded bool, 
 		err = rights.Require(who, api.Role_ROLE_VIEW, "")
 	}
 	return who, forwarded, err
+}
+
+// checkRecord refuses an operator or a builder that the state has no record of. Only a term that has begun can tell, and the calls
+// that any controller answers must not wait for that: they are how a fleet without a state gets one.
+func (t *term) checkRecord(ctx context.Context, who *api.Node, call string) (denied error) {
+	check := func() bool {
+		if t.past == nil && t.leader.Begun() { // A log that was founded by mistake knows nobody, and serves nobody.
+			denied = t.state.CheckRecord(who)
+		}
+		return true
+	}
+	switch {
+	case !fleet.NeedsRecord(who):
+	case slices.Contains(answeredHere, call):
+		t.locked(func() { check() })
+	default:
+		if err := t.awaitDurable(ctx, check); err != nil {
+			return err
+		}
+	}
+	return denied
 }
 
 // isController reports whether the caller is a controller. A certificate from before a key rotation could have been

@@ -13,9 +13,10 @@ import (
 )
 
 // forgeIdentity creates an admin's credentials, as a thief with a controller's identity folder could.
-func forgeIdentity(t *testing.T, fleet devtest.Fleet, name string) *identity.Identity {
+// forgeAdmin makes a certificate with the fleet's stolen key. The session may be nil.
+func forgeAdmin(t *testing.T, fleet devtest.Fleet, session *api.Session) *identity.Identity {
 	stolen := load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_CONTROLLER)[0].Name))
-	id, err := stolen.Authority().NewIdentity(&api.Node{Name: name, Role: api.Role_ROLE_ADMIN}, stolen.SignedMemberList())
+	id, err := stolen.Authority().NewIdentity(&api.Node{Name: "thief", Role: api.Role_ROLE_ADMIN, Session: session}, stolen.SignedMemberList())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,13 +38,16 @@ func auditOf(t *testing.T, admin *client.Client) (lines []string) {
 // Retirement voids only the tokens from before the rotation.
 func TestAThiefsOrderCannotSlipInBehindARotation(t *testing.T) {
 	fleet := devtest.Start(t)
-	admin, thief := client.New(load(t, fleet.Admin())), client.New(forgeIdentity(t, fleet, "thief"))
+	admin, thief := client.New(load(t, fleet.Admin())), client.New(forgeAdmin(t, fleet, &api.Session{}))
 	var begun, thieves sync.WaitGroup
 	for range 16 {
 		begun.Add(1)
 		thieves.Go(func() {
 			for first, err := true, error(nil); err == nil; first = false {
 				_, err = thief.CreateToken(t.Context(), &api.CreateTokenRequest{Role: api.Role_ROLE_ADMIN})
+				if first && err != nil {
+					t.Errorf("the thief cannot give orders even before the rotation: %v", err)
+				}
 				if first {
 					begun.Done()
 				}
@@ -61,23 +65,15 @@ func TestAThiefsOrderCannotSlipInBehindARotation(t *testing.T) {
 	}
 }
 
-func TestAThiefsKeyGetsIntoTheLogOnlyOnRecord(t *testing.T) {
+func TestAKeyThatIsNotOnRecordCanDoNothing(t *testing.T) {
 	fleet := devtest.Start(t)
-	admin, thief := client.New(load(t, fleet.Admin())), client.New(forgeIdentity(t, fleet, "thief"))
-	// A rotation that reuses the idempotency key of a refused order does nothing, and adds no audit record.
-	if _, err := thief.Freeze(t.Context(), &api.ServiceOrder{Key: "k", Service: "none"}); err == nil {
-		t.Fatal("there is no such service")
-	}
-	if _, err := thief.RotateKeys(t.Context(), &api.KeysRequest{Key: "k"}); err == nil {
-		t.Fatal("the key was answered already")
-	}
-	if _, err := admin.RotateKeys(t.Context(), &api.KeysRequest{}); err != nil {
-		t.Fatal(err)
-	}
-
-	audit := auditOf(t, admin)
-	onRecord := slices.ContainsFunc(audit, func(line string) bool { return strings.HasPrefix(line, "thief ") })
-	if err := thief.RenewNow(t.Context(), ""); err == nil && !onRecord {
-		t.Errorf("the thief has a certificate under the new keys, and the audit has only %q", audit)
+	ctx, thief := t.Context(), client.New(forgeAdmin(t, fleet, nil))
+	_, read := thief.ListServices(ctx, &api.ListServicesRequest{})
+	_, order := thief.CreateToken(ctx, &api.CreateTokenRequest{Role: api.Role_ROLE_ADMIN})
+	_, rotation := thief.RotateKeys(ctx, &api.KeysRequest{})
+	for what, err := range map[string]error{"a read": read, "an order": order, "a rotation": rotation, "a renewal": thief.RenewNow(ctx, "")} {
+		if !client.Refused(err) || !strings.Contains(err.Error(), "no record") {
+			t.Errorf("%s gave %v", what, err)
+		}
 	}
 }

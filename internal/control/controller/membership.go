@@ -54,7 +54,7 @@ func (membership) Enrol(ctx context.Context, req *api.EnrolRequest) (*api.Creden
 		return nil, wire.Refusal(connect.CodeInvalidArgument, err)
 	}
 	t := termOf(ctx)
-	e := &enrolment{&api.Enrolment{TokenHash: tokenHash(req.TokenSecret), Node: req.Node, Bounded: true}, make(chan state.Enrolled, 1)}
+	e := &enrolment{&api.Enrolment{TokenHash: tokenHash(req.TokenSecret), Node: req.Node}, make(chan state.Enrolled, 1)}
 
 	// Anybody can call this, so check the request first: a stranger must not be able to fill the log with bad ones.
 	_, err := read(ctx, func(t *term) (*api.Node, uint64, error) {

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -146,7 +147,8 @@ func (t *term) measureService(p *metrics.Scrape, svc *state.Service, s *api.Serv
 		n.catchUp(svc)
 		n.recent = recentEndings(svc, now)
 	}
-	for cause := range api.Cause(len(api.Cause_name)) {
+	for _, number := range slices.Sorted(maps.Keys(api.Cause_name)) {
+		cause := api.Cause(number)
 		ending := strings.ToLower(strings.TrimPrefix(cause.String(), "CAUSE_"))
 		if cause == api.Cause_CAUSE_UNSPECIFIED {
 			ending = "succeeded"

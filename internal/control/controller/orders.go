@@ -106,46 +106,17 @@ func (control) Publish(ctx context.Context, req *api.PublishRequest) (*api.Done,
 }
 
 // checkPossession refuses a build that the caller may know only by its id. A service's deployers can read its builds, so
-// registering another service's would hand it over. Version 0.1.0 sends no proof, and may register what nobody else has had.
-// Such a request is marked as unproven.
-func checkPossession(ctx context.Context, req *api.RegisterBuildRequest) error {
-	who, t := caller(ctx), termOf(ctx)
-	if req.Unproven = who.GetScope() != nil && !artifact.Proves(req.Proof, req.Build); !req.Unproven {
+// registering another service's would hand it over.
+func checkPossession(who *api.Node, req *api.RegisterBuildRequest) error {
+	if who.GetScope() == nil || artifact.Proves(req.Proof, req.Build) {
 		return nil
 	}
-	var own, foreign, storesHeard bool
-	_, err := readUnconfirmed(ctx, func(*term) (*api.Done, uint64, error) {
-		foreign, storesHeard = t.driver.Leader.InSomeStore(req.Build), t.driver.Leader.AnyStoreConnected()
-		for _, svc := range t.state.Services() {
-			switch b := svc.Build(req.Build); {
-			case fleet.RoleFor(who, svc.Name()) < api.Role_ROLE_DEPLOY:
-				foreign = foreign || svc.HasHad(req.Build)
-			case svc.Owns(req.Build):
-				own, req.Unproven = true, false
-			case b.GetDisputed():
-				foreign = true
-			case b != nil && !b.Questioned:
-				own = true // The caller is repeating itself.
-			}
-		}
-		return nil, 0, nil
-	})
-	if failed, ok := err.(*connect.Error); ok {
-		return refusal(failed.Unwrap())
-	}
-	if foreign && !own {
-		return wire.Refusal(connect.CodePermissionDenied, fmt.Errorf("build %s may be another service's, and %s has not proved that it has "+
-			"the build's files: ship them with a current `fleetwave`", fleet.Short(req.Build), who.Name))
-	}
-	if !storesHeard && !own {
-		// After a restore, only the stores know the builds that were shipped since the backup.
-		return wire.Refusal(connect.CodeUnavailable, fmt.Errorf("no store is connected to say whether build %s is another service's", fleet.Short(req.Build)))
-	}
-	return nil
+	return wire.Refusal(connect.CodePermissionDenied, fmt.Errorf("%s has not proved that it has the files of build %s: "+
+		"ship them with a current `fleetwave`, since %s", who.Name, fleet.Short(req.Build), fleet.TooOld))
 }
 
 func (c control) RegisterBuild(ctx context.Context, req *api.RegisterBuildRequest) (*api.RegisterBuildResponse, error) {
-	if err := checkPossession(ctx, req); err != nil {
+	if err := checkPossession(caller(ctx), req); err != nil {
 		return nil, err
 	}
 	req.Proof = nil // The log has no use for it.
@@ -217,9 +188,6 @@ func (c control) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (
 		Hash: tokenHash(token.Secret), Role: req.Role, Name: req.Name, Labels: req.Labels, Services: req.Services,
 		MayLeave: req.MayLeave, MaxHosts: req.MaxHosts,
 		TtlMs: cmp.Or(req.TtlMs, defaultTokenLife.Milliseconds()),
-	}
-	if req.Role == api.Role_ROLE_HOST && req.MaxHosts == 0 {
-		record.MaxHosts = state.DefaultMaxHosts
 	}
 	cmd := &api.Command{Key: req.Key, Kind: &api.Command_CreateToken{CreateToken: record}}
 	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.CreateTokenResponse, uint64, error) {

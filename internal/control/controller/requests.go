@@ -84,7 +84,7 @@ func (t *term) admit(ctx context.Context, cmd *api.Command) error {
 	err := t.awaitDurable(ctx, func() bool {
 		confirmed = time.Since(t.majorityAt) < recentMajority
 		cmd.UnknownCaller = t.state.UnknownCaller(who)
-		introduce, denied = t.state.AdmitCaller(who, cmd)
+		introduce, denied = t.state.AdmitCaller(who)
 		if t.past != nil {
 			denied = &state.Rejection{Kind: state.Conflict, Message: t.past.whyNobodyIsServed()}
 		}

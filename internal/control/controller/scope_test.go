@@ -1,17 +1,14 @@
 package controller
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
-	"github.com/fleetwave/fleetwave/internal/support/wait/waittest"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
@@ -50,7 +47,7 @@ func TestALimitedRoleCannotSearchAnotherServicesBuilds(t *testing.T) {
 	}
 }
 
-func TestALimitedRoleMustHaveAnotherServicesBuildToRegisterIt(t *testing.T) {
+func TestALimitedRoleMustHaveABuildToRegisterIt(t *testing.T) {
 	t.Parallel()
 	ctx, admin := t.Context(), client.New(load(t, devtest.Start(t).Admin()))
 	succeeds := func(_ any, err error) {
@@ -85,66 +82,8 @@ func TestALimitedRoleMustHaveAnotherServicesBuildToRegisterIt(t *testing.T) {
 		// Hosts and stores have a build for a while after its service has dropped it.
 		_, _ = admin.DeleteService(ctx, &api.ServiceOrder{Service: "shop", Reason: "to drop its builds"})
 	}
-	succeeds(nil, register(strings.Repeat("a", 64), nil))
+	if err := register(strings.Repeat("a", 64), nil); connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("registering an id that nobody has had yet gave %v", err)
+	}
 	succeeds(nil, register(private.ID(), private.Proof()))
-}
-
-func TestALimitedRoleNeedsAProofWhileNoStoreCanSayWhoseABuildIs(t *testing.T) {
-	t.Parallel()
-	ctx, admin := t.Context(), client.New(load(t, devtest.Start(t).Admin()))
-	succeeds := func(_ any, err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	succeeds(admin.ApplyService(ctx, &api.ApplyServiceRequest{Service: &api.Service{Name: "search", Run: &api.Run{Command: []string{"./run"}}}}))
-	token, err := admin.CreateToken(ctx, &api.CreateTokenRequest{Role: api.Role_ROLE_DEPLOY, Services: []string{"search"}})
-	succeeds(token, err)
-	id, err := client.Enrol(ctx, "", token.Token, &api.Node{Name: "search-ci"})
-	succeeds(id, err)
-	for _, store := range id.Servers(api.Role_ROLE_STORE) {
-		succeeds(admin.ChangeNode(ctx, &api.ChangeNodeRequest{Name: store.Name, Action: api.ChangeNodeRequest_ACTION_RETIRE, Reason: "to have none"}))
-	}
-	tries := 0
-	waittest.Poller(100*time.Millisecond, time.Minute)(t, "an id without a proof to be refused", func() bool {
-		tries++
-		_, err := client.New(id).RegisterBuild(ctx, &api.RegisterBuildRequest{Service: "search", Build: fmt.Sprintf("%064x", tries)})
-		return err != nil && strings.Contains(err.Error(), "no store is connected")
-	})
-	source, err := artifact.Cut("scope_test.go")
-	succeeds(source, err)
-	succeeds(client.New(id).RegisterBuild(ctx, &api.RegisterBuildRequest{Service: "search", Build: source.Manifest.ID(), Proof: source.Manifest.Proof()}))
-}
-
-func TestAnIdThatWasRegisteredWithoutAProofNeedsOneOnceAnotherServiceShipsIt(t *testing.T) {
-	t.Parallel()
-	ctx, admin := t.Context(), client.New(load(t, devtest.Start(t).Admin()))
-	succeeds := func(_ any, err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	source, err := artifact.Cut("scope_test.go")
-	succeeds(source, err)
-	for _, service := range []string{"search", "shop"} {
-		succeeds(admin.ApplyService(ctx, &api.ApplyServiceRequest{Service: &api.Service{Name: service, Run: &api.Run{Command: []string{"./run"}}}}))
-	}
-	token, err := admin.CreateToken(ctx, &api.CreateTokenRequest{Role: api.Role_ROLE_DEPLOY, Services: []string{"search"}})
-	succeeds(token, err)
-	id, err := client.Enrol(ctx, "", token.Token, &api.Node{Name: "search-ci"})
-	succeeds(id, err)
-	register := func(proof []byte) error {
-		_, err := client.New(id).RegisterBuild(ctx, &api.RegisterBuildRequest{Service: "search", Build: source.Manifest.ID(), Proof: proof})
-		return err
-	}
-	waittest.Poller(100*time.Millisecond, time.Minute)(t, "the stores to have reported", func() bool { return register(nil) == nil })
-	succeeds(nil, register(nil))
-	succeeds(admin.RegisterBuild(ctx, &api.RegisterBuildRequest{Service: "shop", Build: source.Manifest.ID()}))
-	if err := register(nil); connect.CodeOf(err) != connect.CodePermissionDenied {
-		t.Errorf("registering by the id alone gave %v", err)
-	}
-	succeeds(nil, register(source.Manifest.Proof()))
-	succeeds(nil, register(nil))
 }

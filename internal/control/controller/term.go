@@ -71,7 +71,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	c.machine.leading, c.machine.derives = elected.Context(), true
 	c.machine.current().Derive()
 	begin := &api.BeginTerm{LostEntries: elected.LostEntries, ByStores: elected.ByStores, Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER)}
-	begin.QuestionsBuilds = elected.LostEntries
+	begin.ClockRan = elected.ClockRan()
 	if own := c.Identity.MemberList(); elected.LostEntries && fleet.Outranks(own, c.machine.current().MemberList()) {
 		begin.MemberList = own
 	}

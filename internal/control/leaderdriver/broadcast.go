@@ -26,11 +26,14 @@ type broadcast struct {
 	// version is zero until the term has begun, and rises with every change.
 	version uint64
 
-	goals     byService[*api.Signed]
-	statuses  byService[*api.ServiceStatus]
-	absent    item[[]byte]
-	catalogue item[*api.Catalogue]
+	goals      byService[*api.Signed]
+	dismissals byService[*api.Signed]
+	statuses   byService[*api.ServiceStatus]
+	absent     item[[]byte]
+	catalogue  item[*api.Catalogue]
 
+	// dismissedBy has, by service, the goal of which its dismissal was made.
+	dismissedBy map[string]*api.Goal
 	// serial is that of the replicated state when the catalogue was last compared with it.
 	serial uint64
 	// absentAt is when the absent hosts were last looked up, on the fleet's clock.
@@ -93,6 +96,7 @@ func (t *Term) updateBroadcast(goals []*api.Goal) {
 	b := &t.broadcast
 	for _, goal := range goals {
 		b.goals.set(goal.Service, t.env.Sign(goal), b.nextVersion())
+		t.updateDismissal(goal)
 	}
 
 	if serial := t.state.Serial(); serial != b.serial {
@@ -114,6 +118,18 @@ func (t *Term) updateBroadcast(goals []*api.Goal) {
 		if encoded := fleet.EncodeHosts(absent); !bytes.Equal(encoded, b.absent.value) {
 			b.absent = item[[]byte]{encoded, b.nextVersion()}
 		}
+	}
+}
+
+// updateDismissal signs a new dismissal if the service's members have changed, or the fleet's keys may have.
+func (t *Term) updateDismissal(goal *api.Goal) {
+	b := &t.broadcast
+	if b.dismissedBy == nil {
+		b.dismissedBy = map[string]*api.Goal{}
+	}
+	if last := b.dismissedBy[goal.Service]; last == nil || !fleet.SameMembers(last, goal) || last.Reissued != goal.Reissued {
+		b.dismissedBy[goal.Service] = goal
+		b.dismissals.set(goal.Service, t.env.Sign(fleet.Dismissal(goal)), b.nextVersion())
 	}
 }
 

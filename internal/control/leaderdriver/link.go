@@ -47,11 +47,11 @@ type Link struct {
 	openAsks int
 
 	// These record what the peer has been sent.
-	version          uint64
-	memberList       *api.Signed
-	directoryVersion uint64
-	goals            feed[*api.Signed]
-	statuses         feed[*api.ServiceStatus]
+	version           uint64
+	memberList        *api.Signed
+	directoryVersion  uint64
+	goals, dismissals feed[*api.Signed]
+	statuses          feed[*api.ServiceStatus]
 
 	// These wait for the next message.
 	unsentHosts []*api.Node
@@ -104,6 +104,7 @@ func (l *Link) Next() *api.FromLeader {
 	}
 	if l.isRelay() {
 		m.Goals = l.goals.next(&b.goals, b.version)
+		m.Dismissals = l.dismissals.next(&b.dismissals, b.version)
 		m.Statuses = l.statuses.next(&b.statuses, b.version)
 		m.Directory = l.nextHosts()
 		if b.absent.version > l.version {
@@ -137,7 +138,8 @@ func (l *Link) queueForHosts(effects rollout.Effects) {
 }
 
 func (l *Link) wakeIfBehind() {
-	waiting := len(l.unsentHosts) + len(l.goals.unsent) + len(l.statuses.unsent) + len(l.grants) + len(l.challenges)
+	waiting := len(l.unsentHosts) + len(l.goals.unsent) + len(l.dismissals.unsent) +
+		len(l.statuses.unsent) + len(l.grants) + len(l.challenges)
 	if !l.Closed() && (waiting > 0 || l.version < l.term.broadcast.version) {
 		l.conn.Wake()
 	}

@@ -24,7 +24,7 @@ func baseline(svc *state.Service, of *api.Rollout) *api.Stamp {
 	for _, r := range slices.Backward(svc.Rollouts[:slices.Index(svc.Rollouts, of)]) {
 		switch e := r.Ending; {
 		case r.StageIndex != of.StageIndex:
-		case e.Cause == api.Cause_CAUSE_DEADLINE && e.Ended.FleetMs == r.Accepted.FleetMs:
+		case fleet.TimedOut(e.Cause) && e.Ended.FleetMs == r.Accepted.FleetMs:
 			began = r.Accepted // A bare majority's ending says neither how far the build came, nor when it left the hosts.
 		case e.Outcome == api.Outcome_OUTCOME_SUCCEEDED || fleet.Millis(began.FleetMs-e.Ended.FleetMs) >= marksLast:
 			return began
@@ -77,7 +77,7 @@ func lackedBaseline(svc *state.Service, stage int) *api.Rollout {
 // timedOutInLastBake is how a rollout ends whose baseline has no data. The next must not have the same one.
 func timedOutInLastBake(r *api.Rollout) bool {
 	_, baking := state.BakedAt(r)
-	return r.Ending.GetCause() == api.Cause_CAUSE_DEADLINE && state.InLastWave(r) && baking
+	return fleet.TimedOut(r.Ending.GetCause()) && state.InLastWave(r) && baking
 }
 
 // pauseForBaseline holds every commit and every retry back after such a rollout. On a busy branch there would otherwise never be

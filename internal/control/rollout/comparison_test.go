@@ -507,7 +507,7 @@ func TestABuildIsNotComparedWithALastWaveThatABareMajorityEnded(t *testing.T) {
 	r.land("bad")
 	r.untilWave(2)
 	r.hosts[7].dead, r.cannotMakeDurable = true, true
-	wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_DEADLINE)
+	wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_UNCONFIRMED)
 	r.hosts[7].dead, r.cannotMakeDurable = false, false
 	r.elect()
 	if r.runFor(7 * time.Minute); r.Svc().Barred(statetest.BuildID("bad")) == nil {

@@ -19,7 +19,7 @@ func TestNoSuccessIsProposedUntilItsIntentIsDurable(t *testing.T) {
 	v1 := r.ship("v1")
 	r.runFor(4 * time.Second)
 	r.cannotMakeDurable = true // The store still seems to be connected.
-	wantCause(t, r.ending(v1), api.Cause_CAUSE_DEADLINE)
+	wantCause(t, r.ending(v1), api.Cause_CAUSE_UNCONFIRMED)
 	if r.runFor(4 * time.Second); !r.leader.MayShow(r.Svc()) || r.Time > 30*time.Second {
 		t.Errorf("the rollback was not shown by the deadline")
 	}

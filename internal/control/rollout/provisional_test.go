@@ -117,7 +117,7 @@ func TestARollbackWhoseEndingGaveWayStillBarsItsBuild(t *testing.T) {
 	r.runUntil("the ending shown", func() bool { return r.leader.Inevitable(v2) })
 	r.cannotMakeDurable = false
 	r.runUntil("the service shown", func() bool { return r.leader.MayShow(r.Svc()) })
-	if wantCause(t, v2.Ending, api.Cause_CAUSE_DEADLINE); r.Svc().Barred(statetest.BuildID("v2")) == nil {
+	if wantCause(t, v2.Ending, api.Cause_CAUSE_UNCONFIRMED); r.Svc().Barred(statetest.BuildID("v2")) == nil {
 		t.Error("the build is not barred")
 	}
 }

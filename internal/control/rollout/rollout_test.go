@@ -226,7 +226,7 @@ func TestWithNothingDurableOnlyTheDeadlineIsDecided(t *testing.T) {
 	if _, _, err := r.leader.Order(r.Stamp(), statetest.Start("v1")); !errors.Is(err, rollout.ErrStuck) || len(v1.Waves) != 1 {
 		t.Fatalf("an order got %v, and %d waves are open", err, len(v1.Waves))
 	}
-	wantCause(t, r.ending(v1), api.Cause_CAUSE_DEADLINE)
+	wantCause(t, r.ending(v1), api.Cause_CAUSE_UNCONFIRMED)
 	r.step()
 	if len(r.goal.Assignments) > 0 || !r.leader.MayShow(r.Svc()) {
 		t.Errorf("the rollback is not shown: the goal is %v", r.goal)
@@ -288,7 +288,7 @@ func TestAFastWallClockMakesNoRollbackInevitable(t *testing.T) {
 	r.cannotMakeDurable, r.WallOffset = true, 2*time.Hour
 	r.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true}}})
 	r.runFor(time.Minute)
-	wantCause(t, v1.Ending, api.Cause_CAUSE_DEADLINE)
+	wantCause(t, v1.Ending, api.Cause_CAUSE_UNCONFIRMED)
 	if r.leader.MayShow(r.Svc()) {
 		t.Fatal("it is shown, though a later leader with a true clock would let the rollout run")
 	}

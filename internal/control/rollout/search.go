@@ -131,7 +131,7 @@ func timeouts(svc *state.Service) map[string]int64 {
 		if r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
 			break
 		}
-		if cause := r.Ending.GetCause(); cause == api.Cause_CAUSE_DEADLINE || cause == api.Cause_CAUSE_STALLED {
+		if cause := r.Ending.GetCause(); fleet.TimedOut(cause) || cause == api.Cause_CAUSE_STALLED {
 			at[r.Release.Build] = max(at[r.Release.Build], r.Ending.Ended.FleetMs)
 		}
 	}

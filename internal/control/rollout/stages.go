@@ -221,7 +221,7 @@ func pauseBeforeReentry(svc *state.Service, stage int, next *api.Release) (pause
 		if cause == api.Cause_CAUSE_STALLED && r.Release.Build == next.Build {
 			return waitf("a new build, or a second try (%s)", r.Ending.Reason).until(max(pause.ends, ended+pauseAfterStall(svc, r)))
 		}
-		if pause.what == "" && (cause == api.Cause_CAUSE_STALLED || cause == api.Cause_CAUSE_DEADLINE) {
+		if pause.what == "" && (cause == api.Cause_CAUSE_STALLED || fleet.TimedOut(cause)) {
 			pause = waitf("a short pause before the stage is tried again").until(ended + retryPause)
 		}
 		if cause != api.Cause_CAUSE_STALLED {

@@ -177,9 +177,6 @@ func (s *stores) nextUpdate(svc *state.Service) *api.Command {
 		return nil
 	}
 	for _, b := range slices.Backward(svc.Builds) {
-		if state.Withheld(b) {
-			continue
-		}
 		if counted, absent := s.holders(b); !slices.Equal(counted, b.Stores) || !slices.Equal(absent, b.AbsentStores) {
 			return &api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: b.Id, Stores: counted, AbsentStores: absent}}}
 		}

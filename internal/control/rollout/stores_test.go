@@ -2,7 +2,6 @@ package rollout_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -131,37 +130,5 @@ func TestBuildsThatAStolenStoreMadeUpMakeWayOnceItIsRevoked(t *testing.T) {
 	r.Must(&api.Command{Kind: &api.Command_ChangeNode{ChangeNode: &api.ChangeNodeRequest{Name: "store-a", Action: api.ChangeNodeRequest_ACTION_REVOKE, Reason: "stolen"}}})
 	if r.runFor(time.Second); r.Svc().Build(id) == nil {
 		t.Error("the honest store's build is not taken back")
-	}
-}
-
-// The backup has a registration without a proof, and lacks whatever became of it. The stores remember for whom they last kept the build.
-func TestAfterARestoreAnUnprovenBuildBelongsToTheServiceThatTheStoresKeptItFor(t *testing.T) {
-	for name, c := range map[string]struct {
-		keptFor                  string
-		oldEntry, register, gets bool
-	}{
-		"another service's upload":      {keptFor: "other"},
-		"its own upload":                {keptFor: service, gets: true},
-		"registered again":              {keptFor: "other", register: true, gets: true},
-		"an entry from before the rule": {keptFor: "other", oldEntry: true, gets: true},
-	} {
-		r, id := newRig(t, 3, nil), statetest.BuildID("private")
-		register := func() {
-			r.Must(&api.Command{By: "ci", Kind: &api.Command_RegisterBuild{RegisterBuild: &api.RegisterBuildRequest{Build: id, Unproven: true}}})
-		}
-		register()
-		r.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true, QuestionsBuilds: !c.oldEntry}}})
-		if c.register {
-			register()
-		}
-		for _, store := range []string{"store-a", "store-b"} {
-			r.leader.Inventory(store, &api.Inventory{Builds: []string{id}, Forgotten: []*api.Build{{Id: id, Service: c.keptFor}}})
-		}
-		r.runFor(time.Second)
-
-		listed := slices.ContainsFunc(r.Catalogue().Builds, func(e *api.CatalogueEntry) bool { return e.Stage.Build == id })
-		if b := r.Svc().Build(id); listed != c.gets || r.Svc().Owns(id) != c.gets || (b.Ready != nil) != c.gets {
-			t.Errorf("%s: the build is %v, and in the catalogue: %v", name, b, listed)
-		}
 	}
 }

@@ -177,7 +177,7 @@ func pauseBeforeSettingsRetry(svc *state.Service, change *api.SettingsChange) wa
 		return waitf("the end of an incident, or a second try of the new settings").until(ended + time.Minute + fleet.RetryPause(ended-made))
 	case cause == api.Cause_CAUSE_STALLED:
 		return waitf("a new commit, or a second try of the new settings (%s)", last.Ending.Reason).until(ended + pauseAfterStall(svc, last))
-	case cause == api.Cause_CAUSE_DEADLINE:
+	case fleet.TimedOut(cause):
 		if last.SettingsOnly && last == lackedBaseline(svc, 0) { // After the pause it is the commits' turn.
 			ended += lookBack(svc.Spec.Policy)
 		}

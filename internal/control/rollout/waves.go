@@ -47,11 +47,7 @@ func (p *progress) nextWaveStep() decision {
 		if d, finished := p.finishWave(); !finished {
 			return d
 		}
-	} else if b := p.svc.Build(p.Release.Build); b.GetDisputed() {
-		return decision{wait: waitf("a proof of the build, which another service has registered too: ship it with a current `fleetwave`")}
-	} else if b.GetQuestioned() {
-		return decision{wait: waitf("a store to say whose the build is, since the controllers have lost entries: or ship it with a current `fleetwave`")}
-	} else if b.GetReady() == nil {
+	} else if b := p.svc.Build(p.Release.Build); b.GetReady() == nil {
 		return decision{wait: waitf("the build to be in stores of %d regions (it is in %s)", state.ReadyRegions,
 			cmp.Or(strings.Join(p.state.StoreRegions(b.GetStores()), ", "), "none yet"))}
 	}

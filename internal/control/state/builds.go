@@ -25,23 +25,6 @@ func (svc *Service) Build(id string) *api.Build {
 	return nil
 }
 
-// HasHad reports whether any of the service's records names a build. They outlast the copies in stores and on hosts.
-func (svc *Service) HasHad(build string) bool {
-	builtAs := func(c *api.Commit) bool {
-		return slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Build == build })
-	}
-	return svc.Build(build) != nil || len(svc.runsOf[build]) > 0 || slices.ContainsFunc(svc.Commits, builtAs) ||
-		slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.GetRelease().GetBuild() == build })
-}
-
-// Owns reports whether the service is known to have had a build's bytes, and not merely its id.
-func (svc *Service) Owns(build string) bool {
-	if b := svc.Build(build); b != nil {
-		return !b.Unproven
-	}
-	return slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.GetRelease().GetBuild() == build && len(r.Waves) > 0 })
-}
-
 func (svc *Service) registeredAt(build string) int64 {
 	return svc.Build(build).GetRegistered().GetFleetMs()
 }
@@ -80,44 +63,23 @@ func (s *State) registerBuild(svc *Service, by string, req *api.RegisterBuildReq
 	// Registering a build again resets its age, so that it is not collected during the upload.
 	b := svc.Build(req.Build)
 	if b == nil {
-		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: svc.Name(), Unproven: req.Unproven}
-	} else if !req.Unproven {
-		b.Unproven, b.Disputed = false, false
+		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: svc.Name()}
 	}
-	b.Registered, b.RegisteredBy, b.Questioned = s.data.Now, by, false
+	b.Registered, b.RegisteredBy = s.data.Now, by
 	b.UploadBase = svc.chooseBase(req.Bases, b.Id)
 	if c := svc.CommitByID(req.Commit); c != nil && c.Built == nil && req.Attempt == c.Rebuilds+1 {
 		c.Storing = b.Id
 	}
 	svc.Builds = append(slices.DeleteFunc(svc.Builds, func(old *api.Build) bool { return old == b }), b)
-	s.noteDisputes(b.Id)
 	return nil
 }
 
-// noteDisputes keeps an unproven registration from getting the bytes that another service is about to upload.
-func (s *State) noteDisputes(build string) {
-	for _, svc := range s.Services() {
-		b := svc.Build(build)
-		if !b.GetUnproven() || b.Disputed {
-			continue
-		}
-		b.Disputed = slices.ContainsFunc(s.Services(), func(other *Service) bool {
-			rival := other.Build(build)
-			return rival != nil && !rival.Unproven && rival.RegisteredBy != b.RegisteredBy
-		})
-		svc.ChangedIndex = s.data.Index
-	}
-}
-
-// Withheld reports whether what the stores have under a build's id may be another service's.
-func Withheld(b *api.Build) bool { return b.GetDisputed() || b.GetQuestioned() }
-
-// MayRecover reports whether the service lacks a build that a store has kept for it, and has room for it, or has a questioned one.
+// MayRecover reports whether the service lacks a build that a store has kept for it, and has room for it.
 func (svc *Service) MayRecover(b *api.Build) bool {
 	recovered := 0
 	for _, known := range svc.Builds {
 		if known.Id == b.Id {
-			return known.Questioned && !svc.Deleted
+			return false
 		} else if known.Recovered != nil {
 			recovered++
 		}
@@ -130,10 +92,6 @@ func (s *State) recoverBuild(svc *Service, b *api.Build) error {
 	if !svc.MayRecover(b) {
 		return reject(Conflict, "build %s cannot be recovered", fleet.Short(b.Id))
 	}
-	if known := svc.Build(b.Id); known != nil {
-		known.Questioned = false
-		return nil
-	}
 	svc.Builds = slices.Insert(svc.Builds, 0, &api.Build{
 		Id: b.Id, SizeBytes: b.SizeBytes, Service: svc.Name(), Registered: s.data.Now, Recovered: s.data.Now,
 	})
@@ -144,8 +102,6 @@ func (s *State) buildStored(svc *Service, stored *api.BuildStored) error {
 	b := svc.Build(stored.Build)
 	if b == nil {
 		return reject(NotFound, "build %s is no longer kept", fleet.Short(stored.Build))
-	} else if Withheld(b) {
-		return reject(Conflict, "build %s is another service's", fleet.Short(stored.Build))
 	}
 	s.setStores(b, stored.Stores, stored.AbsentStores)
 	return nil
@@ -176,7 +132,7 @@ func held(b *api.Build) bool { return len(b.Stores)+len(b.AbsentStores) > 0 }
 func (s *State) setStores(b *api.Build, stores, absent []string) {
 	wasHeld := held(b)
 	if b.Stores, b.AbsentStores = stores, absent; held(b) {
-		b.Lost, b.Unproven = nil, false
+		b.Lost = nil
 	} else if wasHeld {
 		b.Lost = s.data.Now
 	}
@@ -221,7 +177,6 @@ func (svc *Service) prefetchesInOrder() []*api.Stage {
 // Catalogue lists the builds that stores must keep: first those that hosts need, and then the rest, newest first.
 func (s *State) Catalogue() *api.Catalogue {
 	var needed, rest []*api.CatalogueEntry
-	withheld := map[[2]string]bool{} // by service and build
 	for _, svc := range s.Services() {
 		wanted, current := map[string]bool{}, svc.Base()
 		for _, prefetch := range svc.prefetchesInOrder() {
@@ -239,9 +194,6 @@ func (s *State) Catalogue() *api.Catalogue {
 		}
 		contender := true
 		for _, b := range slices.Backward(svc.Builds) {
-			if Withheld(b) {
-				withheld[[2]string{svc.Name(), b.Id}] = true
-			}
 			contender = contender && b.Ready == nil
 			if !wanted[b.Id] {
 				prefetch := newPrefetch(b.Id, b.SizeBytes, svc.StoreBase(b.Id))
@@ -250,7 +202,5 @@ func (s *State) Catalogue() *api.Catalogue {
 			}
 		}
 	}
-	// A store hands a build to the deployers of every service that has an entry for it.
-	builds := slices.DeleteFunc(append(needed, rest...), func(e *api.CatalogueEntry) bool { return withheld[[2]string{e.Service, e.Stage.Build}] })
-	return &api.Catalogue{Version: s.data.Serial, History: s.data.History, Builds: builds}
+	return &api.Catalogue{Version: s.data.Serial, History: s.data.History, Builds: append(needed, rest...)}
 }

@@ -71,48 +71,23 @@ func TestTheBaseMovesOnWhileNoTrainLeaves(t *testing.T) {
 	}
 }
 
-func TestAnUnprovenRegistrationDoesNotGetWhatAnotherServiceUploads(t *testing.T) {
-	type registration struct {
-		service, by string
-		unproven    bool
+// The first release asked for no proof, and the second went without one for an id that nobody was known to have had.
+func TestAStoredRegistrationWithoutAProofDoesNotGetWhatAnotherServiceUploads(t *testing.T) {
+	l := New(t, 3, nil)
+	l.Enrol(api.Role_ROLE_BUILDER, &api.Node{Name: "builder"})
+	register := func(by, word string) {
+		l.Must(&api.Command{By: by, Kind: &api.Command_RegisterBuild{RegisterBuild: &api.RegisterBuildRequest{Build: BuildID(word)}}})
 	}
-	id, search, shop := BuildID("private"), registration{"search", "search-ci", true}, registration{"shop", "shop-ci", false}
-	stored := registration{service: "search"} // The stores have got the build.
-	for name, c := range map[string]struct {
-		steps []registration
-		gets  bool
-	}{
-		"before the owner's":           {[]registration{search, shop}, false},
-		"overtaken by the owner's":     {[]registration{shop, search}, false},
-		"repeated":                     {[]registration{search, shop, search}, false},
-		"alone":                        {[]registration{search}, true},
-		"uploaded before the other":    {[]registration{search, stored, shop}, true},
-		"proved later":                 {[]registration{search, shop, {"search", "search-ci", false}}, true},
-		"by one deployer of both":      {[]registration{search, {"shop", "search-ci", false}}, true},
-		"beside another without proof": {[]registration{search, {"shop", "both-ci", true}}, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			l := reverting(t, 10)
-			for _, l.OtherService = range []string{"shop", "search"} {
-				l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: &api.Service{Name: l.OtherService, Run: &api.Run{Command: []string{"./run"}}}}})
-			}
-			store := func() {
-				l.Do(&api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: id, Stores: []string{"store-a", "store-b"}}}})
-			}
-			for _, step := range c.steps {
-				if l.OtherService = step.service; step == stored {
-					store()
-					continue
-				}
-				l.Must(&api.Command{By: step.by, Kind: &api.Command_RegisterBuild{RegisterBuild: &api.RegisterBuildRequest{Build: id, Unproven: step.unproven}}})
-			}
-			l.OtherService = "search"
-			l.Must(Start("private"))
-			store()
-			listed := slices.ContainsFunc(l.Catalogue().Builds, func(e *api.CatalogueEntry) bool { return e.Service == "search" && e.Stage.Build == id })
-			if ready, owns := l.Svc().Build(id).Ready != nil, l.Svc().Owns(id); ready != c.gets || listed != c.gets || owns != c.gets {
-				t.Errorf("ready: %v, in the catalogue: %v, owned: %v", ready, listed, owns)
-			}
-		})
+	register("thief@ci", "private")
+	register("builder", "uploading")
+	register("honest@ci", "stored")
+	l.Must(&api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: BuildID("stored"), Stores: []string{"store-a"}}}})
+
+	l.RestartAsReleased()
+	for word, kept := range map[string]bool{"private": false, "uploading": true, "stored": true} {
+		listed := slices.ContainsFunc(l.Catalogue().Builds, func(e *api.CatalogueEntry) bool { return e.Stage.Build == BuildID(word) })
+		if listed != kept {
+			t.Errorf("the build %q is in the catalogue: %v", word, listed)
+		}
 	}
 }

@@ -40,7 +40,7 @@ func (s *State) changeController(by string, change *api.ChangeControllerRequest)
 		s.record(by, "gave controller %s a vote", n.Name)
 	case change.Action == api.ChangeControllerRequest_ACTION_REMOVE:
 		n.Retired = true
-		s.revoke(n, departed)
+		s.revoke(n)
 		s.putNode(n)
 		s.record(by, "removed controller %s", n.Name)
 	default:

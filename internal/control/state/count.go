@@ -94,7 +94,7 @@ func (s *State) leave(who *api.Node) error {
 	}
 	n := proto.CloneOf(s.byName[who.Name])
 	n.Retired, n.Left = true, true
-	s.revoke(n, departed)
+	s.revoke(n)
 	s.putNode(n)
 	s.recordRoutine(n.Name, "left the fleet")
 	return nil

@@ -14,7 +14,6 @@ import (
 // always gets a higher epoch.
 func (s *State) refresh(svc *Service) {
 	svc.ChangedIndex = s.data.Index
-	s.noteSuccess(svc)
 	svc.trimGoodReleases()
 	svc.passIgnored()
 	s.tidyCanaries(svc)
@@ -37,6 +36,9 @@ func (s *State) refresh(svc *Service) {
 		goal.Reissued = s.data.Serial
 	}
 	if !proto.Equal(goal, svc.Goal) {
+		if svc.Goal != nil && !fleet.SameMembers(svc.Goal, goal) {
+			s.data.Serial++ // The epoch in between is for fleet.Dismissal.
+		}
 		goal.Epoch = s.data.Serial
 		goal.UnchangedSince = fleet.UnchangedSince(svc.Goal, goal)
 		svc.Goal = goal

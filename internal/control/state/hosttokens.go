@@ -13,15 +13,9 @@ import (
 // DefaultMaxHosts is the most hosts that can never outvote a real one: with that one, a success can do without none of them.
 const DefaultMaxHosts = 198
 
-// noteSuccess ends the founding of the fleet for good, if a service has had a success.
-func (s *State) noteSuccess(svc *Service) {
-	succeeded := func(r *api.Rollout) bool { return r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED }
-	s.data.HasSucceeded = s.data.HasSucceeded || svc.Stable() != nil || slices.ContainsFunc(svc.Rollouts, succeeded)
-}
-
 // countAgainst uses up one of a token's places for a new host.
 func (s *State) countAgainst(token *api.Token, host *api.Node) {
-	if token.MaxHosts == 0 || token.FoundingIsFree && !s.data.HasSucceeded {
+	if host.Role != api.Role_ROLE_HOST {
 		return
 	}
 	hosts := Hosts(token.Hosts)

@@ -18,24 +18,23 @@ func TestAMadeUpCertificateDoesNotOutlastARotation(t *testing.T) {
 		return &api.Node{Name: name, Role: api.Role_ROLE_ADMIN, PublicKey: []byte(name)}
 	}
 	rotate := &api.Command{Kind: &api.Command_RotateKeys{RotateKeys: &api.Keys{Generation: 1}}}
-	expect := func(who *api.Node, cmd *api.Command, wantIntroduced, wantDenied bool) {
+	expect := func(who *api.Node, wantIntroduced, wantDenied bool) {
 		t.Helper()
-		if introduce, err := l.AdmitCaller(who, cmd); introduce != wantIntroduced || (err != nil) != wantDenied {
+		if introduce, err := l.AdmitCaller(who); introduce != wantIntroduced || (err != nil) != wantDenied {
 			t.Errorf("%s: introduce is %v, and the error %v", who.Name, introduce, err)
 		}
 	}
-	expect(admin("thief"), rollback(), false, false)
-	expect(admin("forgotten"), rotate, true, false)
-	expect(admin("admin"), rollback(), true, false)
+	expect(admin("thief"), false, true)
+	expect(admin("admin"), true, false)
 	l.Must(&api.Command{Kind: &api.Command_Introduce{Introduce: admin("admin")}})
 
 	l.Must(rotate)
-	expect(admin("admin"), rollback(), false, false)
-	expect(admin("thief"), rollback(), false, true)
-	expect(&api.Node{Name: "admin", PublicKey: []byte("another")}, rollback(), false, true)
+	expect(admin("admin"), false, false)
+	expect(admin("thief"), false, true)
+	expect(&api.Node{Name: "admin", PublicKey: []byte("another")}, false, true)
 	promoted := proto.CloneOf(l.Nodes()[0])
 	promoted.Role = api.Role_ROLE_DEPLOY
-	expect(promoted, rollback(), false, true)
+	expect(promoted, false, true)
 }
 
 func TestRotationLeavesNobodyBehind(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 // migrations has at place i the step from version i to the next. Add only at the end.
 var migrations = []func(*State){
 	completeFirstRelease,
+	dropWhatTheFirstReleaseNeeded,
 }
 
 // leastVersion is supported by every controller that can read the log, so a term's first command migrates that far. Any later migration
@@ -78,7 +79,6 @@ func completeFirstRelease(s *State) {
 		}
 		svc.restoreEarlierSuccesses()
 		svc.recordFloor()
-		s.noteSuccess(svc)
 	}
 }
 
@@ -116,5 +116,28 @@ func (svc *Service) recordFloor() {
 	svc.FloorSeq = max(svc.FloorSeq, floor)
 	if floor > 0 && svc.FrozenBecause != "" {
 		svc.startFloor()
+	}
+}
+
+// dropWhatTheFirstReleaseNeeded forgets the registrations of builds that may have been made without a proof, and that no store has
+// had since. It also takes the keys that have a serial out of the member list.
+func dropWhatTheFirstReleaseNeeded(s *State) {
+	for _, svc := range s.Services() {
+		svc.Builds = slices.DeleteFunc(svc.Builds, func(b *api.Build) bool {
+			registrar := s.byName[b.RegisteredBy]
+			mayBeLimited := b.RegisteredBy != "" && (registrar == nil || registrar.Scope != nil)
+			return mayBeLimited && b.Ready == nil && b.Lost == nil && !held(b)
+		})
+	}
+
+	bySerial := map[string]bool{}
+	for _, key := range s.data.KeyRecords.GetRevoked() {
+		bySerial[string(key)] = true
+	}
+	if len(bySerial) > 0 {
+		s.data.KeyRecords = &api.KeyRecords{LastSerial: s.data.KeyRecords.LastSerial, Revoked: s.data.KeyRecords.Revoked}
+		s.reissueMemberList(func(r *api.MemberList) {
+			r.RevokedKeys = slices.DeleteFunc(r.RevokedKeys, func(key []byte) bool { return bySerial[string(key)] })
+		})
 	}
 }

@@ -31,16 +31,16 @@ func (e enroller) withLargestLabels() enroller {
 	return e
 }
 
-func (e enroller) enrol(i int, bounded bool) error {
+func (e enroller) enrol(i int) error {
 	name := fmt.Sprint(e.name, i)
 	n := &api.Node{Name: name, Region: "a", Address: "ghost:1", Labels: e.labels, PublicKey: Hash(name)}
-	entry := &api.Enrolments{Enrolments: []*api.Enrolment{{TokenHash: Hash(e.name), Node: n, Bounded: bounded}}}
+	entry := &api.Enrolments{Enrolments: []*api.Enrolment{{TokenHash: Hash(e.name), Node: n}}}
 	return e.log.Apply(e.log.Index()+1, &api.Command{At: e.log.Now(), Kind: &api.Command_Enrol{Enrol: entry}}).Enrolled[0].Err
 }
 
 // fill returns how many names the token took, of so many.
 func (e enroller) fill(most int) (names int) {
-	for names < most && e.enrol(names, true) == nil {
+	for names < most && e.enrol(names) == nil {
 		names++
 	}
 	return names
@@ -56,16 +56,13 @@ func TestATokenForViewersCannotMakeTheStateGrowWithoutEnd(t *testing.T) {
 	}
 
 	l.State, _ = state.Restore(snapshot)
-	if err := thief.enrol(names, true); err == nil || !strings.Contains(err.Error(), "token create --role view") {
+	if err := thief.enrol(names); err == nil || !strings.Contains(err.Error(), "token create --role view") {
 		t.Errorf("after a restart a further name got %v", err)
 	}
-	if err := thief.enrol(0, true); err != nil {
+	if err := thief.enrol(0); err != nil {
 		t.Errorf("a repeated enrolment got %v", err)
 	}
-	if err := thief.enrol(names, false); err != nil {
-		t.Errorf("an entry from before the bound got %v", err)
-	}
-	if err := newEnroller(l, "other", &api.Token{Role: api.Role_ROLE_VIEW}).enrol(0, true); err != nil {
+	if err := newEnroller(l, "other", &api.Token{Role: api.Role_ROLE_VIEW}).enrol(0); err != nil {
 		t.Errorf("another token got %v", err)
 	}
 }
@@ -74,7 +71,7 @@ func TestHostsThatComeAndGoCannotMakeTheStateGrowWithoutEnd(t *testing.T) {
 	l := New(t, 3, nil)
 	thief := newEnroller(l, "thief", &api.Token{Role: api.Role_ROLE_HOST, MaxHosts: 1, MayLeave: true}).withLargestLabels()
 	names := 0
-	for ; names < 9000 && thief.enrol(names, true) == nil; names++ {
+	for ; names < 9000 && thief.enrol(names) == nil; names++ {
 		name := fmt.Sprint("thief", names)
 		leave := &api.Command{At: l.Now(), Kind: &api.Command_Leave{Leave: &api.Node{Name: name, PublicKey: Hash(name)}}}
 		if err := l.Apply(l.Index()+1, leave).Err; err != nil {
@@ -96,7 +93,7 @@ func TestATokenHasOnlyAFewRelaysOrStoresAtATime(t *testing.T) {
 		l.Must(&api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: &api.ChangeNodeRequest{
 			Name: "server0", Action: api.ChangeNodeRequest_ACTION_RETIRE,
 		}}})
-		if first, second := e.enrol(100, true), e.enrol(101, true); first != nil || second == nil {
+		if first, second := e.enrol(100), e.enrol(101); first != nil || second == nil {
 			t.Errorf("two that wanted the place of a retired one got %v and %v", first, second)
 		}
 	}

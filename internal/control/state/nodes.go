@@ -7,7 +7,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,20 +15,9 @@ import (
 )
 
 const (
-	// MaxTokenLife bounds how long a token can be used.
-	MaxTokenLife = 30 * 24 * time.Hour
-	maxTokens    = 10_000
-	// An outage stops the fleet's clock, so a token also expires by the wall clock, tokenWallGrace later. The grace is
-	// longer than any wall clock is expected to be wrong by.
-	tokenWallGrace = 24 * time.Hour
-
 	// The member list's limit on host numbers rises in steps of an eighth, within these bounds. Small steps would send
 	// every node a new member list too often, and large ones waste numbers, since a restore skips the rest of the step.
 	minNumberStep, maxNumberStep = 64, 4096
-
-	// firstAdmin is the name of the operator that a fleet is created with. It enters the state when it first gives an
-	// order.
-	firstAdmin = "admin"
 )
 
 // Enrolled is the answer to one enrolment.
@@ -43,55 +31,6 @@ func (s *State) MemberList() *api.MemberList { return s.data.MemberList }
 
 func isServer(role api.Role) bool {
 	return role == api.Role_ROLE_CONTROLLER || role == api.Role_ROLE_RELAY || role == api.Role_ROLE_STORE
-}
-
-func (s *State) createToken(by string, t *api.Token) error {
-	if t.Role < api.Role_ROLE_RELAY || t.Role > api.Role_ROLE_ADMIN {
-		return reject(Invalid, "a token's role must be host, relay, store, builder, view, deploy or admin")
-	}
-	if err := fleet.CheckScope(t.Role, t.Services); err != nil {
-		return reject(Invalid, "%v", err)
-	}
-	if t.MayLeave && t.Role != api.Role_ROLE_HOST {
-		return reject(Invalid, "only hosts can be allowed to leave")
-	}
-	if t.MaxHosts > 0 && t.Role != api.Role_ROLE_HOST {
-		return reject(Invalid, "only a token for hosts can be given a number of hosts")
-	}
-	if t.TtlMs <= 0 || t.TtlMs > MaxTokenLife.Milliseconds() {
-		return reject(Invalid, "a token must expire, after %v at most", MaxTokenLife)
-	}
-	s.data.Tokens = slices.DeleteFunc(s.data.Tokens, s.expired)
-	if len(s.data.Tokens) >= maxTokens {
-		return reject(Conflict, "%d tokens are in force already: with --hosts, one token can enrol any number of hosts", maxTokens)
-	}
-	t = proto.CloneOf(t)
-	t.Created = s.data.Now
-	s.data.Tokens = append(s.data.Tokens, t)
-	s.record(by, "created a %s token good for %v%s%s%s", fleet.RoleName(t.Role), fleet.Millis(t.TtlMs),
-		suffix(", for ", t.Name), suffix(", limited to ", fleet.DescribeSelector(t.Labels)),
-		suffix(", limited to the services ", strings.Join(t.Services, ", ")))
-	if t.MaxHosts > 0 && !t.FoundingIsFree {
-		s.record(by, "allowed that token %d hosts", t.MaxHosts)
-	}
-	if t.MayLeave {
-		s.record(by, "allowed the hosts that enrol with that token to leave")
-	}
-	return nil
-}
-
-func (s *State) expired(t *api.Token) bool {
-	return s.data.Now.FleetMs-t.Created.FleetMs >= t.TtlMs ||
-		s.data.Now.WallUnixMs-t.Created.WallUnixMs >= t.TtlMs+tokenWallGrace.Milliseconds()
-}
-
-// Token returns the token with that hash, unless it is unknown or has expired.
-func (s *State) Token(hash []byte) (*api.Token, error) {
-	i := slices.IndexFunc(s.data.Tokens, func(t *api.Token) bool { return bytes.Equal(t.Hash, hash) })
-	if i < 0 || s.expired(s.data.Tokens[i]) {
-		return nil, reject(Denied, "the token is wrong or has expired: make a new one with `fleetwave token create`")
-	}
-	return s.data.Tokens[i], nil
 }
 
 func (s *State) enrolAll(enrolments []*api.Enrolment) []Enrolled {
@@ -110,8 +49,6 @@ func (s *State) enrolAll(enrolments []*api.Enrolment) []Enrolled {
 		}
 		if isNew {
 			s.countAgainst(token, n)
-		}
-		if isNew && e.Bounded {
 			s.countName(token, n)
 		}
 	}
@@ -163,12 +100,12 @@ func (s *State) CheckEnrolment(e *api.Enrolment) (*api.Node, error) {
 	case s.nextNumber() > fleet.MaxHostNumber:
 		return nil, reject(Conflict, "the fleet has used all %d host numbers", fleet.MaxHostNumber)
 	}
-	if token.MaxHosts > 0 && !bytes.Equal(old.GetPublicKey(), n.PublicKey) {
+	if n.Role == api.Role_ROLE_HOST && !bytes.Equal(old.GetPublicKey(), n.PublicKey) {
 		if err := cmp.Or(s.checkRoomOn(token), s.checkChosenLabels(token, n)); err != nil {
 			return nil, err
 		}
 	}
-	if old == nil && e.Bounded {
+	if old == nil {
 		if err := s.checkRoomForName(token); err != nil {
 			return nil, err
 		}
@@ -183,7 +120,7 @@ func (s *State) enrol(n *api.Node) *api.Node {
 	case old != nil && bytes.Equal(old.PublicKey, n.PublicKey):
 		return old
 	case old != nil:
-		s.revoke(old, departed)
+		s.revoke(old)
 		n.Number, n.ExcludedBecause, n.KeySerial = old.Number, old.ExcludedBecause, s.nextKeySerial()
 		s.record(n.Name, "enrolled again with a new key")
 	case n.Role == api.Role_ROLE_HOST:
@@ -220,49 +157,6 @@ func checkNode(n *api.Node) error {
 		return errors.Join(fleet.CheckName("the region", n.Region), fleet.CheckAddress(n.Address))
 	}
 	return nil
-}
-
-// UnknownCaller returns who, unless the state already has that key under the same name and role. Then it returns nil.
-func (s *State) UnknownCaller(who *api.Node) *api.Node {
-	if n := s.byName[who.GetName()]; bytes.Equal(n.GetPublicKey(), who.GetPublicKey()) && n.GetRole() == who.GetRole() {
-		return nil
-	}
-	return who
-}
-
-// AdmitCaller returns an error if a certificate's holder may not give orders. Otherwise it reports whether the holder's
-// key must be recorded, with an Introduce command, before the order.
-//
-// Only a recorded key can be revoked or renewed, and so remain valid after a rotation. A thief of the fleet's keys can
-// make any certificate, so merely giving an order does not get a key recorded. There are two exceptions: the first
-// admin, who never enrols, and an admin whom a restore has forgotten, who would otherwise be locked out by ordering a
-// rotation.
-func (s *State) AdmitCaller(who *api.Node, cmd *api.Command) (introduce bool, err error) {
-	switch {
-	case s.UnknownCaller(who) == nil:
-		return false, nil
-	case who.Session != nil && (who.Generation < s.data.MemberList.Keys.GetGeneration() || who.Session.SignOuts < s.data.MemberList.SignOuts):
-		return false, reject(Denied, "the session of %s has been ended: sign in again with `fleetwave login`", who.Name)
-	case who.Session != nil:
-		return false, nil
-	case who.Generation < s.data.MemberList.Keys.GetGeneration():
-		return false, reject(Denied, "the fleet's keys have been rotated, and it does not know this key as that of %s %s: enrol again",
-			fleet.RoleName(who.Role), who.Name)
-	}
-	return s.byName[who.Name] == nil && (who.Name == firstAdmin || cmd.GetRotateKeys() != nil), nil
-}
-
-// introduce records a node that has a certificate without having enrolled.
-func (s *State) introduce(n *api.Node) {
-	if s.byName[n.GetName()] != nil || n.GetRole() == api.Role_ROLE_HOST {
-		return
-	}
-	n = proto.CloneOf(n)
-	n.KeySerial = 0 // The certificate may be forged, and name the serial of another's key.
-	s.putNode(n)
-	if n.GetRole() == api.Role_ROLE_ADMIN && n.Name != firstAdmin {
-		s.record(n.Name, "enrolled as admin without a token, by ordering a rotation")
-	}
 }
 
 func (s *State) moveNode(moved *api.Node) error {
@@ -305,10 +199,10 @@ func (s *State) changeNode(by string, change *api.ChangeNodeRequest) error {
 		did, n.ExcludedBecause = "included", ""
 	case api.ChangeNodeRequest_ACTION_RETIRE:
 		did, n.Retired = "retired", true
-		s.revoke(n, departed)
+		s.revoke(n)
 	case api.ChangeNodeRequest_ACTION_REVOKE:
 		did = "revoked the key of"
-		s.revoke(n, distrusted)
+		s.revoke(n)
 	case api.ChangeNodeRequest_ACTION_LABEL:
 		return s.relabel(by, n, change)
 	case api.ChangeNodeRequest_ACTION_ALLOW_LEAVE:

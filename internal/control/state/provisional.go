@@ -60,7 +60,7 @@ func (svc *Service) Unsettled() (rollouts []*api.Rollout) {
 	return rollouts
 }
 
-// repeatableEnding is the rollback at the deadline that a bare majority gives. It may be shown and then lost, so it follows from
+// repeatableEnding is the rollback that a bare majority gives at the deadline, and which claims no cause. It may be shown and then lost, so it follows from
 // the rollout's acceptance alone, and the next leader repeats it exactly. That leader's fleet clock may have gone back as far as
 // the acceptance, so only the wall clock's part of the stamps tells when the time ran out.
 func repeatableEnding(r *api.Rollout) *api.Ending {
@@ -69,7 +69,8 @@ func repeatableEnding(r *api.Rollout) *api.Ending {
 		return &api.Stamp{FleetMs: r.Accepted.FleetMs, WallUnixMs: r.Accepted.WallUnixMs + d.Milliseconds()}
 	}
 	return &api.Ending{
-		Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_DEADLINE, Decided: after(allowed), Ended: after(allowed + fleet.PermitDrain),
-		Reason: fmt.Sprintf("out of time after %v, as far as a bare majority of controllers could tell", allowed),
+		Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: api.Cause_CAUSE_UNCONFIRMED, Decided: after(allowed), Ended: after(allowed + fleet.PermitDrain),
+		Reason: fmt.Sprintf("unconfirmed: a bare majority of controllers could not rule out that its %v had passed, "+
+			"or that it had been rolled back already", allowed),
 	}
 }

@@ -12,21 +12,6 @@ import (
 
 // A revocation never ends: it must outlast the certificate, because a restored backup may have the key on record, and a key on
 // record can renew. So that the member list stays small all the same, it revokes a key by its serial, which takes about one bit.
-//
-// Version 0.1.0 knows no serials. For its sake the latest revocations are listed by value too. Hosts that come and go are counted
-// apart, so that they cannot push a stolen key off that list.
-const (
-	listedDepartures = 512
-	listedOthers     = 10_000
-)
-
-// A revocationReason says why a key is revoked.
-type revocationReason int
-
-const (
-	departed   revocationReason = iota // its node has left, been retired or got a new key
-	distrusted                         // an operator has revoked the key alone
-)
 
 // revocations indexes the revoked keys.
 type revocations struct {
@@ -75,43 +60,32 @@ func (s *State) nextKeySerial() uint64 {
 }
 
 // skipLostKeySerials passes the serials that lost entries may have given out. Each of those raised the state's serial too, and
-// that has just jumped past them all.
+// that has just jumped past them all. If certificates may have been issued with them, every node is told.
 func (s *State) skipLostKeySerials() {
 	records := s.keyRecords()
-	records.LastSerial = max(records.LastSerial, fleet.MaxHostNumber+s.data.Serial)
+	lost := &api.SerialRange{First: max(records.LastSerial, fleet.MaxHostNumber) + 1, Last: fleet.MaxHostNumber + s.data.Serial}
+	records.LastSerial = max(records.LastSerial, lost.Last)
+	if !s.hasEveryDurableEntry() {
+		s.reissueMemberList(func(r *api.MemberList) { r.ForgottenSerials = append(r.ForgottenSerials, lost) })
+	}
 }
 
-func (s *State) revoke(n *api.Node, why revocationReason) {
+func (s *State) revoke(n *api.Node) {
 	if !s.Revoked(n.PublicKey) {
 		s.revoked.keys[string(n.PublicKey)] = true
 		s.reissueMemberList(func(r *api.MemberList) {
-			r.RevokedKeys = append(r.RevokedKeys, n.PublicKey)
-			if !slices.Contains(s.serialsOf[string(n.PublicKey)], 0) {
-				s.revokeBySerial(r, n, why)
+			if serials := s.serialsOf[string(n.PublicKey)]; slices.Contains(serials, 0) {
+				r.RevokedKeys = append(r.RevokedKeys, n.PublicKey)
+			} else {
+				s.keyRecords().Revoked = append(s.keyRecords().Revoked, n.PublicKey)
+				s.revoked.serials.AddMany(serials)
+				r.RevokedSerials = s.revoked.encodeSerials()
 			}
 			r.Admins = slices.DeleteFunc(r.Admins, func(admin *api.Node) bool { return bytes.Equal(admin.PublicKey, n.PublicKey) })
 		})
 	}
 	if n.Role == api.Role_ROLE_STORE {
 		s.forgetStore(n.Name)
-	}
-}
-
-// revokeBySerial adds a key's serial to a member list, and takes out the oldest key that is listed only for version 0.1.0.
-func (s *State) revokeBySerial(r *api.MemberList, n *api.Node, why revocationReason) {
-	records := s.keyRecords()
-	records.Revoked = append(records.Revoked, n.PublicKey)
-	s.revoked.serials.AddMany(s.serialsOf[string(n.PublicKey)])
-	r.RevokedSerials = s.revoked.encodeSerials()
-
-	listed, limit := &records.ListedOthers, listedOthers
-	if why == departed && n.Role == api.Role_ROLE_HOST {
-		listed, limit = &records.ListedDepartures, listedDepartures
-	}
-	if *listed = append(*listed, n.PublicKey); len(*listed) > limit {
-		oldest := (*listed)[0]
-		*listed = (*listed)[1:]
-		r.RevokedKeys = slices.DeleteFunc(r.RevokedKeys, func(key []byte) bool { return bytes.Equal(key, oldest) })
 	}
 }
 

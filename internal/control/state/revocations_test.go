@@ -1,10 +1,8 @@
 package state_test
 
 import (
-	"bytes"
 	"flag"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -65,11 +63,8 @@ func TestTheMemberListStaysSmallAndForgetsNoRevocation(t *testing.T) {
 	}
 	memberList := l.MemberList()
 	t.Logf("after %d departures the member list has %d bytes", *departures, proto.Size(memberList))
-	if size, limit := proto.Size(memberList), 32<<10+*departures/3; size > limit {
+	if size, limit := proto.Size(memberList), 10<<10+*departures/3; size > limit {
 		t.Errorf("the member list has %d bytes, and should have at most %d", size, limit)
-	}
-	if !slices.ContainsFunc(memberList.RevokedKeys, func(key []byte) bool { return bytes.Equal(key, Hash("eve")) }) {
-		t.Error("hosts have pushed a stolen key off the list that version 0.1.0 reads")
 	}
 
 	snapshot, _ := l.Snapshot()
@@ -138,5 +133,49 @@ func TestAStoreIsKnownByItsKeyAndNotByItsName(t *testing.T) {
 	l.Must(&api.Command{Kind: &api.Command_Enrol{Enrol: &api.Enrolments{Enrolments: []*api.Enrolment{{TokenHash: token.Hash, Node: namesake}}}}})
 	if l.Foreign(namesake) || l.BeganAfter(store, before) {
 		t.Error("a store that enrolled again made the log's own past look like another's")
+	}
+}
+
+func TestAKeyThatWasListedTwiceStaysRevokedOnceItIsListedByItsSerialAlone(t *testing.T) {
+	l := New(t, 3, nil)
+	gone := l.Node("h1")
+	l.Must(changeNode("h1", api.ChangeNodeRequest_ACTION_REVOKE))
+	list := proto.CloneOf(l.MemberList())
+	list.RevokedKeys = [][]byte{gone.PublicKey, Hash("no serial")}
+	l.Data().MemberList = list
+	l.RestartAsReleased()
+	if expectRevoked(l, true, gone, &api.Node{PublicKey: Hash("no serial")}); len(l.MemberList().RevokedKeys) != 1 {
+		t.Errorf("%d keys are listed by value", len(l.MemberList().RevokedKeys))
+	}
+}
+
+func TestWhoeverARestoreForgetsHasNoRightsAnywhere(t *testing.T) {
+	l := New(t, 1, nil)
+	l.Enrol(api.Role_ROLE_ADMIN, &api.Node{Name: "ann"})
+	backup, _ := l.Snapshot()
+	l.Enrol(api.Role_ROLE_ADMIN, &api.Node{Name: "eve"})
+	l.Enrol(api.Role_ROLE_BUILDER, &api.Node{Name: "builder"})
+	l.Enrol(api.Role_ROLE_RELAY, &api.Node{Name: "relay", Region: "a"})
+	l.Enrol(api.Role_ROLE_VIEW, &api.Node{Name: "viewer"})
+	forgotten, relay, memberList := []*api.Node{l.Node("eve"), l.Node("builder"), l.Node("viewer")}, l.Node("relay"), l.MemberList()
+
+	l.State, _ = state.Restore(backup)
+	l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true, MemberList: memberList}}})
+	l.Enrol(api.Role_ROLE_ADMIN, &api.Node{Name: "newcomer"})
+	f := identitytest.NewFleet(t)
+	peer := f.Identity(&api.Node{Name: "peer", Role: api.Role_ROLE_STORE})
+	if err := peer.AdoptMemberList(f.Sign(l.MemberList())); err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range forgotten {
+		if _, err := l.AdmitCaller(n); err == nil || !peer.Revokes(n) {
+			t.Errorf("the controllers tell %s: %v, and a store shuts it out: %v", n.Name, err, peer.Revokes(n))
+		}
+	}
+	founder := &api.Node{Name: "admin", Role: api.Role_ROLE_ADMIN, PublicKey: Hash("admin")}
+	for _, n := range []*api.Node{l.Node("ann"), l.Node("newcomer"), relay, founder} {
+		if _, err := l.AdmitCaller(n); err != nil || peer.Revokes(n) {
+			t.Errorf("the controllers tell %s: %v, and a store shuts it out: %v", n.Name, err, peer.Revokes(n))
+		}
 	}
 }

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func TestDeletedServicesDoNotCountTowardsTheLimit(t *testing.T) {
@@ -33,5 +36,18 @@ func TestDeletedServicesDoNotCountTowardsTheLimit(t *testing.T) {
 	}
 	if err := create("kept-0"); err != nil {
 		t.Errorf("a full fleet cannot change a service: %v", err)
+	}
+}
+
+func TestADismissalOutranksEveryGoalWithOtherMembers(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	for _, region := range []string{"a", "b"} {
+		before, spec := l.Svc().Goal, proto.CloneOf(l.Svc().Spec)
+		spec.Hosts = &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: []string{region}}}}
+		l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+		if d := fleet.Dismissal(l.Svc().Goal); d.Epoch <= before.Epoch {
+			t.Errorf("after the goal of epoch %d, the dismissal is %v", before.Epoch, d)
+		}
 	}
 }

@@ -162,7 +162,7 @@ func (s *State) advanceClock(to *api.Stamp) {
 }
 
 func (s *State) carryOut(cmd *api.Command) Result {
-	_, err := s.AdmitCaller(cmd.UnknownCaller, cmd)
+	_, err := s.AdmitCaller(cmd.UnknownCaller)
 	if err != nil {
 		return Result{Err: err}
 	}
@@ -350,6 +350,9 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 		}
 	}
 	_ = s.migrateTo(leastVersion) // This controller supports it.
+	if !begin.GetClockRan() {
+		s.ageTokens()
+	}
 	if !begin.GetLostEntries() {
 		return
 	}
@@ -373,7 +376,6 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 		}
 		for _, b := range svc.Builds {
 			s.setStores(b, b.Stores, b.AbsentStores) // The recovered member list may have shut some out.
-			b.Questioned = b.Questioned || b.Unproven && begin.GetQuestionsBuilds()
 		}
 		svc.Goal = nil
 		s.refresh(svc)

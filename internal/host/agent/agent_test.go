@@ -331,3 +331,18 @@ func TestAHostWhoseDiskTakesNoWritesRollsBackAndRestartsItsProgram(t *testing.T)
 		t.Errorf("the next agent would not know of the rollback: it finds %v", found)
 	}
 }
+
+func TestADismissalStopsOnlyAHostThatItLeavesOut(t *testing.T) {
+	r := newRig(t)
+	v1 := r.serve("v1")
+
+	// A stolen relay has the dismissal too. If the host took it, the next goal would be too old.
+	goal := r.nextGoal(v1, nil)
+	dismissal := fleet.Dismissal(&api.Goal{Service: goal.Service, Epoch: goal.Epoch + 10})
+	r.relay.greetWith(&api.RelayToHost{Goals: []*api.Signed{r.fleet.Sign(dismissal), r.fleet.Sign(goal)}})
+	r.await(api.Fact_KIND_HEALTHY, v1.Id)
+
+	dismissal.Hosts = &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: []string{"elsewhere"}}}}
+	r.relay.greetWith(&api.RelayToHost{Goals: []*api.Signed{r.fleet.Sign(dismissal)}})
+	supervisortest.Eventually(t, "the host has left the service", func() bool { return r.report() == nil })
+}

@@ -93,7 +93,7 @@ func askForAgentGoal(ctx context.Context, id *identity.Identity, relay *api.Node
 		}
 		for _, signed := range m.Goals {
 			next := new(api.Goal)
-			if id.Open(signed, next) != nil || next.Service != fleet.AgentService {
+			if id.Open(signed, next) != nil || next.Service != fleet.AgentService || next.Dismissal {
 				continue
 			}
 			goal = next

@@ -251,7 +251,7 @@ func (a *Agent) adoptGoal(signed *api.Signed) error {
 		return err
 	}
 	s, member := a.service(goal.Service), fleet.Member(goal, a.Identity.Node())
-	if s == nil && !member {
+	if (s == nil && !member) || (goal.Dismissal && member) {
 		return nil
 	}
 	if s == nil {

@@ -44,12 +44,16 @@ func (c *maintainer) rotateKeys(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The first thief forges a new admin, and the second impersonates the first admin. The third does too, but starts only
+	// The first thief forges a new admin's session, and the second impersonates the first admin. The third does too, but starts only
 	// after the keys are retired.
 	thieves := []string{c.name(history.ThiefPrefix), c.name(history.ThiefPrefix), c.name(history.ThiefPrefix)}
 	forged, generation, keys := make([]*identity.Identity, 3), stolen.Generation(), stolen.Authority()
 	for i, name := range []string{thieves[0], identity.FirstAdmin, identity.FirstAdmin} {
-		if forged[i], err = keys.NewIdentity(&api.Node{Name: name, Role: api.Role_ROLE_ADMIN}, stolen.SignedMemberList()); err != nil {
+		admin := &api.Node{Name: name, Role: api.Role_ROLE_ADMIN}
+		if name != identity.FirstAdmin {
+			admin.Session = &api.Session{SignOuts: stolen.MemberList().GetSignOuts()}
+		}
+		if forged[i], err = keys.NewIdentity(admin, stolen.SignedMemberList()); err != nil {
 			return err
 		}
 	}

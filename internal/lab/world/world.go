@@ -23,6 +23,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/hostdriver"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 	"github.com/fleetwave/fleetwave/internal/lab/sim/swarmsim"
@@ -129,6 +130,9 @@ func (w *World) Enrol(nodes []*api.Node) error {
 	if w.memberList == nil {
 		for _, role := range []api.Role{api.Role_ROLE_STORE, api.Role_ROLE_HOST} {
 			token := &api.Token{Hash: []byte{byte(role)}, Role: role, TtlMs: (24 * time.Hour).Milliseconds()}
+			if role == api.Role_ROLE_HOST {
+				token.MaxHosts = fleet.MaxHostNumber
+			}
 			if err := w.Log.Insert(&api.Command{Kind: &api.Command_CreateToken{CreateToken: token}}); err != nil {
 				return err
 			}

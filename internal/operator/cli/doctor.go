@@ -174,6 +174,9 @@ func probeAll[T any](
 }
 
 // controllers lists the controllers that work, and checks their clocks against the time at which they were asked.
+// standardControllers is the fewest that have one to spare after the loss of one.
+const standardControllers = 5
+
 func (c *checkup) controllers(survey *diagnosis.Survey, asked time.Time) {
 	for _, n := range survey.Controllers {
 		switch {
@@ -190,6 +193,9 @@ func (c *checkup) controllers(survey *diagnosis.Survey, asked time.Time) {
 	}
 	if len(survey.Leader.GetVoters()) > 0 && len(survey.Leader.Voters) < 3 {
 		c.find(warning, "majority", "the loss of one more controller would stop all rollouts")
+	} else if voters := len(survey.Leader.GetVoters()); voters > 0 && voters < standardControllers && spansRegions(survey) {
+		c.find(note, "majority", "one outage would leave a bare majority, which cannot confirm a rollback without a store, or reboot "+
+			"without all of them: a fleet of several regions should have %d controllers, so see `fleetwave controllers add`", standardControllers)
 	}
 }
 
@@ -288,4 +294,8 @@ func (c *checkup) hosts(ctx context.Context, leader *api.DescribeResponse, servi
 		c.find(warning, "hosts", "`fleetwave hosts --troubled` lists all %d that are not healthy on their goal",
 			troubled.Total)
 	}
+}
+
+func spansRegions(survey *diagnosis.Survey) bool {
+	return slices.ContainsFunc(survey.Controllers, func(c diagnosis.Controller) bool { return c.Region != survey.Controllers[0].Region })
 }

@@ -194,7 +194,7 @@ func describeEnding(r *api.Rollout) string {
 
 func adviceAfterRollback(r *api.Rollout) string {
 	switch cause := r.Ending.Cause; {
-	case cause == api.Cause_CAUSE_DEADLINE:
+	case fleet.TimedOut(cause):
 		return "\nThe build may be shipped again. First see what `fleetwave doctor` finds."
 	case r.Ending.WorseWithoutControl && r.Previous == nil:
 		return "\nThe build may be shipped again, and is barred if it still fails after five minutes. To see what the program printed, run " +

@@ -317,7 +317,7 @@ func repeatedInVain(s *api.ServiceStatus) (problems []Problem) {
 		})
 	}
 	ending := s.Rollout.GetEnding()
-	unanswered := ending.GetCause() == api.Cause_CAUSE_STALLED || ending.GetCause() == api.Cause_CAUSE_DEADLINE
+	unanswered := ending.GetCause() == api.Cause_CAUSE_STALLED || fleet.TimedOut(ending.GetCause())
 	if unanswered && s.PendingSettings.GetRollOut() && s.LacksHosts == "" {
 		problems = append(problems, Problem{
 			Kind: Stuck, Title: "New settings of " + s.Service + " have not reached its hosts",

@@ -209,7 +209,13 @@ func TestGoalsReachThoseTheyConcern(t *testing.T) {
 	b.want("only the highest", b.down(eu), []string{"web@4"})
 
 	b.report(us, healthy("web", 1, "old"))
-	b.want("left behind", b.down(us), []string{"web@4"})
+	b.want("the goal is not for a host that claims to be left behind", b.down(us), []string{})
+	left := &api.Goal{}
+	b.must(b.open(goal("web", 4, "eu"), left))
+	b.must(b.FromLeader(b.now, l, &api.FromLeader{Dismissals: []*api.Signed{sign(fleet.Dismissal(left))}}))
+	b.want("left behind", b.down(us), []string{"web@3"})
+	b.report(eu, healthy("web", 1, "old"))
+	b.want("a member is not dismissed", b.down(eu), []string{})
 	b.report(us, healthy("web", 1, "old"))
 	b.want("told once", b.down(us), []string{})
 }

@@ -18,7 +18,7 @@ func (r *Relay) adoptGoal(signed *api.Signed) error {
 	}
 	s, known := r.serviceNamed[goal.Service]
 	if !known {
-		s = &service{sum: newSum()}
+		s = &service{sum: newSum(), dismissal: r.dismissalOf(goal.Service)}
 		r.services = append(r.services, s)
 		r.serviceNamed[goal.Service] = s
 	} else if goal.Epoch <= s.goal.Epoch {
@@ -40,7 +40,7 @@ func (r *Relay) adoptGoal(signed *api.Signed) error {
 		if !known {
 			r.count(h, h.report) // what it said of this service has been left out so far
 		}
-		if p := h.part(s); p != nil && h.needsGoal(p) {
+		if p := h.part(s); p != nil && h.needsOrders(p) {
 			r.wake(h)
 		}
 	}
@@ -60,10 +60,8 @@ func onlyReassigns(old, next *api.Goal) bool {
 func (h *Host) needsGoal(p *part) bool {
 	s := p.service
 	switch {
-	case p.sentEpoch == s.goal.Epoch:
+	case !p.member, p.sentEpoch == s.goal.Epoch:
 		return false
-	case !p.member: // A host that a goal leaves out needs it too, if it still goes by an older one.
-		return p.reported != nil && p.reported.Epoch < s.goal.Epoch
 	case h.asks > 0: // Its permit may be good only under the newest goal.
 		return true
 	case p.reported.GetEpoch() > p.sentEpoch: // It has a goal from another relay, which could say anything.

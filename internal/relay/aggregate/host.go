@@ -176,7 +176,7 @@ func (r *Relay) takeReport(now time.Duration, h *Host, m *api.HostToRelay) error
 		r.count(h, h.newest)
 	}
 	h.needsAck = h.needsAck || now >= h.noAckUntil || !r.hasLiveLeader(now)
-	if h.needsAck || slices.ContainsFunc(h.parts, h.needsGoal) {
+	if h.needsAck || slices.ContainsFunc(h.parts, h.needsOrders) {
 		r.wake(h)
 	}
 	return nil
@@ -213,6 +213,9 @@ func (r *Relay) ToHost(now time.Duration, h *Host) *api.RelayToHost {
 			}
 			m.Goals = append(m.Goals, s.signed)
 			p.sentEpoch, p.sentAssignment = s.goal.Epoch, s.shares.Of(h.node.Number)
+		} else if h.needsDismissal(p) {
+			m.Goals = append(m.Goals, s.dismissal.signed)
+			p.sentEpoch, p.sentAssignment = s.dismissal.goal.Epoch, nil
 		}
 		if p.unsentPlace != nil {
 			m.Neighbourhoods = append(m.Neighbourhoods, p.unsentPlace)

@@ -101,6 +101,9 @@ func (r *Relay) FromLeader(now time.Duration, l *Leader, m *api.FromLeader) erro
 	for _, goal := range m.Goals {
 		problems = append(problems, r.adoptGoal(goal))
 	}
+	for _, dismissal := range m.Dismissals {
+		problems = append(problems, r.adoptDismissal(dismissal))
+	}
 	for _, reply := range m.Grants {
 		problems = append(problems, r.takeGrant(reply))
 	}

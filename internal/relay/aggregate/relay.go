@@ -37,6 +37,7 @@ type Relay struct {
 	memberListOpened *api.MemberList
 	services         []*service // those with a goal, in the order of their arrival
 	serviceNamed     map[string]*service
+	dismissals       map[string]*dismissal // by service
 	fleet            directory
 
 	hosts     map[uint32]*Host
@@ -59,6 +60,7 @@ type Relay struct {
 type service struct {
 	goal      *api.Goal
 	signed    *api.Signed
+	dismissal *dismissal // its goal is nil until one has come
 	sum       sum
 	challenge *challenge // the newest
 
@@ -77,6 +79,7 @@ func New(open Opener) *Relay {
 	return &Relay{
 		open:         open,
 		serviceNamed: map[string]*service{},
+		dismissals:   map[string]*dismissal{},
 		fleet:        directory{absent: roaring.New()},
 		hosts:        map[uint32]*Host{},
 		hostFacts:    newSum(),

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
@@ -147,6 +148,10 @@ func (id *Identity) StillGood(cert *x509.Certificate) error {
 	holder, err := PeerOf(cert)
 	if err != nil {
 		return err
+	}
+	if fleet.IsForgotten(id.MemberList(), holder) {
+		return fmt.Errorf("the key of %s is %w, since the fleet has been restored from before it enrolled: "+
+			"it must enrol again, with a new token", cert.Subject.CommonName, ErrRevoked)
 	}
 	if id.Revokes(holder) {
 		return fmt.Errorf("the key of %s is %w: it must enrol again, with a new token", cert.Subject.CommonName, ErrRevoked)

@@ -147,7 +147,8 @@ func (id *Identity) resave() {
 }
 
 func (r *memberList) revokes(holder *api.Node) bool {
-	return r.revoked[string(holder.PublicKey)] || r.serials != nil && r.serials.Contains(fleet.KeySerial(holder))
+	bySerial := r.serials != nil && r.serials.Contains(fleet.KeySerial(holder))
+	return bySerial || r.revoked[string(holder.PublicKey)] || fleet.IsForgotten(r.MemberList, holder)
 }
 
 func (r *memberList) shutsOut(peer *api.Node) bool {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // ServiceName is the one service that a Log starts with.
@@ -107,7 +108,11 @@ func (l *Log) RestartAsReleased() {
 func (l *Log) Enrol(role api.Role, nodes ...*api.Node) {
 	l.T.Helper()
 	token, entry := Hash(role.String()), &api.Enrolments{}
-	l.Must(&api.Command{Kind: &api.Command_CreateToken{CreateToken: &api.Token{Hash: token, Role: role, TtlMs: 60_000}}})
+	request := &api.Token{Hash: token, Role: role, TtlMs: 60_000}
+	if role == api.Role_ROLE_HOST {
+		request.MaxHosts = fleet.MaxHostNumber
+	}
+	l.Must(&api.Command{Kind: &api.Command_CreateToken{CreateToken: request}})
 	for _, n := range nodes {
 		n.Address, n.PublicKey = n.Name+":1", Hash(n.Name)
 		entry.Enrolments = append(entry.Enrolments, &api.Enrolment{TokenHash: token, Node: n})

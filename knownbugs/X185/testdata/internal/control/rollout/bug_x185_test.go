@@ -19,7 +19,7 @@ func TestBugX185ABadBuildPassesAComparisonWithAnOutageLongPast(t *testing.T) {
 	shipped := r.ship("sound")
 	r.untilWave(2)
 	r.hosts[7].dead, r.cannotMakeDurable = true, true
-	wantCause(t, r.ending(shipped), api.Cause_CAUSE_DEADLINE)
+	wantCause(t, r.ending(shipped), api.Cause_CAUSE_UNCONFIRMED)
 	outage, r.hosts[7].dead, r.cannotMakeDurable = false, false, false
 	r.elect()
 	r.runFor(time.Hour)

@@ -1,0 +1,55 @@
+package aggregate
+
+import (
+	"fmt"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A dismissal is sent in place of the goal to a host that reports on a service which does not select it. Any host can claim to run
+// any service, and a goal has the service's variables.
+type dismissal struct {
+	goal   *api.Goal
+	signed *api.Signed
+}
+
+func (r *Relay) adoptDismissal(signed *api.Signed) error {
+	goal := &api.Goal{}
+	if err := r.open(signed, goal); err != nil {
+		return fmt.Errorf("dismissal: %w", err)
+	}
+	// It may come before the service's first goal.
+	d := r.dismissalOf(goal.Service)
+	if !goal.Dismissal || goal.Epoch <= d.goal.GetEpoch() {
+		return nil
+	}
+	d.goal, d.signed = goal, signed
+	if s := r.serviceNamed[goal.Service]; s != nil {
+		for h := range r.eachHost {
+			if p := h.part(s); p != nil && h.needsDismissal(p) {
+				r.wake(h)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Relay) dismissalOf(service string) *dismissal {
+	if r.dismissals[service] == nil {
+		r.dismissals[service] = &dismissal{}
+	}
+	return r.dismissals[service]
+}
+
+// needsDismissal reports whether the host has been left out of a service, and still goes by an older goal.
+func (h *Host) needsDismissal(p *part) bool {
+	d := p.service.dismissal.goal
+	if p.member || p.reported == nil || d == nil {
+		return false
+	}
+	return max(p.reported.Epoch, p.sentEpoch) < d.Epoch && !fleet.Member(d, h.node)
+}
+
+// needsOrders reports whether the host must be sent a goal or a dismissal.
+func (h *Host) needsOrders(p *part) bool { return h.needsGoal(p) || h.needsDismissal(p) }

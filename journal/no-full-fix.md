@@ -1,0 +1,48 @@
+# Bugs that have no full fix
+
+For each of these, two histories look the same to the node that must act, and the promises demand opposite acts. Each pair was read again against
+the code, with the question: what else could that node know? They stay in [knownbugs](../knownbugs).
+
+## A bare majority of controllers
+
+| Bug | One history | The other | Safe side | Could it know more? |
+|---|---|---|---|---|
+| [F4](bugs/F4-no-rollback-without-stores.md) | The absent controller and a disk that was then lost took a rollback. | Nobody ordered one. | Carry it out, and confirm nothing. | Only from a third witness, and none is in reach by the premise. |
+| [F9](bugs/F9-wrong-clock-at-a-restart.md) | The clock is right, and a rollback was shown at the deadline. | The clock is wrong, and seconds have passed. | Roll back, and bar nothing. | A store that stayed up could tell, but a stolen one could then turn a shown rollback into a success. |
+| [N1](bugs/N1-late-endings-in-explore.md) | The leader's clock is right. | It is fast, and a successor would let the rollout succeed. | End late. | The fence could carry the time. The model refuted that in three ways, and refusing 0.1.0 removes only one. |
+| [X2](bugs/X2-a-silent-store-kept-the-others-from-vouching.md) | The silent store has a later mark. | It has none. | Wait. | Excusing it beforehand was built, and lost decisions after an `overrule`. |
+
+Two things could change, and did.
+
+**The ending says no more than is known.** It used to be "out of time after 44m0s", even after 7 s, or after an operator's rollback. Its cause is now
+`CAUSE_UNCONFIRMED`. The train treats it as it does a deadline. It cannot say more, because a later leader must be able to repeat it word for word.
+
+**Five controllers are the standard across regions.** All four bugs need a bare majority. With three that is any one outage or reboot, and with five it takes two.
+`doctor` says so for a fleet whose controllers span regions.
+
+Dropping the stores as witnesses would remove F4, F9 and N1 together. But no bare majority could then ever reboot, which is X2 made worse.
+
+## Hosts and stores
+
+| Bug | One history | The other | Safe side | Could it know more? |
+|---|---|---|---|---|
+| [X7](bugs/X7-a-stolen-store-makes-a-build-ready.md) | A store has synced the build. | It holds it in memory, and says the same. | Believe two regions. | No message proves a sync. A third region would outvote one thief, and stop a fleet that has two. |
+| [W15](bugs/W15-start-during-a-pending-withdrawal.md) | The pending withdrawal was committed. | It was lost with its leader. | Do not start. | Only the next leader knows. |
+| [W30](bugs/W30-an-older-good-build-was-not-started.md) | The forgotten build is good. | It was withdrawn long ago. | Do not start. | A longer history moves the limit, and the state must stay bounded. |
+| [W13](bugs/W13-no-restart-while-the-agent-hangs.md) | While the agent is silent, the build was rolled back. | It was not. | Do not start. | A supervisor could ask for permits itself, and would then be a second agent that can hang. |
+| [H16](bugs/H16-reboot-with-build-memory.md) | The host will be slow after its reboot. | It will not. | Verify first. | For every build there is a speed at which 30 s are too few. |
+
+## Slow or dead
+
+| Bug | One history | The other | Safe side |
+|---|---|---|---|
+| [X20](bugs/X20-no-leader-on-very-slow-disks.md) | The write will finish after 6 s. | The disk has hung. | Give up the lead. |
+| [X120](bugs/X120-no-leader-when-controllers-answer-late.md) | The peer will answer after 2 s. | It is dead. | Elect again. |
+| [X121](bugs/X121-slow-commits-miss-a-short-deadline.md) | The log turns slow in the last seconds. | It stays quick, and the rollout would have succeeded. | Keep the margin, and end late. |
+
+These three differ from the rest: any one limit could be moved, at the price of slower failovers or of sound rollouts. What cannot be had is no limit.
+So [the promises](../docs/GUARANTEES.md) now say, in figures, when a controller counts as up.
+
+One case of X20 had no known cause: a bare majority with one empty disk elects nobody if writes take 2 s. Its log shows a chain of limits. A fence is
+answered only after a synced write, and a probe waits for 2 s. With 7 s for a fence both controllers were vouched for, but the empty one then gave up
+waiting for a leader after 4 s, in the middle of the other's election, and fenced again. That was not kept, since it elected no leader either.
