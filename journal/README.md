@@ -62,6 +62,7 @@ day and a 10 GB program.
 |---|---|
 | [builders](builders.md) | Racing to report a commit, and whose fault a failed build is. |
 | [trains](trains.md) | When the next build is chosen, and what follows a bad one. |
+| [abandoned-stable](abandoned-stable.md) | Holding the train while hosts have given up on the stable build, without holding its fix. |
 | [several-faults](several-faults.md) | Finding the sound commits among bad ones, and when a failed build is blamed. |
 | [reverts](reverts.md) | Reverting a culprit exactly once, with git as the only record; what goes with it; and building the rest without it. |
 | [git-as-people-use-it](git-as-people-use-it.md) | Which side of a merge is the branch, what counts as a refusal, reverts in a shared repository, and the commits that Fleetwave makes to build. |
@@ -139,6 +140,8 @@ day and a 10 GB program.
 | [under-systemd](under-systemd.md) | Draining programs at a reboot, restarting a stuck agent, and testing the package without a virtual machine. |
 | [metrics](metrics.md) | Metrics are read at each scrape, and served by Prometheus's client library. |
 | [dashboard](dashboard.md) | Why it holds no key of its own, how 2,000 watchers share it, and what looking at it changed. |
+| [reading-yaml](reading-yaml.md) | Which library reads a file, what is refused, and why waves and a bake are the defaults. |
+| [stale-orders](stale-orders.md) | Orders from an old page or an old file, durations across an outage, and the false all-clear. |
 | [what-is-wrong-now](what-is-wrong-now.md) | One diagnosis for `status`, `doctor` and the dashboard, made by the client so that it needs no leader. |
 
 ## Measuring and checking

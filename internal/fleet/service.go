@@ -99,9 +99,8 @@ func FillDefaults(s *api.Service) {
 
 	orDefault(&s.Hosts, &api.Selector{})
 	orDefault(&s.Policy, &api.Policy{})
-	if len(s.Policy.WavesPercent) == 0 {
-		s.Policy.WavesPercent = []float64{100}
-	}
+	// The API cannot tell a bake of zero from none at all, so zero is taken at its word only beside waves.
+	FillWaves(s.Policy, s.Policy.BakeMs != 0 || len(s.Policy.WavesPercent) > 0)
 	for _, c := range s.Policy.Comparisons {
 		orDefault(&c.IntervalMs, min(max(s.Policy.BakeMs/4, 1000), 30_000))
 	}
@@ -111,7 +110,6 @@ func FillDefaults(s *api.Service) {
 	if traffic := s.Policy.Traffic; traffic != nil {
 		orDefault(&traffic.WarmUpMs, min(max(s.Policy.BakeMs/5, 1000), 60_000))
 	}
-	orDefault(&s.Policy.DeadlineMs, MaxDeadline.Milliseconds())
 	orDefault(&s.Policy.RollbackDeadlineMs, MaxRollbackDeadline.Milliseconds())
 }
 

@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +22,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
+// replayTakes is longer than a controller needs to apply the entries on its disk.
+const replayTakes = 5 * time.Second
+
 // A machine is Raft's state machine. It holds the replica, and this controller's estimate of the fleet's clock.
 type machine struct {
 	log *slog.Logger
@@ -34,13 +39,17 @@ type machine struct {
 	// lastEntry is the position in Raft's log of the last batch applied.
 	lastEntry uint64
 	clock     state.Clock
+	// clockRun is that of this controller's stamps. It is new unless the controller has seen the fleet's clock run: an entry must have
+	// come later than any that it replayed from its disk, beginning at firstApplied.
+	clockRun     uint32
+	firstApplied time.Duration
 	// leading is the context of the last term in which this controller led. derives is set until all that term's work has stopped.
 	leading context.Context
 	derives bool
 }
 
 func newMachine(log *slog.Logger) *machine {
-	m := &machine{log: log, replica: statelog.NewReplica(), clock: state.StartClock(clock.Boot())}
+	m := &machine{log: log, replica: statelog.NewReplica(), clock: state.StartClock(clock.Boot()), clockRun: rand.Uint32()}
 	m.unfit.Store(new(error))
 	return m
 }
@@ -50,7 +59,7 @@ func (m *machine) current() *state.State { return m.replica.State() }
 
 // now returns the fleet's time and the wall clock. The caller holds the lock.
 func (m *machine) now() *api.Stamp {
-	return &api.Stamp{FleetMs: m.clock.Read(clock.Boot()).Milliseconds(), WallUnixMs: clock.Wall().UnixMilli()}
+	return &api.Stamp{FleetMs: m.clock.Read(clock.Boot()).Milliseconds(), WallUnixMs: clock.Wall().UnixMilli(), ClockRun: m.clockRun}
 }
 
 func (m *machine) memberListVersion() uint64 {
@@ -100,6 +109,9 @@ func (m *machine) noteFitness() {
 func (m *machine) followClock(arrived time.Duration) {
 	if m.leading == nil || m.leading.Err() != nil {
 		m.clock.Follow(arrived, m.current())
+		if m.firstApplied = cmp.Or(m.firstApplied, clock.Boot()); arrived > m.firstApplied+replayTakes {
+			m.clockRun = m.current().Now().GetClockRun()
+		}
 	}
 }
 

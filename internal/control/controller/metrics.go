@@ -9,6 +9,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -183,8 +185,9 @@ func (t *term) measureService(p *metrics.Scrape, svc *state.Service, s *api.Serv
 		p.Gauge("service_hosts", "A service's hosts: all, those that are reporting, and those not healthy on their goal.",
 			float64(count), of("state", state)...)
 	}
-	hosts("all", uint64(s.Counts.GetHosts()))
-	hosts("present", uint64(s.Counts.GetPresent()))
+	members := roaring.AndNot(t.state.Members(svc), t.state.Canaries(svc))
+	hosts("all", members.GetCardinality())
+	hosts("present", members.AndCardinality(t.leader.Present()))
 	hosts("troubled", t.leader.Troubled(svc).GetCardinality())
 
 	overdue := func(state string, count uint32) {

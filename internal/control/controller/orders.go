@@ -54,6 +54,7 @@ func (control) ApplyService(ctx context.Context, req *api.ApplyServiceRequest) (
 		return nil, refusal(failed.Unwrap())
 	}
 	cmd := &api.Command{Key: req.Key, Service: spec.Name, RollOut: req.RollOut, Kind: &api.Command_ApplyService{ApplyService: spec}}
+	cmd.KeepOthersChanges, cmd.IfFileVersion = req.KeepOthersChanges, req.IfFileVersion
 	if req.Retry {
 		cmd.Retry, cmd.LiftBars = true, answer.BarredBuilds
 	}

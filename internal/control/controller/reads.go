@@ -81,7 +81,7 @@ func visibleSpec(ctx context.Context, spec *api.Service) *api.Service {
 func describeService(ctx context.Context, t *term, svc *state.Service) *api.GetServiceResponse {
 	return &api.GetServiceResponse{
 		Service: visibleSpec(ctx, svc.Spec), Goal: svc.GoalView(), ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause,
-		Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()), PendingSettings: svc.PendingSettings(),
+		FileVersion: svc.FileVersion, Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()), PendingSettings: svc.PendingSettings(),
 		Stages: t.leader.Stages(svc), Bases: svc.BasesToFetch(), BranchReadMsAgo: t.leader.BranchReadMsAgo(t.machine.now(), svc),
 	}
 }
@@ -200,7 +200,7 @@ func (control) GetCommit(ctx context.Context, req *api.GetCommitRequest) (*api.G
 }
 
 func (control) ListCommits(ctx context.Context, req *api.ListCommitsRequest) (*api.ListCommitsResponse, error) {
-	return read(ctx, readService(req.Service, func(_ *term, svc *state.Service) *api.ListCommitsResponse {
+	return read(ctx, readService(req.Service, func(t *term, svc *state.Service) *api.ListCommitsResponse {
 		list := &api.ListCommitsResponse{}
 		commits := svc.Commits
 		if req.Newest {
@@ -209,6 +209,9 @@ func (control) ListCommits(ctx context.Context, req *api.ListCommitsRequest) (*a
 		for _, c := range commits {
 			if c.Seq > req.AfterSeq && len(list.Commits) < limit(req.Limit) {
 				list.Commits = append(list.Commits, proto.CloneOf(c))
+				if req.WithTimes {
+					list.Times = append(list.Times, t.leader.Times(t.machine.now(), svc, c))
+				}
 			}
 		}
 		return list
@@ -235,6 +238,7 @@ func (control) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.L
 		}
 		if req.OnlyTroubled {
 			hosts.And(roaring.Or(roaring.AndNot(hosts, t.leader.Present()), inAnyService(services, t.leader.Troubled)))
+			hosts.Or(inAnyService(services, t.leader.Departed))
 		}
 		if req.OnlyFailing {
 			hosts.And(inAnyService(services, t.leader.Failing))

@@ -111,6 +111,18 @@ func (t *rollbackTracker) overdueHosts() *api.OverdueHosts {
 	}
 }
 
+// unreturned returns the silent hosts that were told to run one of the chosen releases, and have not been seen since its rollback.
+func (t *term) unreturned(svc *state.Service, chosen func(*api.Release) bool) *roaring.Bitmap {
+	silent := roaring.New()
+	for _, recall := range svc.Recalls {
+		hosts := t.service(svc.Name()).rollbacks.byRollout[recall.Rollout]
+		if hosts != nil && recall.Release != svc.Stable().GetId() && chosen(svc.Rollout(recall.Rollout).GetRelease()) {
+			silent.Or(roaring.AndNot(hosts.all, t.reports.Present()))
+		}
+	}
+	return silent
+}
+
 // overdueFrom returns the oldest rollout whose rollback deadline a host has missed, or is empty.
 func (t *rollbackTracker) overdueFrom(svc *state.Service, host uint32) string {
 	for _, recall := range svc.Recalls {

@@ -44,6 +44,13 @@ type progress struct {
 	// lookingAt is when hosts were last seen to take second looks that could bring a verdict.
 	lookingAt time.Duration
 
+	// abandoned is set if most hosts have given up on the stable release at any time during this rollout.
+	abandoned abandonment
+	// mayCarryFault means that a failure may be the abandoned release's fault, and is to blame nobody.
+	mayCarryFault bool
+	// excusedAt is when the rollout last took a step, or waited for something that ends by itself.
+	excusedAt time.Duration
+
 	openWave    waveProgress
 	best        bestProgress
 	firstHost   firstHost
@@ -114,8 +121,20 @@ func (p *progress) decide(waitingFor string) decision {
 	d.analyses = append(d.analyses, p.dueLimitChecks()...)
 	if d.wait.what != "" && d.wait.ends == 0 {
 		d.wait.ends = state.GiveUpAt(p.Rollout)
+	} else {
+		p.excusedAt = p.now()
 	}
 	return d
+}
+
+// stuckSince returns when the rollout last moved, if no start, drain or pause explains the time since. Otherwise it is zero.
+func (p *progress) stuckSince() time.Duration {
+	run := p.Release.GetRun()
+	moved := max(p.excusedAt, p.best.movedAt)
+	if p.now() < moved+stallPatience+fleet.Millis(run.GetHealth().GetStartTimeoutMs()+run.GetDrainMs()) {
+		return 0
+	}
+	return moved
 }
 
 // oldCohort samples the hosts that have not switched. In the last wave there are none, so it samples the switched hosts
@@ -155,6 +174,8 @@ func (p *progress) checkForFailure(waitingFor string) {
 	if reason := p.whyBuildIsProvenBad(); reason != "" && p.outageMayExplainFailures() {
 		p.fail(api.Cause_CAUSE_STALLED, reason+", and no stable build can show whether there is an outage")
 		p.failure.GetFail().WorseWithoutControl = true
+	} else if reason != "" && p.mayCarryFault {
+		p.fail(api.Cause_CAUSE_STALLED, reason+", but most hosts have given up on the stable build too")
 	} else if reason != "" {
 		p.fail(api.Cause_CAUSE_VERDICT, reason)
 	} else if p.awaitsProofs() {

@@ -28,6 +28,7 @@ type service struct {
 	rollbacks rollbackTracker
 	wayBack   wayBack
 	silence   silenceTracker
+	abandoned abandonment
 	// leftBehind follows the hosts that have only an old release.
 	leftBehind leftBehind
 	// soaks has an entry for each release that waits at a gate.
@@ -233,6 +234,7 @@ func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Com
 // decide returns the leader's own next move. Each source of commands gets a turn only if those before it have none.
 func (s *service) decide(svc *state.Service) (d decision) {
 	restartSoak := s.watchSoaks(svc)
+	s.abandoned.observe(s.term, svc)
 	switch {
 	case svc.Deleted:
 		return decision{}
@@ -288,6 +290,9 @@ func (s *service) observeRollout(svc *state.Service) {
 	if s.progress == nil || s.progress.Id != r.Id {
 		s.progress = newProgress(s.term, svc, r)
 		s.train.arrivedSeq = 0
+	}
+	if r.StageIndex == 0 {
+		s.progress.abandoned = cmp.Or(s.progress.abandoned, s.abandoned)
 	}
 	wasFetched := s.progress.fetched
 	s.progress.observe(svc)

@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -30,6 +31,9 @@ type StatusMark struct {
 	traffic                                                trafficMark
 	sourceProblem, hostShortage, gates, refusedStep        string
 	liveCanaryGroups                                       int
+	stuckSince                                             time.Duration
+	unreturned, countable                                  uint64
+	leaderIsNew                                            bool
 }
 
 // Mark returns the current StatusMark of a service.
@@ -41,6 +45,8 @@ func (s statusReader) Mark(svc *state.Service) StatusMark {
 		traffic:       live.traffic(svc).mark(),
 		sourceProblem: s.builds.SourceProblem(s.now(), svc), hostShortage: live.train.hostShortage(svc),
 		liveCanaryGroups: live.canaries.liveGroups(), gates: live.gateMark(svc), refusedStep: live.rejections.repeated(s.now()),
+		stuckSince: s.stuckSince(svc), unreturned: s.unreturned(svc, anyRelease).GetCardinality(), leaderIsNew: s.IsNew(),
+		countable: s.state.Countable(svc).GetCardinality(),
 	}
 }
 
@@ -66,6 +72,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		Incident: proto.CloneOf(cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), svc.Incident(api.Incident_KIND_BUILDS))),
 	}
 	status.LacksReplace = svc.LacksReplace()
+	s.addWhatWaitsDoNotShow(status, svc)
 	if s.now() > s.began+buildqueue.LostAfter {
 		status.LostBuild = s.stores.lostBuild(svc)
 	}
@@ -115,6 +122,50 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	return status
 }
 
+func anyRelease(*api.Release) bool { return true }
+
+// addWhatWaitsDoNotShow adds what is stuck or forgotten, although every counted member is healthy.
+func (s statusReader) addWhatWaitsDoNotShow(status *api.ServiceStatus, svc *state.Service) {
+	status.Departed, status.Unreturned = s.someHosts(s.Departed(svc)), s.someHosts(s.unreturned(svc, anyRelease))
+	status.StuckSinceFleetMs, status.LeaderIsNew = s.stuckSince(svc).Milliseconds(), s.IsNew()
+	if excluded := s.excluded(svc); !excluded.IsEmpty() {
+		status.Excluded, status.ExcludedButHealthy = s.someHosts(excluded), s.someHosts(roaring.AndNot(excluded, s.hostsOffGoal(svc)))
+	}
+}
+
+// IsNew reports whether the nodes may not all have found this leader yet.
+func (s statusReader) IsNew() bool { return !s.hadTimeForReports() }
+
+// Departed returns the hosts that the running rollout counts, and that are no longer the service's. It can only wait for them in vain.
+func (s statusReader) Departed(svc *state.Service) *roaring.Bitmap {
+	return roaring.AndNot(state.Hosts(svc.Running().GetCountedHosts()), s.state.Members(svc))
+}
+
+func (s statusReader) excluded(svc *state.Service) *roaring.Bitmap {
+	excluded := roaring.New()
+	for host := range roaring.Values(roaring.AndNot(s.state.Members(svc), s.state.Countable(svc))) {
+		if s.state.Host(host).ExcludedBecause != "" {
+			excluded.Add(host)
+		}
+	}
+	return excluded
+}
+
+func (s statusReader) stuckSince(svc *state.Service) time.Duration {
+	if p := s.service(svc.Name()).progress; p != nil && p.Id == svc.Running().GetId() {
+		return p.stuckSince()
+	}
+	return 0
+}
+
+// someHosts counts hosts and names a few. It returns nil for none.
+func (s statusReader) someHosts(hosts *roaring.Bitmap) *api.SomeHosts {
+	if hosts.IsEmpty() {
+		return nil
+	}
+	return &api.SomeHosts{Count: uint32(count(hosts)), Names: s.someNames(hosts)}
+}
+
 // health says whether a service is up.
 func (s statusReader) health(svc *state.Service) *api.ServiceHealth {
 	counted := s.state.Counted(svc)
@@ -134,7 +185,7 @@ func (s statusReader) health(svc *state.Service) *api.ServiceHealth {
 		down.And(roaring.FastOr(withAny(api.Fact_KIND_FAILURES), withAny(api.Fact_KIND_BLOCKED), withAny(api.Fact_KIND_SERVES)))
 	}
 	if fallenBack.And(healthy); svc.Running() != nil {
-		fallenBack.Clear() // They may be healthy on the rollout's release.
+		fallenBack.AndNot(s.reports.hosts(svc.Name(), api.Fact_KIND_HEALTHY, svc.Running().Release.Id))
 	}
 
 	some := func(hosts *roaring.Bitmap) *api.SomeHosts {
@@ -159,7 +210,7 @@ func (t *term) firstError(service string, hosts *roaring.Bitmap) string {
 	return ""
 }
 
-// hostSets sorts the members of a service, other than its canaries, by how far they have come with one release.
+// hostSets sorts the hosts that count for a service by how far they have come with one release.
 type hostSets struct{ hosts, present, holding, assigned, serving, healthy, failed *roaring.Bitmap }
 
 // hostSets is about the running rollout and its stage or else about every stage, each with its own stable release.
@@ -180,7 +231,10 @@ func (s statusReader) hostSets(svc *state.Service) hostSets {
 }
 
 func (s statusReader) hostSetsIn(svc *state.Service, stage int, release *api.Release) hostSets {
-	members := roaring.AndNot(s.state.HostsIn(svc, stage), s.state.Canaries(svc))
+	members := s.state.CountedIn(svc, stage)
+	if r := svc.Running(); r != nil {
+		members.Or(state.Hosts(r.CountedHosts))
+	}
 	of := func(kind api.Fact_Kind, subject string) *roaring.Bitmap {
 		return roaring.And(members, s.reports.hosts(svc.Name(), kind, subject))
 	}

@@ -98,7 +98,8 @@ func (t *train) departFromQueue(svc *state.Service) decision {
 	} else if headWasTried && t.failedBesideAnIncident(svc) {
 		incident = cmp.Or(incident, waitf("a new commit, or the end of an incident in a later stage"))
 	}
-	if held := cmp.Or(t.cannotStart(svc, 0), unreadBranch(svc), incident, t.pauseForBaseline(svc, 0)); held.what != "" {
+	abandoned := t.service(svc.Name()).abandoned.holdsTrain(svc, waiting[len(waiting)-1].Seq)
+	if held := cmp.Or(t.cannotStart(svc, 0), unreadBranch(svc), incident, abandoned, t.pauseForBaseline(svc, 0)); held.what != "" {
 		return decision{wait: held}
 	}
 	if free := gapEnds(svc); t.now() < free {

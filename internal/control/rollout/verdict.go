@@ -101,19 +101,24 @@ type bestProgress struct {
 	// failed and gaveUp count the first two hosts that did so. Those are steps towards a verdict, and each can be followed by
 	// a start that takes its whole timeout. More hosts do not count, or they could keep a large rollout going one by one.
 	failed, gaveUp int
-	improvedAt     time.Duration
+	// improvedAt also advances while the rollout waits for something other than its hosts, and movedAt only while it is paused.
+	improvedAt, movedAt time.Duration
 }
 
 func (p *progress) noteBestProgress() {
 	best := bestProgress{
-		waves: len(p.Waves), healthy: max(p.best.healthy, count(p.healthy)), improvedAt: p.best.improvedAt,
+		waves: len(p.Waves), healthy: max(p.best.healthy, count(p.healthy)), improvedAt: p.best.improvedAt, movedAt: p.best.movedAt,
 		fetchedBytes: max(p.best.fetchedBytes, p.reports.flow(p.Service, p.Release.Build, "").DoneBytes),
 		failed:       max(p.best.failed, min(count(p.failed), 2)), gaveUp: max(p.best.gaveUp, min(count(p.evidence.gaveUp), 2)),
 	}
 	// The wait for the first wave, a pause and a bake are not a lack of progress.
 	onCourse := len(p.Waves) == 0 || p.watchesStableAlone() || p.PausedBy != "" || count(p.healthy) >= healthyNeeded(p.Rollout, len(p.Waves)-1)
-	if best != p.best || onCourse && !p.cannotSucceed() {
+	improved := best != p.best
+	if improved || onCourse && !p.cannotSucceed() {
 		best.improvedAt = p.now()
+	}
+	if improved || best.movedAt == 0 || p.PausedBy != "" {
+		best.movedAt = p.now()
 	}
 	p.best = best
 	if !p.failed.IsEmpty() && !p.awaitsSecondLooks().IsEmpty() {

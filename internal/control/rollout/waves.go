@@ -46,6 +46,8 @@ func (p *progress) nextWaveStep() decision {
 	if len(p.Waves) > 0 {
 		if d, finished := p.finishWave(); !finished {
 			return d
+		} else if watch := p.watchForFault(); watch.what != "" {
+			return decision{wait: watch}
 		}
 	} else if b := p.svc.Build(p.Release.Build); b.GetReady() == nil {
 		return decision{wait: waitf("the build to be in stores of %d regions (it is in %s)", state.ReadyRegions,

@@ -93,11 +93,9 @@ func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	live, canaries := s.hostsRunning(svc, c), s.state.Canaries(svc)
 	where.HostCount, where.LiveHosts = uint32(count(s.state.Members(svc))), uint32(count(live))
 	where.CanaryHosts, where.LiveCanaryHosts = uint32(count(canaries)), uint32(live.AndCardinality(canaries))
-	carrier := runningCarrier(svc, c)
-	if c.ShippedIn != "" {
-		_, carrier, _ = s.state.FindRollout(c.ShippedIn)
-	}
-	s.fillInTimes(where, svc, c, carrier)
+	where.Unreturned = s.someHosts(s.unreturned(svc, func(release *api.Release) bool { return svc.ContentsOf(release).Has(c) }))
+	times := s.Times(now, svc, c)
+	where.QueueMs, where.BuildMs, where.TransferMs, where.StartMs, where.BakeMs = times.QueueMs, times.BuildMs, times.TransferMs, times.StartMs, times.BakeMs
 	return where
 }
 
@@ -303,31 +301,4 @@ func buildOutput(c *api.Commit) string {
 		return ""
 	}
 	return "\n" + cmp.Or(c.BuildFailure, c.FirstFailure)
-}
-
-// fillInTimes splits the time since a commit was seen into building, transferring, starting and baking. The rest is queueing.
-func (s statusReader) fillInTimes(where *api.GetCommitResponse, svc *state.Service, c *api.Commit, r *api.Rollout) {
-	end := cmp.Or(c.Shipped, s.stamp).FleetMs
-	built := cmp.Or(svc.Commit(r.GetToSeq()), c)
-	where.BuildMs = built.BuildTookMs
-	if claim := s.builds.ClaimOn(s.now(), svc, built); claim != nil && built.Built == nil {
-		where.BuildMs = (s.now() - claim.Since).Milliseconds()
-	}
-
-	if r != nil {
-		// A wave is starting from when it opens until enough hosts are healthy, and then baking until the next wave opens.
-		// The time before the first wave is the transfer.
-		until := end
-		for _, wave := range slices.Backward(r.Waves) {
-			reached := until
-			if wave.Reached != nil {
-				reached = wave.Reached.FleetMs
-			}
-			where.BakeMs += until - reached
-			where.StartMs += reached - wave.Opened.FleetMs
-			until = wave.Opened.FleetMs
-		}
-		where.TransferMs = until - r.Accepted.FleetMs
-	}
-	where.QueueMs = max(0, end-c.Seen.FleetMs-where.BuildMs-where.TransferMs-where.StartMs-where.BakeMs)
 }

@@ -34,7 +34,7 @@ func TestTheHistoryOfAllServicesStaysWithinItsBudget(t *testing.T) {
 			state.SetHistoryBudget(t, 1<<20)
 		}
 		l := New(t, 1, nil)
-		spec := &api.Service{Source: l.Svc().Spec.Source, Run: &api.Run{Command: []string{"./server"}, Env: map[string]string{}}}
+		spec := &api.Service{Source: l.Svc().Spec.Source, Policy: l.Svc().Spec.Policy, Run: &api.Run{Command: []string{"./server"}, Env: map[string]string{}}}
 		for i := range c.variables {
 			spec.Run.Env[fmt.Sprint("SOME_SETTING_", i)] = strings.Repeat("v", 50)
 		}

@@ -24,7 +24,7 @@ func TestTheGoalOfTheLargestSettingsFitsInAMessageWith120000Hosts(t *testing.T) 
 		l.OtherService = fmt.Sprint("in-", stages, "-stages")
 		spec := &api.Service{
 			Name: l.OtherService, Run: &api.Run{Command: []string{"./server"}, Env: map[string]string{}},
-			Policy: &api.Policy{MaxUnavailable: &api.Amount{Percent: 10}},
+			Policy: &api.Policy{WavesPercent: []float64{100}, MaxUnavailable: &api.Amount{Percent: 10}},
 		}
 		fleet.FillDefaults(spec)
 		for i := range stages {

@@ -175,6 +175,7 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 		s.sourceChanged(svc, spec.Source)
 	}
 	s.tieSiteSecrets(spec)
+	s.noteFileChanges(svc, cmd.By, spec)
 	s.applyForge(svc, spec)
 	s.applySettings(svc, cmd, spec.Run)
 	svc.Spec, svc.Deleted = spec, false

@@ -158,7 +158,7 @@ func (s *State) ExtendsPermits() bool { return s.data.ExtendsPermits }
 func (s *State) GrantsLongPermits() bool { return s.data.GrantsLongPermits }
 
 func (s *State) advanceClock(to *api.Stamp) {
-	s.data.Now = &api.Stamp{FleetMs: max(s.data.Now.GetFleetMs(), to.GetFleetMs()), WallUnixMs: to.GetWallUnixMs()}
+	s.data.Now = &api.Stamp{FleetMs: max(s.data.Now.GetFleetMs(), to.GetFleetMs()), WallUnixMs: to.GetWallUnixMs(), ClockRun: to.GetClockRun()}
 }
 
 func (s *State) carryOut(cmd *api.Command) Result {
@@ -210,7 +210,7 @@ func (s *State) carryOut(cmd *api.Command) Result {
 	case *api.Command_Note:
 		s.record(cmd.By, "%s", kind.Note)
 	default:
-		if err = s.checkDrained(cmd); err == nil {
+		if err = cmp.Or(s.checkExpected(cmd), s.checkDrained(cmd)); err == nil {
 			return s.changeService(cmd)
 		}
 	}

@@ -22,11 +22,15 @@ type application struct {
 }
 
 func (a *app) applyCommand() *cobra.Command {
-	var retry, hold, allowStop bool
+	var retry, hold, allowStop, takeBack bool
+	var ifVersion int
 	c := a.order("apply FILE", "Create or change the services in a file", func(ctx context.Context, key string, args []string) error {
 		services, err := servicefile.ReadAll(args[0])
 		if err != nil {
 			return err
+		}
+		if ifVersion >= 0 && len(services) > 1 {
+			return usageError("--if-version is about one service, and %s has several", args[0])
 		}
 		// Each service is an order of its own. So all that can be checked is checked before the first is given.
 		applications := make([]application, len(services))
@@ -36,7 +40,10 @@ func (a *app) applyCommand() *cobra.Command {
 			}
 		}
 		for i, next := range applications {
-			request := &api.ApplyServiceRequest{Key: key, Service: next.service, Retry: retry, RollOut: !hold}
+			request := &api.ApplyServiceRequest{Key: key, Service: next.service, Retry: retry, RollOut: !hold, KeepOthersChanges: !takeBack}
+			if ifVersion >= 0 {
+				request.IfFileVersion = new(uint32(ifVersion))
+			}
 			if len(services) > 1 {
 				request.Key += "/" + next.service.Name
 			}
@@ -54,6 +61,8 @@ func (a *app) applyCommand() *cobra.Command {
 		return nil
 	})
 	holdFlag(c, &hold)
+	c.Flags().BoolVar(&takeBack, "take-back", false, "apply a file that undoes another operator's recent change")
+	c.Flags().IntVar(&ifVersion, "if-version", -1, "apply only if the service is still at the `version` that plan showed")
 	c.Flags().BoolVar(&retry, "retry", false, "lift every bar that was set under other settings than the file's")
 	c.Flags().BoolVar(&allowStop, "allow-stop", false, "apply a hosts section that stops the service on most of its hosts")
 	return c

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/operator/diagnosis"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
@@ -142,8 +143,10 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 		t.add("Forge", found.ForgeTrouble)
 	}
 	t.add("Live on", liveOn(found))
-	t.addf("Time", "%s queued, %s building, %s transferring, %s starting, %s baking",
-		millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
+	if !commit.GetIgnored() {
+		t.addf("Time", "%s queued, %s building, %s transferring, %s starting, %s baking",
+			millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
+	}
 	a.printf("%s", t)
 	if len(commit.GetFailedOn()) > 0 && found.Stage == "reverted" {
 		a.printf("\nSee `fleetwave logs build %s --service %s`.", short(commit.Id), found.Service)
@@ -161,6 +164,9 @@ func liveOn(found *api.GetCommitResponse) string {
 	text := fmt.Sprintf("%d of %s", found.LiveHosts-found.LiveCanaryHosts, count(found.HostCount-found.CanaryHosts, "host"))
 	if found.CanaryHosts > 0 {
 		text += fmt.Sprintf(", not counting the %d that are canaries", found.CanaryHosts)
+	}
+	if found.Unreturned != nil {
+		text += "; silent since the rollback, and perhaps still running it: " + diagnosis.Names(found.Unreturned)
 	}
 	return text
 }

@@ -127,6 +127,9 @@ func hostState(h *api.HostStatus) string {
 	if h.Present {
 		state = "present"
 	}
+	if h.Node.Retired {
+		state = "has left the fleet"
+	}
 	if h.Node.ExcludedBecause != "" {
 		state += ", excluded: " + h.Node.ExcludedBecause
 	}

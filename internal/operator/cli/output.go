@@ -103,13 +103,7 @@ func duration(d time.Duration) string {
 
 func millis(ms int64) string { return duration(fleet.Millis(ms)) }
 
-// between goes by the fleet's clock, except for the ending that a bare majority gives at the deadline, which has no time on that.
-func between(from, to *api.Stamp) string {
-	if to.GetFleetMs() == from.GetFleetMs() {
-		return millis(max(0, to.GetWallUnixMs()-from.GetWallUnixMs()))
-	}
-	return millis(to.GetFleetMs() - from.GetFleetMs())
-}
+func between(from, to *api.Stamp) string { return millis(fleet.ElapsedMs(from, to)) }
 
 func when(at *api.Stamp) string { return time.UnixMilli(at.GetWallUnixMs()).Format(time.DateTime) }
 

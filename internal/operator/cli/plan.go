@@ -22,6 +22,7 @@ const planHistory = 20
 type plan struct {
 	Service       string         `json:"service"`
 	New           bool           `json:"new"`
+	Version       uint32         `json:"version"`
 	Changes       []string       `json:"changes"`
 	Hosts         int            `json:"hosts"`
 	Silent        int            `json:"silent"`
@@ -131,6 +132,7 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 	p := &plan{
 		Service:       next.Name,
 		New:           current == nil,
+		Version:       current.GetFileVersion(),
 		HostsByRegion: map[string]int{},
 		BuildBytes:    current.GetGoal().GetStable().GetSizeBytes(),
 		DeadlineMs:    next.Policy.DeadlineMs,
@@ -227,6 +229,9 @@ func (a *app) printPlan(p *plan) {
 		t.add("Service", p.Service+", unchanged")
 	default:
 		t.add("Service", p.Service+", with changes to "+strings.Join(p.Changes, ", "))
+	}
+	if len(p.Changes) > 0 {
+		t.addf("Version", "%d: `apply --if-version %[1]d` is refused if somebody changes the service first", p.Version)
 	}
 	if len(p.Settings) > 0 && p.Frozen {
 		t.add("Settings", "differ from what hosts run, and will roll out once the service is thawed")

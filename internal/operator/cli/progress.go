@@ -42,7 +42,9 @@ type progress struct {
 	upload  publish.Progress
 	status  *api.ServiceStatus
 	age     time.Duration // how long the relay had not heard from the leader when it sent status
-	samples []sample      // the bytes that hosts had, over the last rateWindow
+	fleetMs int64         // the fleet's time when it did
+	updated time.Time
+	samples []sample // the bytes that hosts had, over the last rateWindow
 
 	// When the last line was printed, what it said, how many waves were open then, and whether the status was stale.
 	shown      time.Time
@@ -107,7 +109,7 @@ func (p *progress) update(response *api.StatusResponse) {
 		if s.Rollout == nil || s.Rollout.Id != p.rollout.GetId() || s.Build != p.rollout.GetRelease().GetBuild() {
 			continue
 		}
-		p.status = s
+		p.status, p.fleetMs, p.updated = s, response.FleetMs, p.now()
 		p.age = fleet.Millis(response.AgeMs)
 		p.samples = append(p.samples, sample{p.now(), s.Flow.GetDoneBytes()})
 		for len(p.samples) > 2 && p.now().Sub(p.samples[0].at) > rateWindow {
@@ -177,7 +179,7 @@ func (p *progress) draw() {
 	// Fit the text to the terminal, because lines that it wraps or scrolls away cannot be erased.
 	columns, rows := terminalSize(p.terminal)
 	notes := p.notes()
-	if waiting := waitingFor(p.status); waiting != "" {
+	if waiting := waitingFor(p.status, p.fleetMs+p.now().Sub(p.updated).Milliseconds()); waiting != "" {
 		notes = append(notes, waiting)
 	}
 	for _, note := range notes {
@@ -224,7 +226,7 @@ func (p *progress) moved() string {
 		sentences = append(sentences, fmt.Sprintf("Uploaded %s of %s.", size(u.Sent), size(u.Total)))
 	}
 	// The agents that received an upgrade have been replaced by now, and their counts have gone with them.
-	if text := describeShare(p.status.GetFlow()); text != "" && p.status.Service != fleet.AgentService {
+	if text := describeShare(p.status.GetFlow()); text != "" && bringsBuild(p.rollout) && p.status.Service != fleet.AgentService {
 		sentences = append(sentences, text)
 	}
 	return strings.Join(sentences, " ")

@@ -47,9 +47,9 @@ func (a *app) statusCommand() *cobra.Command {
 				case len(status.Services) == 0:
 					a.printf("There are no services yet. `fleetwave init NAME` writes the file for one.")
 				case len(args) == 0:
-					a.printf("%s", serviceTable(status.Services, problems))
+					a.printf("%s", serviceTable(status.Services, problems, status.FleetMs))
 				default:
-					a.printService(status.Services[0], problems)
+					a.printService(status.Services[0], problems, status.FleetMs)
 				}
 			})
 		}))
@@ -72,19 +72,22 @@ func (a *app) printProblems(problems []diagnosis.Problem) {
 	}
 }
 
-func serviceTable(services []*api.ServiceStatus, problems []diagnosis.Problem) *table {
+func serviceTable(services []*api.ServiceStatus, problems []diagnosis.Problem, nowMs int64) *table {
 	t := newTable("SERVICE", "BUILD", "COMMIT", "HEALTHY", "QUEUED", "STATE")
 	for _, s := range services {
 		if !s.Deleted {
-			t.add(s.Service, short(s.StableBuild), short(s.StableCommit),
-				fmt.Sprintf("%d/%d", s.Health.GetHealthy(), s.Health.GetHosts()), s.QueuedCommits, serviceState(s, problems)+describeOldPrograms(s.Health.GetOldPrograms()))
+			healthy := fmt.Sprintf("%d/%d", s.Health.GetHealthy(), s.Health.GetHosts())
+			if s.Excluded != nil {
+				healthy += fmt.Sprintf(", %d excluded", s.Excluded.Count)
+			}
+			t.add(s.Service, short(s.StableBuild), short(s.StableCommit), healthy, s.QueuedCommits, serviceState(s, problems, nowMs)+describeOldPrograms(s.Health.GetOldPrograms()))
 		}
 	}
 	return t
 }
 
 // serviceState says what a service is doing. It does not repeat the problems, which come before it.
-func serviceState(s *api.ServiceStatus, problems []diagnosis.Problem) string {
+func serviceState(s *api.ServiceStatus, problems []diagnosis.Problem, nowMs int64) string {
 	var parts []string
 	if s.Health.GetHealthy() == 0 && s.Health.GetDown().GetCount() > 0 {
 		parts = append(parts, "down")
@@ -99,7 +102,7 @@ func serviceState(s *api.ServiceStatus, problems []diagnosis.Problem) string {
 	case s.WaitingFor != "" && explained:
 		parts = append(parts, "held up (see above)")
 	case s.WaitingFor != "":
-		parts = append(parts, waitingFor(s))
+		parts = append(parts, waitingFor(s, nowMs))
 	}
 	if p := s.PendingSettings; p != nil && p.WithdrawnWith == "" {
 		parts = append(parts, describePending(p))
@@ -132,10 +135,10 @@ func describePending(p *api.PendingSettings) string {
 	return fmt.Sprintf("pending settings (revision %d: %s), which %s", p.Revision, strings.Join(p.Changes, ", "), outlook)
 }
 
-func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem) {
+func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, nowMs int64) {
 	t := newTable()
 	t.add("Service", s.Service)
-	t.add("State", serviceState(s, problems)+describeOldPrograms(s.Health.GetOldPrograms()))
+	t.add("State", serviceState(s, problems, nowMs)+describeOldPrograms(s.Health.GetOldPrograms()))
 	addStages(t, s.Stages)
 	if s.StableBuild != "" && len(s.Stages) == 0 {
 		t.add("Stable", describeRelease(&api.Release{Build: s.StableBuild, Commit: s.StableCommit}))
@@ -144,6 +147,9 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem) {
 		t.addf("Last rollout", "%s, which ended at %s: %s", r.Id, when(r.Ending.Ended), outcome(r))
 	} else if r != nil {
 		t.addf("Rollout", "%s. %s", r.Id, waveLine(r))
+	}
+	if s.Excluded != nil {
+		t.add("Excluded", diagnosis.Names(s.Excluded))
 	}
 	if s.Traffic != "" {
 		t.add("Traffic", s.Traffic)
@@ -169,7 +175,7 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem) {
 		t.addf("Culprit", "%s (%s): %s", short(c.Id), c.Subject, commitState(c, ""))
 	}
 	a.printf("%s\n\n%s", t, regionTable(s, false))
-	if flow := describeSources(s.Flow); flow != "" && s.Rollout != nil && s.Rollout.Ending == nil {
+	if flow := describeSources(s.Flow); flow != "" && bringsBuild(s.Rollout) && s.Rollout.Ending == nil {
 		a.printf("\n%s", flow)
 	}
 }
@@ -250,15 +256,21 @@ func waveLine(r *api.Rollout) string {
 	return "Waves: " + strings.Join(waves, " > ")
 }
 
-func waitingFor(s *api.ServiceStatus) string {
+// waitingFor takes the fleet's time from the answer, since a status is stamped only when it changes.
+func waitingFor(s *api.ServiceStatus, nowMs int64) string {
 	if s.WaitingFor == "" {
 		return ""
 	}
 	text := "waiting for " + s.WaitingFor
-	if left := s.WaitingUntilFleetMs - s.At.GetFleetMs(); s.WaitingUntilFleetMs > 0 && left > 0 {
+	if left := s.WaitingUntilFleetMs - max(nowMs, s.At.GetFleetMs()); s.WaitingUntilFleetMs > 0 && left > 0 {
 		text += fmt.Sprintf(" (%s at most)", millis((left+999)/1000*1000))
 	}
 	return text
+}
+
+// bringsBuild reports whether hosts fetch anything for a rollout. If they do not, their counts of bytes are from an earlier one.
+func bringsBuild(r *api.Rollout) bool {
+	return r.GetPrevious() == nil || r.Release.GetBuild() != r.Previous.Build
 }
 
 func movedBytes(f *api.Flow) int64 {

@@ -229,17 +229,20 @@ func (s *Survey) serversDown(role api.Role, tooFew bool, outlook string) []Probl
 			down = append(down, n.Name)
 		}
 	}
+	if len(down) > 0 && s.Leader.LeaderIsNew {
+		return []Problem{newLeader}
+	}
 	noun := fleet.RoleName(role)
 	p := Problem{Kind: Node, Grave: tooFew, Subject: noun + "s"}
 	switch {
 	case len(down) == 1:
 		p.Title = strings.ToUpper(noun[:1]) + noun[1:] + " " + down[0] + " does not answer"
 		p.Detail = sentences("It is stopped, frozen or cut off from the leader", outlook)
-		p.Next = "start it or, if it is gone for good, run `fleetwave hosts retire " + down[0] + "`"
+		p.Next = "start it or, if it is gone for good, run `fleetwave hosts retire " + down[0] + " --reason TEXT`"
 	case len(down) > 1:
 		p.Title = fmt.Sprintf("%s do not answer: %s", count(len(down), noun), all(down))
 		p.Detail = sentences("They are stopped, frozen or cut off from the leader", outlook)
-		p.Next = "start them, and run `fleetwave hosts retire` for any that is gone for good"
+		p.Next = "start them, and run `fleetwave hosts retire NAME --reason TEXT` for any that is gone for good"
 	case tooFew:
 		p.Title, p.Detail, p.Next = "There are too few "+noun+"s", sentences(outlook), "start `fleetwave "+noun+"` in each region"
 	default:

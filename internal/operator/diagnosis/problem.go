@@ -45,9 +45,11 @@ type Problem struct {
 	Services []string `json:"services"`
 	// HoldsUp are the services whose wait it explains, so that the wait need not be shown as well.
 	HoldsUp []string `json:"holdsUp"`
-	// Order is set if one order ends the problem: resume, thaw or approve. Stage is the stage that an approval is for.
-	Order string `json:"order,omitempty"`
-	Stage string `json:"stage,omitempty"`
+	// Order is set if one order ends the problem: resume, thaw, approve, exclude or include. Stage is the stage that an approval
+	// is for, and Hosts are the first few of those to exclude or include.
+	Order string   `json:"order,omitempty"`
+	Stage string   `json:"stage,omitempty"`
+	Hosts []string `json:"hosts,omitempty"`
 }
 
 // Diagnose returns the problems of a fleet, most important first. The survey is nil if the nodes have not been asked yet.
@@ -59,6 +61,10 @@ func Diagnose(nodes *Survey, services []*api.ServiceStatus) []Problem {
 	problems = append(problems, sourceProblems(services)...)
 	for _, s := range services {
 		problems = append(problems, serviceProblems(s)...)
+	}
+	problems = slices.Concat(problems, forgottenExclusions(services), stuckRollouts(services, problems))
+	if isNew := func(p Problem) bool { return p.Title == newLeader.Title }; slices.ContainsFunc(problems, isNew) {
+		problems = append(slices.DeleteFunc(problems, isNew), newLeader) // It is said once.
 	}
 	slices.SortStableFunc(problems, func(a, b Problem) int { return cmp.Compare(a.rank(), b.rank()) })
 	return problems
@@ -97,6 +103,9 @@ func list(names []string, total uint32) string {
 	names = slices.Sorted(slices.Values(names[:min(len(names), maxNamed)]))
 	return strings.Join(names, ", ") + when(int(total) > len(names), fmt.Sprintf(" and %d more", int(total)-len(names)))
 }
+
+// Names writes the first few of some hosts, and how many more there are.
+func Names(hosts *api.SomeHosts) string { return list(hosts.GetNames(), hosts.GetCount()) }
 
 func all(names []string) string { return list(names, uint32(len(names))) }
 

@@ -74,6 +74,19 @@ func TestEachCauseIsOneProblem(t *testing.T) {
 		"canaries that were never labelled are not dead": {survey(), []*api.ServiceStatus{
 			{Service: "a", Canaries: &api.CanaryStatus{}}, {Service: "b", Canaries: &api.CanaryStatus{Hosts: 2, Groups: 1}},
 		}, []string{"No host of a is a canary", "No canary of b is alive"}},
+		"a new leader has yet to hear from the hosts": {survey(), []*api.ServiceStatus{
+			{Service: "a", StableBuild: "b", LeaderIsNew: true, Health: &api.ServiceHealth{Hosts: 1, Silent: some("h1")}},
+		}, []string{"A controller has just begun to lead"}},
+		"a host that has left explains the stuck rollout": {survey(), []*api.ServiceStatus{
+			{Service: "a", Departed: some("h1"), StuckSinceFleetMs: 1, Rollout: &api.Rollout{HostCount: 3}},
+			{Service: "b", Departed: some("h1"), StuckSinceFleetMs: 1, Rollout: &api.Rollout{HostCount: 1000}},
+		}, []string{"The rollout of a counts 1 host that the service no longer has: h1", "The rollout of b has stopped making progress"}},
+		"services share exclusions": {survey(), []*api.ServiceStatus{
+			{Service: "a", ExcludedButHealthy: some("h1")}, {Service: "b", ExcludedButHealthy: some("h1", "h2")}, {Excluded: some("h3")},
+		}, []string{"Healthy, but still excluded: h1, h2"}},
+		"even a large fleet must know of a host that has missed a rollback": {survey(), []*api.ServiceStatus{
+			{Service: "a", Unreturned: some("h1"), Health: &api.ServiceHealth{Hosts: 1000, Silent: some("h1")}},
+		}, []string{"Host h1 is silent"}},
 		"a service that has lost its hosts": {survey(), []*api.ServiceStatus{silent("a", 0)}, []string{"a has no hosts"}},
 		"no majority":                       {survey("c1", "c2"), nil, []string{"1 of 3 controllers vote, and a majority is 2"}},
 	} {

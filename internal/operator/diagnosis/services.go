@@ -17,60 +17,6 @@ func tooMany(s *api.ServiceStatus, hosts *api.SomeHosts) bool {
 	return int(hosts.GetCount()) > fleet.MayBeMissing(int(s.Health.GetHosts()))
 }
 
-// silentHosts returns one problem for the silent hosts of all services, since a host usually belongs to several.
-func silentHosts(services []*api.ServiceStatus) []Problem {
-	p := Problem{Kind: Stuck, Subject: "hosts", Next: "start the agent, or take the host out of the count with `fleetwave hosts exclude HOST`"}
-	// The services of which no host reports, whose rollout cannot finish, and whose next rollout could not succeed.
-	var unseen, rolling, blocked []string
-	var names, late []string
-	var total uint32
-	for _, s := range services {
-		silent := s.Health.GetSilent()
-		blocks := tooMany(s, silent) || s.LacksHosts != "" && silent.GetCount() > 0
-		if !blocks && s.Overdue.GetSilent() == 0 {
-			continue
-		}
-		p.Services, p.Grave = append(p.Services, s.Service), p.Grave || blocks
-		names = slices.Concat(names, silent.GetNames(), s.Overdue.GetSilentNames())
-		total = max(total, silent.GetCount(), s.Overdue.GetSilent())
-		switch {
-		case !blocks:
-		case silent.Count == s.Health.Hosts && s.StableBuild != "":
-			unseen = append(unseen, s.Service)
-		case running(s) && int(s.Counts.GetHosts()-s.Counts.GetPresent()) > fleet.MayBeMissing(int(s.Rollout.HostCount)):
-			rolling = append(rolling, s.Service)
-		default:
-			blocked = append(blocked, s.Service)
-		}
-		if s.LacksHosts != "" && blocks && !running(s) {
-			p.HoldsUp = append(p.HoldsUp, s.Service)
-		}
-		if o := s.Overdue; o.GetSilent() > 0 {
-			late = append(late, fmt.Sprintf("%s missed the rollback deadline of %s, and may still serve the bad release: %s",
-				count(o.Silent, "host"), s.Service, list(o.SilentNames, o.Silent)))
-		}
-	}
-	if len(p.Services) == 0 {
-		return nil
-	}
-
-	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	total = max(total, uint32(len(names)))
-	p.Title = "Host " + list(names, total) + " is silent"
-	why := "Its agent does not report: the machine may be off, frozen or cut off"
-	if total > 1 {
-		p.Title = fmt.Sprintf("%d hosts are silent: %s", total, list(names, total))
-		why, p.Next = "Their agents do not report: the machines may be off, frozen or cut off", "`fleetwave hosts --troubled`; "+p.Next
-	}
-	if len(unseen) > 0 {
-		p.Kind, p.Title, why = Outage, all(unseen)+" may be down: every host is silent", sentences(p.Title, why)
-	} else if len(rolling) > 0 {
-		p.Title += ", which holds up the rollout of " + all(rolling)
-	}
-	p.Detail = sentences(append([]string{why, when(len(blocked) > 0, "No rollout of "+all(blocked)+" can succeed meanwhile")}, late...)...)
-	return []Problem{p}
-}
-
 // sourceProblems returns one problem for each reason why commits go unseen. Services that share a repository share the reason.
 func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 	indexOf := map[string]int{}
@@ -100,7 +46,7 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 
 // serviceProblems returns the problems that belong to one service alone.
 func serviceProblems(s *api.ServiceStatus) []Problem {
-	problems := slices.Concat(programsFailing(s), lateForRollback(s), blockedRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s), lostBuild(s),
+	problems := slices.Concat(programsFailing(s), departedHosts(s), lateForRollback(s), blockedRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s), lostBuild(s),
 		waitingForOrders(s), rejectedSettings(s), repeatedInVain(s), dataProblems(s))
 	for i := range problems {
 		problems[i].Subject, problems[i].Services = s.Service, []string{s.Service}
@@ -132,13 +78,13 @@ func programsFailing(s *api.ServiceStatus) (problems []Problem) {
 		problems = append(problems, Problem{
 			Kind: Outage, Grave: true, Title: s.Service + " has no hosts",
 			Detail: "It has a stable build, but no host counts for it: its hosts section matches none, or all are excluded or canaries.",
-			Next:   "compare its hosts section with `fleetwave hosts`, or `fleetwave delete " + s.Service + "`",
+			Next:   "compare its hosts section with `fleetwave hosts`, or `fleetwave delete " + s.Service + " --reason TEXT`",
 		})
 	case isDown:
 		p := Problem{Kind: Outage, Grave: true, Next: logs, Detail: sentences(
 			when(down.Count < health.Hosts, "Nothing healthy runs on "+list(down.Names, down.Count)), when(health.Error != "", "On "+health.Error),
 			when(ofPrograms, "The build had passed before, so this is an incident: no commit is blamed, and commits wait until it is over"),
-			when(s.LacksHosts != "", "No rollout can succeed until those hosts are mended, or excluded with `fleetwave hosts exclude`"),
+			when(s.LacksHosts != "", "No rollout can succeed until those hosts are mended, or excluded with "+excludeCommand),
 		)}
 		if p.Title = fmt.Sprintf("%s is down on %d of its %s", s.Service, down.Count, count(health.Hosts, "host")); health.Healthy == 0 {
 			p.Title = fmt.Sprintf("%s is down: no host is healthy (0 of %d)", s.Service, health.Hosts)
@@ -149,7 +95,7 @@ func programsFailing(s *api.ServiceStatus) (problems []Problem) {
 		problems = append(problems, p)
 	case tooMany(s, fallenBack) && !ofPrograms:
 		problems = append(problems, Problem{
-			Kind: Stuck, Next: logs,
+			Kind: Stuck, Grave: 2*fallenBack.Count > health.Hosts, Next: logs + ", and then merge a fix or run `fleetwave rollback " + s.Service + " --reason TEXT`",
 			Title:  fmt.Sprintf("%s runs an earlier build on %d of its %s", s.Service, fallenBack.Count, count(health.Hosts, "host")),
 			Detail: sentences("The stable build has failed on "+list(fallenBack.Names, fallenBack.Count), when(health.Error != "", "On "+health.Error)),
 		})

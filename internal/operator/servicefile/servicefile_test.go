@@ -285,3 +285,11 @@ func TestListenIsAnAddressThatAHostCouldListenOn(t *testing.T) {
 		}
 	}
 }
+
+func TestTheAPIHasTheDefaultsOfAFile(t *testing.T) {
+	inFile, err := Parse("f", []byte("name: a\nrun: {command: ./a}"))
+	throughAPI := &api.Service{}
+	if fleet.FillDefaults(throughAPI); err != nil || !proto.Equal(throughAPI.Policy, inFile.Policy) {
+		t.Errorf("got %v, %v", throughAPI.Policy, err)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +30,8 @@ const patience = time.Minute
 type browser struct {
 	t   *testing.T
 	ctx context.Context
+	// mayLoseServer excuses the requests that fail once the dashboard has been stopped.
+	mayLoseServer *atomic.Bool
 }
 
 // open shows the scripted fleet's first service in Chromium.
@@ -54,20 +57,20 @@ func newBrowser(t *testing.T) browser {
 		chromedp.Flag("host-resolver-rules", "MAP dashboard.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, _ = chromedp.NewContext(ctx)
+	b := browser{t, ctx, new(atomic.Bool)}
 	console, quiet := chromedp.Console(ctx), make(chan struct{})
 	go func() {
 		defer close(quiet)
 		for m, err := range console {
 			// The provider's pages are not ours, and a page learns of an ended session by being refused.
 			expected := m.Source == "recommendation" || m.Source == "network" &&
-				(strings.Contains(m.Text, "401") || strings.HasSuffix(m.URL, "/favicon.ico") || strings.Contains(m.URL, "fonts."))
+				(b.mayLoseServer.Load() || strings.Contains(m.Text, "401") || strings.HasSuffix(m.URL, "/favicon.ico") || strings.Contains(m.URL, "fonts."))
 			if err == nil && t.Context().Err() == nil && !expected {
 				t.Error("the page said:", m)
 			}
 		}
 	}()
 	t.Cleanup(func() { stop(); <-quiet })
-	b := browser{t, ctx}
 	b.do(chromedp.EmulateViewport(1440, 1000))
 	return b
 }
@@ -150,6 +153,7 @@ func TestWatchingARollout(t *testing.T) {
 	f, b := open(t, api.Role_ROLE_VIEW)
 	b.sees("#main", "Wave 2 of 3", "Waiting for wave 2 to bake", "at most", "of 119,880 hosts healthy", "Wave 3 · 100%",
 		"Same rack", "26.0 TB", "saved 873 TB (97%)", hostileTrouble)
+	b.sees("#commits tbody tr", "41 s", "0.8 s", "2 min")
 	b.photograph("watching")
 	if !evaluate[bool](b, `document.querySelector('#rollback').disabled`) {
 		t.Error("a viewer is offered a rollback")
@@ -228,6 +232,9 @@ func TestWhatIsWrongNowComesFirst(t *testing.T) {
 
 func TestRollingBack(t *testing.T) {
 	f, b := open(t, api.Role_ROLE_DEPLOY)
+	b.clicks("#orders button", "Abort")
+	b.sees("#confirm", "stays frozen until someone thaws it")
+	b.types(kb.Escape)
 	b.sees("#rollback:enabled", "Roll back to "+oldBuild[:8])
 	b.types("r")
 	b.sees("#confirm", "Roll back search?", newBuild[:12], oldBuild[:12], "119,880 hosts")

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/operator/web"
 	"github.com/fleetwave/fleetwave/internal/relay/statusapi"
 	"github.com/fleetwave/fleetwave/internal/transport/identity/identitytest"
@@ -40,7 +42,9 @@ type scriptedFleet struct {
 	answers   chan error   // what the next Rollback call returns
 	streams   atomic.Int32 // how many status streams are open
 
-	storeIsDown atomic.Bool
+	storeIsDown, leaderless atomic.Bool
+	slow                    sync.Mutex // Rollback does not answer while this is held
+	stopDashboard           context.CancelFunc
 }
 
 func startDashboard(t *testing.T, role api.Role) *scriptedFleet {
@@ -73,8 +77,10 @@ func startDashboard(t *testing.T, role api.Role) *scriptedFleet {
 		}
 	}()
 	done := make(chan error)
+	serving, stop := context.WithCancel(t.Context())
+	f.stopDashboard = stop
 	go func() {
-		done <- web.Run(t.Context(),
+		done <- web.Run(serving,
 			web.Config{Identity: operator, Listen: "127.0.0.1:0", Invite: func(link string) { f.links <- link }})
 	}()
 	t.Cleanup(func() {
@@ -85,8 +91,10 @@ func startDashboard(t *testing.T, role api.Role) *scriptedFleet {
 	return f
 }
 
+var began = time.Now()
+
 func stamp(s int64) *api.Stamp {
-	return &api.Stamp{FleetMs: 1000 * s, WallUnixMs: time.Now().UnixMilli() + 1000*(s-95)}
+	return &api.Stamp{FleetMs: 1000 * s, WallUnixMs: began.UnixMilli() + 1000*(s-95)}
 }
 
 // corvane is 9 regions of 333 racks of 40, at the given point of a rollout.
@@ -98,7 +106,7 @@ func corvane(progress float64) *api.ServiceStatus {
 		WaitingFor: "wave 2 to bake", WaitingUntilFleetMs: 140_000, Counts: &api.Counts{},
 		Flow: &api.Flow{DoneBytes: 9e14, RackBytes: 2.6e13, RegionBytes: 7e11, WanBytes: 2e9, StoreBytes: 6e8},
 		Rollout: &api.Rollout{
-			Id: "r7", Service: "search", OrderedBy: "the train", Accepted: stamp(0), HostCount: 119_880, FromSeq: 40, ToSeq: 41,
+			Id: "r7", Service: "search", OrderedBy: "the train", ChosenBecause: "it is the newest", Accepted: stamp(0), HostCount: 119_880, FromSeq: 40, ToSeq: 41,
 			Release:  &api.Release{Build: newBuild, SizeBytes: buildSize, Commit: aCommit},
 			Previous: &api.Release{Build: oldBuild, SizeBytes: buildSize},
 			Policy:   &api.Policy{WavesPercent: []float64{1, 10, 100}, BakeMs: 60_000, DeadlineMs: 45 * 60_000},
@@ -137,9 +145,12 @@ func (f *scriptedFleet) Describe(context.Context, *api.DescribeRequest) (*api.De
 	return d, nil
 }
 
-var commit = &api.Commit{Id: aCommit, Seq: 41, Subject: "Rank fresh pages higher", Author: "Grace", Build: newBuild}
+var commit = &api.Commit{Seen: stamp(-42), Id: aCommit, Seq: 41, Subject: "Rank fresh pages higher", Author: "Grace", Build: newBuild}
 
 func (f *scriptedFleet) ListRollouts(context.Context, *api.ListRolloutsRequest) (*api.ListRolloutsResponse, error) {
+	if f.leaderless.Load() {
+		return nil, connect.NewError(connect.CodeInternal, errors.New("no controller leads"))
+	}
 	return &api.ListRolloutsResponse{Rollouts: []*api.Rollout{corvane(0).Rollout, earlier()}}, nil
 }
 
@@ -166,7 +177,7 @@ func (f *scriptedFleet) GetBuild(context.Context, *api.GetBuildRequest) (*api.Bu
 }
 
 func (f *scriptedFleet) ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error) {
-	return &api.ListCommitsResponse{Commits: []*api.Commit{commit}}, nil
+	return &api.ListCommitsResponse{Commits: []*api.Commit{commit}, Times: []*api.CommitTimes{{QueueMs: 800, BuildMs: 41_000, BakeMs: 95_000}}}, nil
 }
 
 func (f *scriptedFleet) GetCommit(_ context.Context, req *api.GetCommitRequest) (*api.GetCommitResponse, error) {
@@ -183,11 +194,11 @@ func (f *scriptedFleet) GetCommit(_ context.Context, req *api.GetCommitRequest) 
 func (f *scriptedFleet) ListHosts(_ context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
 	node := &api.Node{Region: "eu-west", Rack: "r9"}
 	labels := req.Selector.GetLabels()
-	if labels["rack"] != nil {
+	if len(labels) == 2 {
 		node.Region, node.Rack = labels["region"].AnyOf[0], labels["rack"].AnyOf[0]
 	}
 	node.Name = node.Region + "-" + node.Rack + "-h3"
-	if labels["name"] != nil && labels["name"].AnyOf[0] != node.Name {
+	if !fleet.Selects(req.Selector, node) {
 		return &api.ListHostsResponse{}, nil
 	}
 	service := &api.HostService{Service: "search", GoalBuild: newBuild, ServingBuild: oldBuild, Trouble: hostileTrouble}
@@ -198,6 +209,8 @@ func (f *scriptedFleet) ListHosts(_ context.Context, req *api.ListHostsRequest) 
 
 func (f *scriptedFleet) Rollback(_ context.Context, req *api.RollbackRequest) (*api.Rollout, error) {
 	f.rollbacks <- req
+	f.slow.Lock()
+	defer f.slow.Unlock()
 	select {
 	case err := <-f.answers:
 		return nil, err

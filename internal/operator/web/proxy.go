@@ -41,6 +41,7 @@ func mountCalls(mux *http.ServeMux) {
 	mux.Handle("POST /api/ListShipped", read(listShipped))
 
 	mux.Handle("POST /api/Approve", order((*client.Client).Approve))
+	mux.Handle("POST /api/ChangeNode", order(changeCount))
 	mux.Handle("POST /api/Freeze", order((*client.Client).Freeze))
 	mux.Handle("POST /api/LiftBar", order((*client.Client).LiftBar))
 	mux.Handle("POST /api/Rollback", order((*client.Client).Rollback))
@@ -143,6 +144,14 @@ func order[T any, Request interface {
 		caller.audience.forgetAnswers()
 		result.send(w, caller)
 	}
+}
+
+// changeCount is ChangeNode with only the actions that exclude and include a host.
+func changeCount(c *client.Client, ctx context.Context, request *api.ChangeNodeRequest) (*api.Node, error) {
+	if request.Action != api.ChangeNodeRequest_ACTION_EXCLUDE && request.Action != api.ChangeNodeRequest_ACTION_INCLUDE {
+		return nil, wire.Refusal(connect.CodeInvalidArgument, errors.New("the dashboard can only exclude and include hosts"))
+	}
+	return c.ChangeNode(ctx, request)
 }
 
 func whoAmI(w http.ResponseWriter, r *http.Request) {

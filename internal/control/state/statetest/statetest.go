@@ -44,6 +44,12 @@ func New(t testing.TB, hosts int, policy *api.Policy) *Log {
 		})
 	}
 	l.Enrol(api.Role_ROLE_HOST, nodes...)
+	if policy == nil {
+		policy = &api.Policy{}
+	}
+	if len(policy.WavesPercent) == 0 { // A test has only the waves and the bake that it asks for.
+		policy.WavesPercent = []float64{100}
+	}
 	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: &api.Service{
 		Name: ServiceName, Run: &api.Run{Command: []string{"./server"}}, Policy: policy,
 		Source: &api.Source{Repository: "repo", BuildCommand: "make", Output: "out"},

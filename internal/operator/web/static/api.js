@@ -29,11 +29,13 @@ export async function signOut() {
 const retryMs = 2000;
 
 // watch calls on.all with a summary of every service, on.problems with what is wrong now, and on.one with this service's
-// racks too. It returns a function that stops watching.
-export function watch(service, on) {
+// racks too. It tells onReachable whether the process that serves this page answers. It returns a function that stops watching.
+export function watch(service, on, onReachable) {
   let events;
   const connect = () => {
     events = new EventSource(`api/status?${new URLSearchParams({service})}`);
+    events.onopen = () => onReachable(true);
+    events.onerror = () => onReachable(false);
     for (const [name, see] of Object.entries(on)) events.addEventListener(name, e => see(JSON.parse(e.data)));
   };
   // A browser reconnects by itself, except after an error status, which a proxy gives while the server restarts.

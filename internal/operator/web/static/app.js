@@ -4,7 +4,7 @@ import {call, signOut, watch} from './api.js';
 import {$, h, show} from './dom.js';
 import {duration, sentence} from './format.js';
 import {drawMap, listenToMap} from './map.js';
-import {actAs, askForReason, giveOrder} from './orders.js';
+import {actAs, askForReason, dismissOrder, giveOrder, leaveOrder} from './orders.js';
 import {attention, overview, serviceList} from './overview.js';
 import {panelAt} from './panels.js';
 import {go, here, link, over} from './place.js';
@@ -16,11 +16,12 @@ const staleAfterMs = 3000;
 const detailEveryMs = 5000, detailGapMs = 1500, shippedEveryMs = 60_000, panelEveryMs = 2000, sessionCheckMs = 5000;
 const maxCommits = 50, maxRollouts = 30, maxHosts = 100, maxShipped = 2000;
 
-const noDetail = {history: [], commits: [], barred: []};
+const noDetail = {history: [], commits: [], times: [], barred: [], unread: true};
 const state = {
   service: null, rollout: '', // from the address; no rollout means the latest
   services: null, problems: [], status: null, detail: noDetail, shipped: [],
   currentAt: performance.now(), // when what is shown was last known to be current
+  reachable: true, // whether the process that serves this page answers
   clock: null, // the fleet's clock, and the value of performance.now() when it was read
 };
 
@@ -34,15 +35,20 @@ function render() {
     document.body.classList.toggle('stale', stale);
     show($('liveness'), stale ? 'Stale' : state.services ? 'Live' : 'Connecting');
     $('stale').hidden = !stale;
-    show($('stale'), stale && (state.services
-      ? `No update from the fleet's leader for ${duration(began - state.currentAt)}. This page may be out of date.`
-      : 'No relay or controller has answered yet. `fleetwave doctor` can say why.'));
+    show($('stale'), stale && whyStale(began));
     show($('services'), serviceList(state.services ?? [], state.problems, state.service));
     show($('main'), page(stale ? state.currentAt : began));
     drawMap();
     performance.clearMeasures('render');
     performance.measure('render', {start: began});
   });
+}
+
+function whyStale(moment) {
+  const age = duration(moment - state.currentAt);
+  if (!state.reachable) return `The dashboard's own server does not answer. This page is ${age} old, and the fleet itself may be fine.`;
+  return state.services ? `No update from the fleet's leader for ${age}. This page may be out of date.`
+    : 'No relay or controller has answered yet. `fleetwave doctor` can say why.';
 }
 
 function page(moment) {
@@ -57,8 +63,12 @@ function page(moment) {
   }
   if (services && !state.service) return overview(services, problems);
   const rollout = [status?.rollout, detail.rollout].find(r => r && (!state.rollout || r.id === state.rollout));
-  if (!status || state.rollout && !rollout) return h('p.empty', detail.error ?? 'Loading…');
-  return servicePage({status, problems, rollout, detail, shipped, now: clock.fleetMs + moment - clock.at});
+  if (!status || state.rollout && !rollout) {
+    const why = detail.error ?? (isStale() ? 'This cannot be shown until the fleet answers.' : 'Loading…');
+    return [problems.length > 0 && attention([], problems), h('p.empty', why)];
+  }
+  const fleetMs = clock.fleetMs + moment - clock.at, now = {...status.at, fleetMs, wallUnixMs: +status.at.wallUnixMs + fleetMs - status.at.fleetMs};
+  return servicePage({status, problems, rollout, detail: {...detail, ageMs: moment - detail.at, overdue: isStale()}, shipped, now});
 }
 
 function navigate() {
@@ -81,7 +91,7 @@ function navigate() {
 let stopWatching = () => {};
 function watchWhileVisible() {
   stopWatching();
-  if (!document.hidden) stopWatching = watch(state.service, {all: seeAll, problems: seeProblems, one: seeOne});
+  if (!document.hidden) stopWatching = watch(state.service, {all: seeAll, problems: seeProblems, one: seeOne}, reachable => { state.reachable = reachable; });
 }
 
 function seeAll({services, ageMs}) {
@@ -113,24 +123,32 @@ async function readDetail() {
   let detail;
   try {
     const rollout = chosen && chosen !== status.rollout?.id ? await call('GetRollout', {rollout: chosen}) : status.rollout;
+    if (chosen && rollout.service !== service) return moveToOwnService(rollout);
     const live = rollout?.id === status.rollout?.id;
     const carried = live ? 0 : Math.min(rollout.toSeq - rollout.fromSeq, maxCommits);
-    const [{rollouts}, {commits}, {barred}, troubled, failed, build] = await Promise.all([
+    const [{rollouts}, {commits, times = []}, {barred}, troubled, failed, build] = await Promise.all([
       call('ListRollouts', {service, limit: maxRollouts}),
-      live ? call('ListCommits', {service, newest: true, limit: maxCommits})
-        : carried > 0 ? call('ListCommits', {service, afterSeq: rollout.toSeq - carried, limit: carried}) : {commits: []},
+      live ? call('ListCommits', {service, newest: true, limit: maxCommits, withTimes: true})
+        : carried > 0 ? call('ListCommits', {service, afterSeq: rollout.toSeq - carried, limit: carried, withTimes: true}) : {commits: []},
       call('GetService', {service}),
       live && call('ListHosts', {service, onlyTroubled: true, limit: maxHosts}),
       live && call('ListHosts', {service, onlyRestarted: true, limit: maxHosts}),
       rollout && call('GetBuild', {build: rollout.release.build}).catch(() => null), // an old one may have been collected
     ]);
-    detail = {rollout, history: rollouts, commits, barred, troubled, failed, build};
+    detail = {rollout, history: rollouts, commits, times, barred, troubled, failed, build, at: performance.now()};
   } catch (error) {
     detail = {...state.detail, error: sentence(error.message)};
   }
   detailRead.busy = false;
   if (state.service === service && state.rollout === chosen) state.detail = detail;
   render();
+}
+
+function moveToOwnService(rollout) {
+  detailRead.busy = false;
+  if (here().rollout !== state.rollout || !rollout.id.startsWith(state.rollout)) return;
+  history.replaceState(null, '', link({...here(), service: rollout.service}));
+  navigate();
 }
 
 let shippedReadAt;
@@ -144,7 +162,7 @@ async function readShipped() {
 
 let panel = null;
 async function showPanel() {
-  const dialog = $('found'), mine = panel = panelAt(here());
+  const dialog = $('found'), mine = panel = panelAt(here(), () => state.services ?? []);
   const present = body => show(dialog, h('button.close', {'data-action': 'close'}, 'Close'), body);
   if (!mine) return dialog.close();
   dialog.replaceChildren();
@@ -172,6 +190,7 @@ const keys = {
 const actions = {
   order: askForReason,
   close: button => button.closest('#found') ? go(over()) : $('confirm').close(),
+  dismiss: dismissOrder,
   'sign-out': signOut,
 };
 
@@ -197,11 +216,14 @@ addEventListener('submit', async e => {
 addEventListener('change', e => e.target.dataset.end && go(link({...here(), [e.target.dataset.end]: e.target.value})));
 $('found').addEventListener('cancel', () => go(over()));
 $('found').addEventListener('close', () => panel && !$('found').open && go(over()));
+$('confirm').addEventListener('close', leaveOrder);
 addEventListener('popstate', navigate);
 addEventListener('visibilitychange', watchWhileVisible);
 addEventListener('resize', render);
 listenToMap($('main'), render, (region, rack) => go(over({find: `region=${region} rack=${rack}`})));
 setInterval(render, 500);
+// In an outage no status comes, and so nothing else would try these again.
+setInterval(() => state.status && state.detail.error && !document.hidden && readDetail(), detailEveryMs);
 // A stream that has stopped does not say why. If the session has ended, a call finds that out and signs in again.
 setInterval(() => isStale() && !document.hidden && call('ListRollouts', {limit: 1}).catch(() => {}), sessionCheckMs);
 navigate();

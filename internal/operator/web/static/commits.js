@@ -1,7 +1,7 @@
 // A service's commits on their way from merge to fleet, and the plot of how long that has taken.
 
 import {h, badge, card, table} from './dom.js';
-import {clock, count, duration, number, sentence, timeOfDay} from './format.js';
+import {clock, count, duration, elapsed, number, sentence, timeOfDay} from './format.js';
 import {commitLink, over} from './place.js';
 
 export const canaryResults = {
@@ -12,15 +12,15 @@ export const canaryResults = {
 export const partInTrial = run => run.round > 0 && `${run.control ? 'The control' : 'The suspect'}, in round ${run.round} of a trial`;
 
 // A commit counts as shipped once the first stage has it. furthestStage names the last stage that does, unless all do.
-function furthestStage(c, stages, commits) {
-  const hasIt = stage => +commits.find(other => other.id === stage.stableCommit)?.seq >= +c.seq;
-  const furthest = stages.findLast(hasIt);
+function furthestStage(c, stages) {
+  const furthest = stages.findLast(stage => +stage.stableSeq >= +c.seq);
   return furthest !== stages.at(-1) && furthest?.name;
 }
 
 function commitState(c, rollout, barred, stage, suspect) {
   if (c.revertedBy) return ['bad', c.culpritBecause ? 'Culprit, reverted' : 'Reverted'];
-  if (c.culpritBecause) return ['bad', c.culpritProvedBy.length ? 'Culprit' : 'Likely culprit'];
+  if (c.culpritBecause && c.shipped && !stage) return ['good', 'Shipped with its fix'];
+  if (c.culpritBecause && !c.shipped) return ['bad', c.culpritProvedBy.length ? 'Culprit' : 'Likely culprit'];
   if (suspect) return ['warn', 'Suspect, on trial'];
   if (c.dropped) return ['idle', 'Dropped'];
   if (c.ignored) return ['idle', 'Not this service\'s'];
@@ -38,35 +38,36 @@ function remark(c) {
   return sentence(c.revert?.refusal || c.culpritBecause || c.buildFailure || c.firstFailure);
 }
 
-// steps returns the time that a commit spent on each step. A step that is under way counts up, and one that the commit
-// skipped is empty, as when a later commit's build carried it.
-function steps(c, shown, history, now) {
-  const travelling = !c.shipped && !c.dropped && !c.ignored && !c.revertedBy && !c.culpritBecause;
-  const span = (from, to) => from && (to ? duration(to.fleetMs - from.fleetMs) : travelling && h('b.open', duration(now - from.fleetMs)));
-  const carrier = c.shipped ? [shown, ...history].find(r => r?.id === c.shippedIn)
-    : travelling && shown && !shown.ending && +c.seq <= +shown.toSeq && shown;
-  const ready = [c.canary?.ended, c.built, c.seen].find(stamp => stamp && !(carrier && +stamp.fleetMs > +carrier.accepted.fleetMs));
+// steps returns the time that a commit has spent on each step, as `fleetwave where` gives it. The times were read ageMs ago, so
+// the step that is under way counts on from there. A run on the canaries is a part of the queue.
+function steps(c, times, shown, ageMs, now) {
+  if (!times || c.ignored || c.dropped && !c.shipped) return Array(5).fill(null);
+  const spent = {build: +times.buildMs, queue: +times.queueMs, rollout: +times.transferMs + +times.startMs + +times.bakeMs};
+  let open = null;
+  if (!c.shipped && !c.revertedBy) {
+    open = spent.rollout > 0 && !shown?.ending ? 'rollout' : spent.build > 0 && !c.built ? 'build' : 'queue';
+    spent[open] += ageMs;
+  }
+  const cell = (ms, underWay) => underWay ? h('b.open', duration(ms)) : ms > 0 && duration(ms);
   return [
-    c.built ? span(c.seen, c.built) : !carrier && span(c.seen),
-    c.canary && h('span.toned.' + canaryResults[c.canary.result][0], {title: c.canary.reason}, span(c.canary.started, c.canary.ended)),
-    carrier ? span(ready, carrier.accepted) : c.build && !(c.canary && !c.canary.ended) && span(ready),
-    carrier && span(carrier.accepted, c.shipped),
-    span(c.seen, c.shipped),
+    cell(spent.build, open === 'build'), cell(spent.queue, open === 'queue'),
+    c.canary && h('span.toned.' + canaryResults[c.canary.result][0], {title: c.canary.reason}, duration(elapsed(c.canary.started, c.canary.ended ?? now))),
+    cell(spent.rollout, open === 'rollout'), cell(spent.build + spent.queue + spent.rollout, open),
   ];
 }
 
-export function commitsCard(status, rollout, {commits, history, barred}, now) {
+export function commitsCard(status, rollout, {commits, times, barred, ageMs}, now) {
   if (!commits.length) return null;
   const carried = rollout ? Math.max(0, rollout.toSeq - rollout.fromSeq) : 0;
   const queued = rollout?.id === status.rollout?.id ? status.queuedCommits - (rollout?.ending ? 0 : carried) : 0;
   return h('div.commits', {id: 'commits'},
     card(`Commits, from merge to ${status.stages[0]?.name ?? 'fleet'}`,
       `${number(carried)} in this rollout` + (queued > 0 ? `, ${number(queued)} waiting` : ''),
-      table(['Commit', 'Subject', 'Merged', 'Build', 'Canary', 'Queue', 'Rollout', 'In all', 'State'], commits.toReversed().map(c => [
+      table(['Commit', 'Subject', 'Merged', 'Build', 'Queue', '(Canary)', 'Rollout', 'In all', 'State'], commits.map((c, i) => [
         commitLink(c.id), [c.subject, h('span.quiet', ` · ${c.author}`), h('span.why.clipped', remark(c))], c.seen && clock(c.seen),
-        ...steps(c, rollout, history, now),
-        badge(commitState(c, rollout, barred.some(bar => bar.build === c.build), furthestStage(c, status.stages, commits),
-          status.suspects.some(suspect => suspect.id === c.id)))]))));
+        ...steps(c, times[i], rollout, ageMs, now),
+        badge(commitState(c, rollout, barred.some(bar => bar.build === c.build), furthestStage(c, status.stages),
+          status.suspects.some(suspect => suspect.id === c.id)))]).reverse())));
 }
 
 const hourMs = 3600_000, dayMs = 24 * hourMs;
@@ -76,7 +77,7 @@ const hourMs = 3600_000, dayMs = 24 * hourMs;
 export function plotCard(ofTheDay, newest, firstStage) {
   const now = Date.now(), commits = new Map([...ofTheDay, ...newest].map(c => [c.id, c]));
   const dots = [...commits.values()].filter(c => c.shipped && !c.ignored && !c.revertedBy && now - c.shipped.wallUnixMs < dayMs)
-    .map(c => ({id: c.id, at: +c.seen.wallUnixMs, ms: c.shipped.fleetMs - c.seen.fleetMs}));
+    .map(c => ({id: c.id, at: +c.seen.wallUnixMs, ms: elapsed(c.seen, c.shipped)}));
   if (!dots.length) return null;
   const times = dots.map(dot => dot.ms).sort((a, b) => a - b), quantile = q => times[Math.ceil(q * times.length) - 1];
   const unit = [1, 2, 5, 10, 30, 60, 120, 300, 600, 1800].map(s => 1000 * s).find(ms => 4 * ms >= times.at(-1)) ?? hourMs;

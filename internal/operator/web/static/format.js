@@ -37,3 +37,9 @@ export function clock(stamp) {
 export const timeOfDay = unixMs => withSeconds.format(unixMs).slice(0, 5);
 
 export const sentence = text => text.charAt(0).toUpperCase() + text.slice(1);
+
+// elapsed is the time between two stamps, as fleet.ElapsedMs gives it. It includes any outage of all controllers.
+export function elapsed(from, to) {
+  const byFleet = to.fleetMs - from.fleetMs, mayHaveStood = from.clockRun !== to.clockRun || byFleet === 0;
+  return Math.max(0, byFleet, mayHaveStood ? to.wallUnixMs - from.wallUnixMs : 0);
+}

@@ -7,6 +7,7 @@ import {hostLink, logLink} from './place.js';
 const maxMissingShown = 1000, maxFailuresReported = 20;
 
 function hostState(host, s) {
+  if (host.node.retired) return ['idle', 'Has left'];
   if (!host.present) return ['idle', 'Silent'];
   if (s?.overdueFrom) return ['bad', 'Late for a rollback'];
   if (!s?.goalBuild) return ['idle', 'Nothing to run'];

@@ -6,6 +6,7 @@ import {count, short} from './format.js';
 
 const build = id => h('code', short(id));
 const steer = action => r => ({rollout: r.id, action});
+const changeNode = action => ({host}) => ({name: host, action});
 
 const brief = release => release.build.slice(0, 8);
 
@@ -15,27 +16,32 @@ function afterUndoing({release, previous}) {
   return previous.build === release.build && previous.id !== release.id ? `the earlier settings of ${brief(previous)}` : brief(previous);
 }
 
-// Each order is about a subject, which always has a service. Its role is deploy unless it says otherwise. If it changes what
-// hosts run, its outcome completes its label.
+const freezes = ' The service stays frozen until someone thaws it.';
+
+// Each order is about a subject, which has a service or else a host. Its role is deploy unless it says otherwise. If it changes what
+// hosts run, its outcome completes its label. Its request names the state that the page showed, and is refused in any other.
 const orders = {
   pause: {
     label: 'Pause', method: 'Steer', request: steer('ACTION_PAUSE'),
     explain: r => [['No further wave opens for build ', build(r.release.build), '. The rollout\'s deadline still runs.']],
   },
   resume: {
-    label: 'Resume', method: 'Steer', request: steer('ACTION_RESUME'),
+    label: 'Resume', method: 'Steer', request: r => ({...steer('ACTION_RESUME')(r), pausedBy: r.pausedBy}),
     explain: r => [['The rollout of build ', build(r.release.build), ' goes on to its next wave.']],
   },
   promote: {
-    label: 'Promote', method: 'Steer', request: steer('ACTION_PROMOTE'), outcome: r => `${brief(r.release)} to wave ${r.waves.length + 1}`,
+    label: 'Promote', method: 'Steer', request: r => ({...steer('ACTION_PROMOTE')(r), wave: r.waves.length}),
+    outcome: r => `${brief(r.release)} to wave ${r.waves.length + 1}`,
     explain: r => [['This cuts the present bake of build ', build(r.release.build), ' short, and opens the next wave.']],
   },
   abort: {
     label: 'Abort', method: 'Steer', request: steer('ACTION_ABORT'), dangerous: true, outcome: r => `and return to ${afterUndoing(r)}`,
-    explain: r => [['This rolls build ', build(r.release.build), ' back without barring it, so it can be shipped again.']],
+    hint: 'Ends the rollout. The build may be shipped again.',
+    explain: r => [['This rolls build ', build(r.release.build), ' back without barring it, so it can be shipped again.', r.chosenBecause && freezes]],
   },
   rollback: {
     label: 'Roll back', method: 'Rollback', dangerous: true, outcome: r => `to ${afterUndoing(r)}`,
+    hint: 'Takes the release off every host, and bars a new build from running again.',
     request: r => ({service: r.service, rollout: r.id, stage: r.stage}),
     explain: r => [
       [r.ending ? 'This withdraws build ' : 'This ends the running rollout of build ', build(r.release.build),
@@ -45,7 +51,7 @@ const orders = {
           r.previous.settingsRevision !== r.release.settingsRevision && ', with the earlier settings and secrets,', ' at once, with no waves.']
         : h('b', 'There is no earlier build, so the hosts will run nothing.'),
       r.stage && ' So does any other stage that has this release, or a later one.',
-      r.ending && ' The service stays frozen until someone thaws it.'],
+      r.ending ? freezes : ' If the rollout succeeds first, it is withdrawn, and the service is frozen.'],
     ],
   },
   approve: {
@@ -61,9 +67,17 @@ const orders = {
     explain: () => ['No rollout starts until someone thaws the service. Commits are still built.'],
   },
   thaw: {
-    label: 'Thaw', method: 'Thaw', request: ({service}) => ({service}),
+    label: 'Thaw', method: 'Thaw', request: ({service, frozenBecause}) => ({service, frozenBecause}),
     explain: () => ['Rollouts may start again, and commits that have been waiting will ship.',
       'If a commit was rolled back, merge its fix or its revert first. Otherwise the next commit ships its fault again.'],
+  },
+  exclude: {
+    label: 'Exclude', method: 'ChangeNode', role: 'ROLE_ADMIN', request: changeNode('ACTION_EXCLUDE'), outcome: ({host}) => host,
+    explain: ({host}) => [`No rollout of any service counts ${host}, or waits for it, until someone includes it again. It still follows its goal.`],
+  },
+  include: {
+    label: 'Include', method: 'ChangeNode', role: 'ROLE_ADMIN', request: changeNode('ACTION_INCLUDE'), outcome: ({host}) => host,
+    explain: ({host}) => [`Rollouts that start from now on count ${host} again.`],
   },
   unbar: {
     label: 'Lift the bar', method: 'LiftBar', role: 'ROLE_ADMIN', request: ({service, build}) => ({service, build}),
@@ -85,39 +99,78 @@ const labelOf = (order, subject) => subject && order.outcome ? `${order.label} $
 
 // orderButton is disabled if there is no subject, or if the person's role does not allow the order. A quiet one is not red.
 export function orderButton(name, subject, {id, quiet} = {}) {
-  const {role = 'ROLE_DEPLOY', dangerous} = orders[name], allowed = subject && may(role, subject.service);
+  const {role = 'ROLE_DEPLOY', dangerous, hint} = orders[name], allowed = subject && may(role, subject.service);
   return h(dangerous && !quiet ? 'button.danger' : 'button', {
     id, 'data-action': 'order', 'data-order': name, 'data-subject': JSON.stringify(subject), disabled: !allowed,
-    title: Boolean(subject) && !allowed && `This needs the role ${role.slice(5).toLowerCase()} for ${subject.service}`,
+    title: subject && !allowed ? `This needs the role ${role.slice(5).toLowerCase()} for ${subject.service ?? 'the whole fleet'}` : hint,
   }, `${labelOf(orders[name], subject)}…`);
 }
 
-// pending is fixed when the dialog opens. It names the rollout or the build, so the fleet refuses it if another has taken
-// its place, and it keeps its key, so that trying again cannot carry it out twice.
+// pending is the order that the dialog is about. It is fixed when the dialog opens, and keeps its key, so that trying again cannot
+// carry it out twice.
 let pending;
+// unattended has the orders that were sent, and whose dialog was closed before their fate was known. Closing takes nothing back.
+const unattended = new Set();
 
 export function askForReason(button) {
   const order = orders[button.dataset.order], subject = JSON.parse(button.dataset.subject);
-  pending = {method: order.method, request: {key: crypto.randomUUID(), ...order.request(subject)}, inDoubt: false};
-  show($('confirm-title'), `${order.label}${order.method === 'LiftBar' || order.method === 'Approve' ? ' for' : ''} ${subject.service}?`);
+  const name = `${order.label}${order.method === 'LiftBar' || order.method === 'Approve' ? ' for' : ''} ${subject.service ?? subject.host}`;
+  pending = {name, method: order.method, request: {key: crypto.randomUUID(), ...order.request(subject)}};
+  show($('confirm-title'), `${name}?`);
   show($('confirm-text'), order.explain(subject).map(paragraph => h('p', paragraph)));
-  show($('confirm-error'));
   show($('really'), labelOf(order, subject));
   $('really').className = order.dangerous ? 'danger solid' : 'solid';
   $('reason').value = '';
+  showOrders();
   $('confirm').showModal();
 }
 
 export async function giveOrder() {
   const order = pending;
-  $('really').disabled = true;
+  if (order.underWay) return;
+  Object.assign(order, {underWay: true, error: null});
+  showOrders();
   try {
     await call(order.method, {...order.request, reason: $('reason').value});
-    $('confirm').close();
+    order.done = true;
   } catch (error) {
+    order.error = error.message;
     order.inDoubt ||= !error.refused;
-    show($('confirm-error'), order.inDoubt
-      ? `It is not known whether this was carried out: ${error.message}. Trying again is safe.` : `Refused: ${error.message}`);
   }
-  $('really').disabled = false;
+  order.underWay = false;
+  if (order === pending && order.done) $('confirm').close();
+  showOrders();
+}
+
+// leaveOrder is called when the dialog has closed, for any reason.
+export function leaveOrder() {
+  if ($('confirm').open) return; // It is about another order by now.
+  pending = null;
+  showOrders();
+}
+
+export function dismissOrder(button) {
+  for (const order of unattended) if (order.request.key === button.dataset.key) unattended.delete(order);
+  showOrders();
+}
+
+function fate(order) {
+  if (order.done) return 'This was carried out.';
+  if (order.underWay) return 'This has been sent, and may still go through. It cannot be taken back.';
+  if (order.inDoubt) return `It is not known whether this was carried out, and it may still go through: ${order.error}.`;
+  return order.error && `Refused: ${order.error}`;
+}
+
+let shown;
+function showOrders() {
+  if (shown && shown !== pending && !shown.done && (shown.underWay || shown.inDoubt)) unattended.add(shown);
+  shown = pending;
+  show($('unattended'), [...unattended].map(order => h(`div.note.${order.done ? 'good' : 'warn'}`,
+    h('span', h('b', `${order.name}: `), fate(order)),
+    !order.underWay && h('button', {'data-action': 'dismiss', 'data-key': order.request.key}, 'Dismiss'))));
+  if (!pending) return;
+  const sent = pending.underWay || pending.inDoubt;
+  $('really').disabled = Boolean(pending.underWay);
+  show($('cancel'), sent ? 'Close' : 'Cancel');
+  show($('confirm-error'), fate(pending), pending.inDoubt && !pending.underWay && ' Trying again is safe.');
 }

@@ -19,6 +19,13 @@ export const serviceList = (services, problems, chosen) => [
 export const attention = (services, problems) => h('div.notes', {id: 'attention'},
   problems.length ? problemList(problems, services) : h('div.note.good', h('b', 'Nothing is broken or stuck.')));
 
+// runs names a service's stable release. That is its first stage's, so it also says how far the release has come.
+function runs(s) {
+  const behind = s.stages.findIndex(stage => stage.stableBuild !== s.stableBuild || stage.stableCommit !== s.stableCommit);
+  return [s.stableCommit ? commitLink(s.stableCommit, s.service) : h('code', s.stableBuild.slice(0, 8)),
+    behind > 0 && h('span.quiet', ` as far as ${s.stages[behind - 1].name}`)];
+}
+
 export function overview(services, problems) {
   const rolling = services.filter(s => s.rollout && !s.rollout.ending).length;
   return [
@@ -28,8 +35,9 @@ export function overview(services, problems) {
       services.map(s => [
         h('a', {href: link({service: s.service})}, h('b', s.service)),
         [badge(serviceState(s, problems)), s.rollout?.stage && !s.rollout.ending && h('span.quiet', ` in ${s.rollout.stage}`)],
-        h('div.share', healthBar(s), `${number(s.health?.healthy ?? 0)} of ${number(s.health?.hosts ?? 0)}`),
-        s.stableCommit ? commitLink(s.stableCommit, s.service) : h('code', s.stableBuild.slice(0, 8)),
+        h('div.share', healthBar(s), `${number(s.health?.healthy ?? 0)} of ${number(s.health?.hosts ?? 0)}`,
+          s.excluded && `, ${number(s.excluded.count)} excluded`),
+        runs(s),
         s.queuedCommits > 0 && count(s.queuedCommits, 'commit'),
         s.rollout && h('span.quiet', `${clock(s.rollout.accepted)}, ${rolloutState(s.rollout)[1].toLowerCase()}`),
         h('span.quiet', s.waitingFor && holdsUp(problems, s.service) ? 'See above' : sentence(s.waitingFor)),

@@ -8,32 +8,48 @@ import {hostsFound} from './hosts.js';
 import {commitLink, link} from './place.js';
 import {rolloutState} from './rollouts.js';
 
+const minHashLength = 4, maxWordsAsked = 200;
 const maxHosts = 100, maxCommits = 500, maxRollouts = 50, maxLogCharacters = 200_000;
 
 // panelAt returns the function that reads a place's panel, if it has one, and whether to call it again and again.
-export function panelAt(place) {
-  if (place.find) return {read: () => find(place.find)};
-  if (place.logs) return {read: () => hostsWithLogs(place)};
+export function panelAt(place, services) {
+  if (place.find) return {read: () => find(place.find, services()), follows: true};
+  if (place.logs) return {read: () => hostsWithLogs(place), follows: true};
   if (place.host) return {read: () => programLog(place), follows: true};
   if (place.commit) return {read: () => commitWithLog(place), follows: true};
   return place.from && place.to ? {read: () => difference(place)} : null;
 }
 
-// find looks for a commit and for hosts at once, since a name such as "beef01" could be either.
-async function find(query) {
-  const pairs = query.includes('=') ? query.split(/\s+/).map(word => word.split('=')) : [['name', query]];
-  const labels = Object.fromEntries(pairs.map(([key, value]) => [key, {anyOf: [value ?? '']}]));
-  const [commit, hosts] = await Promise.allSettled([
-    /^[0-9a-f]{4,64}$/i.test(query) && call('GetCommit', {commit: query.toLowerCase()}),
-    call('ListHosts', {selector: {labels}, limit: maxHosts}),
+// selectorsFor returns the ways in which a query may pick hosts. A bare word may be a host's name, a region or a rack.
+function selectorsFor(query) {
+  if (!query.includes('=')) return ['name', 'region', 'rack'].map(key => ({[key]: {anyOf: query.split(/\s*,\s*/)}}));
+  const labels = {};
+  for (const word of query.replace(/\s*([=,])\s*/g, '$1').split(/\s+/)) {
+    const [, key = 'name', values = word] = word.match(/^([^=]*)=(.*)$/) ?? [];
+    labels[key] = {anyOf: [...labels[key]?.anyOf ?? [], ...values.split(',')]};
+  }
+  return [labels];
+}
+
+// find looks for everything at once, since a word such as "beef01" could be anything.
+async function find(query, services) {
+  const isHex = /^[0-9a-f]{1,64}$/i.test(query), tooShort = isHex && query.length < minHashLength;
+  const answers = await Promise.allSettled([
+    isHex && !tooShort && call('GetCommit', {commit: query.toLowerCase()}),
+    ...selectorsFor(query).map(labels => call('ListHosts', {selector: {labels}, limit: maxHosts})),
   ]);
+  const [commit, ...hosts] = answers.map(answer => answer.value);
+  const named = services.filter(s => s.service.toLowerCase().includes(query.toLowerCase()));
   const results = [
-    commit.value && [commit.value, ...commit.value.others].map(found => commitFound(found,
-      h('a', {href: link({service: found.service, commit: found.commit.id})}, 'Build log'))),
-    hosts.value?.total > 0 && hostsFound(query, hosts.value)];
-  const failure = [commit.reason, hosts.reason].find(error => error && error.code !== 'not_found');
-  return [results, !results.some(Boolean) && h('p', failure ? sentence(failure.message)
-    : `No commit begins with “${query}”, and no host has that name. Labels work too, as in region=eu-west rack=r4.`)];
+    named.length > 0 && h('section', h('h2', 'Services'), h('p.links', named.map(({service}) => h('a', {href: link({service})}, service)))),
+    ...commit ? [commit, ...commit.others].map(found => commitFound(found,
+      h('a', {href: link({service: found.service, commit: found.commit.id})}, 'Logs'))) : [],
+    ...hosts.map(list => list?.total > 0 && hostsFound(query, list))].filter(Boolean);
+  const failure = answers.map(answer => answer.reason).find(error => error && error.code !== 'not_found');
+  const nothing = query.includes('=') ? `No host has the labels ${query}.`
+    : `${isHex && !tooShort ? `No commit begins with “${query}”. ` : ''}No service, host, region or rack is called “${query}”.`;
+  return [results, failure ? h('p', sentence(failure.message)) : results.length === 0 && h('p', nothing, ' Labels work as in region=us-east,eu-west rack=r4.'),
+    tooShort && h('p', `“${query}” is too short for a commit: give at least ${minHashLength} characters of its hash.`)];
 }
 
 // hostsWithLogs leads to the logs of a service even when no host has failed, as when a bad release passes its health check.
@@ -51,8 +67,19 @@ const programLog = async ({service, host}) =>
 
 async function commitWithLog({service, commit}) {
   const found = await call('GetCommit', {service, commit});
-  const log = await readLog({service: found.service, commit: found.commit.id});
-  return h('section', commitFound(found), h('h3', 'Build log'), logView(log));
+  const [log, hosts] = await Promise.all([readLog({service: found.service, commit: found.commit.id}), hostsNamedIn(found)]);
+  return h('section', commitFound(found),
+    hosts.length > 0 && h('p.links', 'The program\'s log on', hosts.map(host => h('a', {href: link({service: found.service, host})}, host))),
+    h('h3', 'Build log'), logView(log));
+}
+
+// hostsNamedIn returns the hosts that the account of a commit names, such as one on which it has crashed.
+async function hostsNamedIn({service, explanation, commit}) {
+  const {barred} = await call('GetService', {service}), bar = barred.find(({build}) => build === commit.build);
+  const words = [...commit.canary?.failedOn ?? [], ...`${bar?.reason ?? ''} ${commit.culpritBecause} ${explanation}`.match(/\w([\w.-]{0,61}\w)?/g) ?? []];
+  const anyOf = [...new Set(words)].slice(0, maxWordsAsked);
+  const {hosts} = await call('ListHosts', {service, selector: {labels: {name: {anyOf}}}, limit: maxHosts}).catch(() => ({hosts: []}));
+  return hosts.map(host => host.node.name);
 }
 
 const words = name => sentence(name.replaceAll('_', ' '));
@@ -68,6 +95,7 @@ function commitFound(found, moreLinks) {
     h('p', h('b', commit.subject), h('br'), h('span.quiet', `${commit.author}, in ${service}`)),
     h('p.lines', sentence(found.explanation), found.hostCount > 0 && h('span.quiet',
       ` (live on ${number(found.liveHosts - found.liveCanaryHosts)} of ${count(found.hostCount - found.canaryHosts, 'host')})`)),
+    found.unreturned && h('div.note.warn', `It may still be serving on ${count(found.unreturned.count, 'silent host')}: ${found.unreturned.names.join(', ')}.`),
     canary && h('p.lines', `Canary run on group ${canary.group} `, badge(canaryResults[canary.result]), ' ',
       !found.explanation.includes(canary.reason) && sentence(canary.reason)),
     found.stages.length > 0 && h('p.links', found.stages.map(s => h('span', {title: s.waitingFor}, `${s.name} `, state(s.state)))),

@@ -13,12 +13,13 @@ export const holdsUp = (problems, service) => problems.some(p => p.holdsUp?.incl
 // withCommands sets the parts of a text that are in backquotes as code.
 const withCommands = text => text.split('`').map((part, i) => i % 2 ? h('code', part) : part);
 
-function remedy({order, stage, services}, statuses) {
+function remedy({order, stage, services, hosts}, statuses) {
+  if (order && hosts) return h('div.buttons', hosts.map(host => orderButton(order, {host})));
   const status = order && statuses.find(s => s.service === services[0]);
   if (!status) return null;
   const {service} = status, atGate = status.stages.find(s => s.name === stage);
   const gate = atGate?.waiting.find(gate => gate.needsApproval && !gate.approvedBy);
-  return orderButton(order, {resume: status.rollout, thaw: {service}, approve: gate && {service, stage: atGate, gate}}[order]);
+  return orderButton(order, {resume: status.rollout, thaw: {service, frozenBecause: status.frozenBecause}, approve: gate && {service, stage: atGate, gate}}[order]);
 }
 
 // problemList links to each problem's service, unless that is the one on the page.

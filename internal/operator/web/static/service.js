@@ -2,7 +2,7 @@
 
 import {canaryResults, commitsCard, partInTrial, plotCard} from './commits.js';
 import {h, badge, bar, card, table} from './dom.js';
-import {bytes, clock, count, duration, number, percent, sentence, short} from './format.js';
+import {bytes, clock, count, duration, elapsed, number, percent, sentence, short} from './format.js';
 import {missingCard, troubledCard} from './hosts.js';
 import {mapCard, phases, sizeOf, split} from './map.js';
 import {orderButton} from './orders.js';
@@ -19,7 +19,7 @@ export function servicePage({status, problems, rollout, detail, shipped, now}) {
     live ? buttons(status, detail.history) : h('a.buttons', {href: link({service})}, 'Back to what is happening now'),
     h('span.about', {id: 'about'}, subject ? about(subject, live) : status.stableBuild && ['Runs build ', h('code', short(status.stableBuild))],
       rollout && [(subject || status.stableBuild) && ' · ', h('a', {href: over({logs: 'hosts'})}, 'Logs')]));
-  const notes = h('div.notes', live && liveNotes(status, problems, now), rollout && verdict(rollout, live));
+  const notes = h('div.notes', live && liveNotes(status, problems, now), rollout && verdict(rollout, live), missingDetail(detail));
   const story = rollout && timelineCard(rollout, detail.build, now), history = historyCard(detail.history, rollout);
   // A status names only a few of the missing hosts, whereas the history has them all.
   const missing = rollout && missingCard(detail.history.find(r => r.id === rollout.id && r.ending) ?? rollout);
@@ -29,6 +29,12 @@ export function servicePage({status, problems, rollout, detail, shipped, now}) {
     h('div', troubledCard(status, detail), mapCard(status), plotCard(shipped, detail.commits, status.stages[0]), missing,
       barsCard(service, detail.barred)),
     h('div', story, canariesCard(status.canaries, now), history, bytesCard(status)))];
+}
+
+function missingDetail({unread, overdue, error}) {
+  if (!error && !(unread && overdue)) return null;
+  return note('warn', `The tables of commits, rollouts and hosts ${unread ? 'are missing' : 'may be out of date'}`,
+    error ?? 'They come from the fleet\'s leader, which does not answer.');
 }
 
 const about = (r, live) => [
@@ -53,7 +59,7 @@ const trafficTones = {good: 'good', bad: 'bad', undecided: 'idle'};
 const note = (tone, title, why) => h('div.note.' + tone, h('span', h('b', title), why && h('span.why', sentence(why))));
 
 function liveNotes(status, problems, now) {
-  const left = status.waitingUntilFleetMs - now, {service, waitingFor, pendingSettings: settings} = status;
+  const left = status.waitingUntilFleetMs - now.fleetMs, {service, waitingFor, pendingSettings: settings} = status;
   const [, what = waitingFor, why] = waitingFor.match(/^([^:(]*): (.*)$/s) ?? [];
   const [, traffic, evidence] = status.traffic.match(/^(good|bad|undecided): (.*)$/s) ?? [];
   return [
@@ -76,7 +82,7 @@ function verdict(r, live) {
   return h('div.note.' + tone, {id: 'verdict'},
     h('span', live && ['The last rollout, of build ', h('code', short(r.release.build)), ': '], h('b', what),
       h('span.why', sentence(withdrawal?.reason ?? ending.reason))),
-    h('small', withdrawal ? `at ${clock(withdrawal.committed)}` : `at ${clock(ending.ended)}, after ${duration(ending.ended.fleetMs - r.accepted.fleetMs || ending.ended.wallUnixMs - r.accepted.wallUnixMs)}`));
+    h('small', withdrawal ? `at ${clock(withdrawal.committed)}` : `at ${clock(ending.ended)}, after ${duration(elapsed(r.accepted, ending.ended))}`));
 }
 
 function progressCard(status) {
@@ -87,20 +93,19 @@ function progressCard(status) {
     h('div.figures',
       h('div.total', h('b', percent(status.counts.healthy, hosts)), h('span', `of ${count(hosts, 'host')} healthy on `,
         status.stages.length > 0 && status.rollout?.ending ? 'the builds of their stages'
-          : [h('code', short(status.build)), status.build !== status.rollout?.release.build && ', the last good build'])),
+          : [h('code', short(status.build)), status.build !== status.rollout?.release.build && ', the last good build'],
+        status.excluded && `; ${number(status.excluded.count)} more excluded`)),
       parts.map(([phase, n]) =>
         h(n ? 'div' : 'div.none', h('b', number(n)), h('span', h('i.swatch.' + phase), phases[phase])))),
     bar(parts, hosts));
 }
 
 function timelineCard(r, build, now) {
-  const start = +r.accepted.fleetMs, end = +(r.ending?.ended.fleetMs ?? Math.max(now, start)), total = Math.max(end - start, 1);
-  const at = stamp => stamp ? +stamp.fleetMs : end;
+  const at = stamp => elapsed(r.accepted, stamp ?? r.ending?.ended ?? now), total = Math.max(at(), 1);
   const steps = [];
-  const step = (phase, name, from, to, note) => steps.push({phase, name, from: Math.max(start, at(from)),
-    to: Math.max(start, at(to)), open: !to && !r.ending, note});
+  const step = (phase, name, from, to, note) => steps.push({phase, name, from: at(from), to: at(to), open: !to && !r.ending, note});
   const first = r.waves[0]?.opened, decided = r.ending?.decided ?? r.ending?.ended;
-  if (build && (build.ready ? build.ready.fleetMs > start : !first)) {
+  if (build && (build.ready ? +build.ready.fleetMs > +r.accepted.fleetMs : !first)) {
     step('stored', 'Store in two regions', r.accepted, build.ready ?? decided);
   }
   step('staged', 'Fetch the build', r.accepted, first ?? decided);
@@ -116,10 +121,10 @@ function timelineCard(r, build, now) {
   });
   if (r.ending && !succeeded(r)) step('failing', 'Roll back', decided, r.ending.ended);
   return card('Timeline',
-    `from ${clock(r.accepted)}` + (r.ending ? '' : `, deadline in ${duration(start + +r.policy.deadlineMs - now)}`),
+    `from ${clock(r.accepted)}` + (r.ending ? '' : `, deadline in ${duration(+r.accepted.fleetMs + +r.policy.deadlineMs - now.fleetMs)}`),
     h('ol.timeline', steps.map(s => s.phase
       ? h(s.open ? 'li.open' : 'li', h('span', s.name),
-        h('div', h('i.' + s.phase, {style: `margin-left: ${Math.min(99, 100 * (s.from - start) / total)}%; width: ${100 * (s.to - s.from) / total}%`})),
+        h('div', h('i.' + s.phase, {style: `margin-left: ${Math.min(99, 100 * s.from / total)}%; width: ${100 * (s.to - s.from) / total}%`})),
         h('span', duration(s.to - s.from)))
       : h('li.none', h('span', s.name), h('div'), h('span', r.ending ? 'never' : 'next')))),
     r.waves.flatMap((wave, i) => wave.findings.map(finding => h('p.quiet', h('b', `Wave ${i + 1}: `), finding))));
@@ -148,7 +153,7 @@ function stagesCard({service, stages, rollout}, history, now) {
   const inForce = stage => history.find(r => r.stage === stage.name && succeeded(r) && !r.withdrawal && r.release.build === stage.stableBuild);
   const atGate = (stage, gate) => h('div.gate',
     h('span', release(gate.build, gate.commit), h('span.why', gate.waitingFor && `Waiting for ${gate.waitingFor}`,
-      gate.soakEndsFleetMs > now && ` (${duration(gate.soakEndsFleetMs - now)} of soak left)`,
+      gate.soakEndsFleetMs > now.fleetMs && ` (${duration(gate.soakEndsFleetMs - now.fleetMs)} of soak left)`,
       gate.approvedBy && ` · approved by ${gate.approvedBy}`)),
     gate.needsApproval && !gate.approvedBy && orderButton('approve', {service, stage, gate}));
   return stages.length > 0 && card('Stages', null, h('ol.stages', {id: 'stages'}, stages.map(stage => h('li',
@@ -162,7 +167,7 @@ const canariesCard = (canaries, now) => canaries && card('Canaries',
   `${count(canaries.hosts, 'host')}; ${number(canaries.liveGroups)} of ${count(canaries.groups, 'group')} reporting`,
   canaries.running.length ? table(['Group', 'Commit', 'For', 'State'], canaries.running.map(run => [
     run.group, [run.commit ? commitLink(run.commit) : 'The stable build', h('span.why.quiet', partInTrial(run))],
-    duration(now - run.started.fleetMs),
+    duration(elapsed(run.started, now)),
     badge(run.opened ? canaryResults[run.result] : ['idle', 'Fetching'])])) : h('p.quiet', 'No build is being tried.'));
 
 const barsCard = (service, barred) => barred.length > 0 && h('div', {id: 'bars'}, card('Barred builds', null,
@@ -174,6 +179,7 @@ function historyCard(history, shown) {
   return history.length > 0 && card('Rollouts', null, table(['Accepted', 'Build', 'Took', 'Ending', ''],
     history.map(r => r.id === shown?.id ? shown : r).map(r => [
       h('a', {href: link({service: r.service, rollout: r.id}), 'aria-current': r === shown && 'true'}, clock(r.accepted)),
-      [h('code', r.release.build.slice(0, 8)), h('span.why.quiet', r.stage, r.settingsOnly && ' settings')],
-      r.ending && duration(r.ending.ended.fleetMs - r.accepted.fleetMs), badge(rolloutState(r)), r.previous && differenceLink(r, 'Diff')])));
+      [h('code', r.release.build.slice(0, 8)), h('span.why.quiet', r.release.commit && [commitLink(r.release.commit), ' '],
+        [r.stage, r.settingsOnly ? 'settings' : !r.chosenBecause && `by ${r.orderedBy}`].filter(Boolean).join(', '))],
+      r.ending && duration(elapsed(r.accepted, r.ending.ended)), badge(rolloutState(r)), r.previous && differenceLink(r, 'Diff')])));
 }

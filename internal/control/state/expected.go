@@ -1,0 +1,111 @@
+package state
+
+import (
+	"hash/crc32"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file refuses an order that was given in another state than the present one. See journal/stale-orders.md.
+
+const (
+	// A change to a service's file is guarded for so long, unless so many have followed it.
+	changeGuardedFor  = 7 * 24 * time.Hour
+	maxGuardedChanges = 64
+	// maxKnownTo bounds the operators who are known to have a change. Any further one is asked before taking it back.
+	maxKnownTo = 8
+)
+
+func (s *State) checkExpected(cmd *api.Command) error {
+	svc := s.services[cmd.Service]
+	if svc == nil || svc.Deleted {
+		if cmd.IfFileVersion != nil && *cmd.IfFileVersion != 0 {
+			return reject(Conflict, "%s has been deleted since that plan: run `fleetwave plan` again", cmd.Service)
+		}
+		return nil
+	}
+	steer, r := cmd.GetSteer(), svc.Running()
+	if r != nil && steer.GetRollout() == r.Id {
+		if steer.Wave != 0 && int(steer.Wave) != len(r.Waves) {
+			return reject(Conflict, "this order was given in wave %d, and rollout %s is in wave %d", steer.Wave, r.Id, len(r.Waves))
+		}
+		if steer.PausedBy != "" && r.PausedBy != "" && steer.PausedBy != r.PausedBy {
+			return reject(Conflict, "rollout %s has been paused again since, by %s", r.Id, r.PausedBy)
+		}
+	}
+	if seen := cmd.GetThaw().GetFrozenBecause(); seen != "" && svc.FrozenBecause != "" && seen != svc.FrozenBecause {
+		return reject(Conflict, "%s has been frozen again since: %s", svc.Name(), svc.FrozenBecause)
+	}
+	if cmd.IfFileVersion != nil && *cmd.IfFileVersion != svc.FileVersion {
+		return reject(Conflict, "the file of %s has changed since that plan, and is at version %d: run `fleetwave plan` again", svc.Name(), svc.FileVersion)
+	}
+	if cmd.KeepOthersChanges && cmd.GetApplyService() != nil {
+		return s.checkNothingTakenBack(svc, cmd)
+	}
+	return nil
+}
+
+func checksum(text string) uint32 { return crc32.ChecksumIEEE([]byte(text)) }
+
+// checkNothingTakenBack refuses a file that looks like an older copy: it sets something back to what it was before another
+// operator's recent change, which this one is not known to have.
+func (s *State) checkNothingTakenBack(svc *Service, cmd *api.Command) error {
+	spec := proto.CloneOf(cmd.GetApplyService())
+	fleet.FillDefaults(spec)
+	now, next := fleet.DescribeService(svc.Spec), fleet.DescribeService(spec)
+	var undone []string
+	for _, key := range fleet.DifferingKeys(now, next) {
+		keySum, valueSum := checksum(key), checksum(next[key])
+		i := slices.IndexFunc(svc.FileChanges, func(c *api.FileChange) bool {
+			return c.Key == keySum && c.FormerValue == valueSum && s.stillGuards(c) && !slices.Contains(c.KnownTo, cmd.By)
+		})
+		if i >= 0 {
+			undone = append(undone, key+", changed by "+svc.FileChanges[i].KnownTo[0])
+		}
+	}
+	if undone == nil {
+		return nil
+	}
+	return reject(Conflict, "this may be an older copy of the file of %s: it takes back %s. Update it or, if that is meant, add --take-back",
+		svc.Name(), fleet.Line(strings.Join(undone, "; "), fleet.MaxTroubleBytes))
+}
+
+func (s *State) stillGuards(c *api.FileChange) bool {
+	return s.data.Now.GetFleetMs() < c.MadeFleetMs+changeGuardedFor.Milliseconds()
+}
+
+// noteFileChanges is called just before spec replaces a service's file.
+func (s *State) noteFileChanges(svc *Service, by string, spec *api.Service) {
+	if svc.Spec == spec || svc.Deleted { // The service is new.
+		svc.FileChanges = nil
+		svc.FileVersion++
+		return
+	}
+	svc.FileChanges = slices.DeleteFunc(svc.FileChanges, func(c *api.FileChange) bool { return !s.stillGuards(c) })
+	for _, c := range svc.FileChanges {
+		if !slices.Contains(c.KnownTo, by) && len(c.KnownTo) < maxKnownTo {
+			c.KnownTo = append(c.KnownTo, by)
+		}
+	}
+	before := fleet.DescribeService(svc.Spec)
+	keys := fleet.DifferingKeys(before, fleet.DescribeService(spec))
+	for _, key := range keys {
+		svc.FileChanges = append(svc.FileChanges, &api.FileChange{
+			Key: checksum(key), FormerValue: checksum(before[key]), MadeFleetMs: s.data.Now.GetFleetMs(), KnownTo: []string{by},
+		})
+	}
+	svc.FileChanges = svc.FileChanges[max(0, len(svc.FileChanges)-maxGuardedChanges):]
+	// Descriptions leave out passwords, which are in these.
+	withLogins := func(s *api.Service) *api.Service {
+		return &api.Service{Source: s.Source, Policy: s.Policy, Notify: s.Notify}
+	}
+	if len(keys) > 0 || !proto.Equal(withLogins(svc.Spec), withLogins(spec)) {
+		svc.FileVersion++
+	}
+}
