@@ -148,7 +148,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44, 0}
+	return file_control_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -204,7 +204,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55, 0}
+	return file_control_proto_rawDescGZIP(), []int{56, 0}
 }
 
 type Done struct {
@@ -250,7 +250,11 @@ type ApplyServiceRequest struct {
 	// Lift the bars on the builds that the answer names: the settings were at fault, and not those builds.
 	Retry bool `protobuf:"varint,3,opt,name=retry,proto3" json:"retry,omitempty"`
 	// Roll new settings out by themselves, on the stable build. Otherwise they wait for the next rollout.
-	RollOut       bool `protobuf:"varint,90,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
+	RollOut bool `protobuf:"varint,90,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
+	// Refuse the order if it takes back a recent change by another operator, which the caller has not applied a file with.
+	KeepOthersChanges bool `protobuf:"varint,680,opt,name=keep_others_changes,json=keepOthersChanges,proto3" json:"keep_others_changes,omitempty"`
+	// Refuse the order unless this is still GetServiceResponse.file_version. A service that does not exist has zero.
+	IfFileVersion *uint32 `protobuf:"varint,681,opt,name=if_file_version,json=ifFileVersion,proto3,oneof" json:"if_file_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +315,20 @@ func (x *ApplyServiceRequest) GetRollOut() bool {
 		return x.RollOut
 	}
 	return false
+}
+
+func (x *ApplyServiceRequest) GetKeepOthersChanges() bool {
+	if x != nil {
+		return x.KeepOthersChanges
+	}
+	return false
+}
+
+func (x *ApplyServiceRequest) GetIfFileVersion() uint32 {
+	if x != nil && x.IfFileVersion != nil {
+		return *x.IfFileVersion
+	}
+	return 0
 }
 
 type ApplyServiceResponse struct {
@@ -892,10 +910,12 @@ func (x *FetchSecretsResponse) GetValues() map[string][]byte {
 }
 
 type ServiceOrder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Service       string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Reason  string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// For a thaw: if this is set, the order is refused if the service has been frozen for another reason since.
+	FrozenBecause string `protobuf:"bytes,680,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +967,13 @@ func (x *ServiceOrder) GetService() string {
 func (x *ServiceOrder) GetReason() string {
 	if x != nil {
 		return x.Reason
+	}
+	return ""
+}
+
+func (x *ServiceOrder) GetFrozenBecause() string {
+	if x != nil {
+		return x.FrozenBecause
 	}
 	return ""
 }
@@ -1025,7 +1052,9 @@ type GetServiceResponse struct {
 	// If it was asked for: the ids of the known commits that are on the branch, oldest first. Each contains the one before.
 	Branch []string `protobuf:"bytes,9,rep,name=branch,proto3" json:"branch,omitempty"`
 	// With branch: the ids of the known commits that a force push has taken off it.
-	Dropped       []string `protobuf:"bytes,660,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped []string `protobuf:"bytes,660,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	// Rises with every apply that changes the service.
+	FileVersion   uint32 `protobuf:"varint,680,opt,name=file_version,json=fileVersion,proto3" json:"file_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1178,13 @@ func (x *GetServiceResponse) GetDropped() []string {
 		return x.Dropped
 	}
 	return nil
+}
+
+func (x *GetServiceResponse) GetFileVersion() uint32 {
+	if x != nil {
+		return x.FileVersion
+	}
+	return 0
 }
 
 type BarredBuild struct {
@@ -2291,7 +2327,11 @@ type SteerRequest struct {
 	Action  SteerRequest_Action    `protobuf:"varint,3,opt,name=action,proto3,enum=fleetwave.v1.SteerRequest_Action" json:"action,omitempty"`
 	Reason  string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The operator named a service, and this was its newest rollout. A repeat of the order may find another, and is still a repeat.
-	ByService     bool `protobuf:"varint,5,opt,name=by_service,json=byService,proto3" json:"by_service,omitempty"`
+	ByService bool `protobuf:"varint,5,opt,name=by_service,json=byService,proto3" json:"by_service,omitempty"`
+	// The state that the operator saw. If these are set, the order is refused unless this wave is the open one, counting from 1, or if
+	// the rollout's paused_by has become another.
+	Wave          uint32 `protobuf:"varint,680,opt,name=wave,proto3" json:"wave,omitempty"`
+	PausedBy      string `protobuf:"bytes,681,opt,name=paused_by,json=pausedBy,proto3" json:"paused_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2359,6 +2399,20 @@ func (x *SteerRequest) GetByService() bool {
 		return x.ByService
 	}
 	return false
+}
+
+func (x *SteerRequest) GetWave() uint32 {
+	if x != nil {
+		return x.Wave
+	}
+	return 0
+}
+
+func (x *SteerRequest) GetPausedBy() string {
+	if x != nil {
+		return x.PausedBy
+	}
+	return ""
 }
 
 type GetCommitRequest struct {
@@ -2443,7 +2497,9 @@ type GetCommitResponse struct {
 	// As in ServiceStatus.
 	ForgeTrouble string `protobuf:"bytes,250,opt,name=forge_trouble,json=forgeTrouble,proto3" json:"forge_trouble,omitempty"`
 	// For a service that is built elsewhere: who ran `publish` for the commit.
-	PublishedBy   string `protobuf:"bytes,15,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
+	PublishedBy string `protobuf:"bytes,15,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
+	// Silent hosts that may still run it, from a release that has been rolled back. They are not among live_hosts.
+	Unreturned    *SomeHosts `protobuf:"bytes,680,opt,name=unreturned,proto3" json:"unreturned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2609,6 +2665,13 @@ func (x *GetCommitResponse) GetPublishedBy() string {
 		return x.PublishedBy
 	}
 	return ""
+}
+
+func (x *GetCommitResponse) GetUnreturned() *SomeHosts {
+	if x != nil {
+		return x.Unreturned
+	}
+	return nil
 }
 
 type CommitInStage struct {
@@ -2834,6 +2897,7 @@ type ListCommitsRequest struct {
 	Limit    uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Where there are more than the limit, give the newest instead of the oldest.
 	Newest        bool `protobuf:"varint,4,opt,name=newest,proto3" json:"newest,omitempty"`
+	WithTimes     bool `protobuf:"varint,680,opt,name=with_times,json=withTimes,proto3" json:"with_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2896,17 +2960,103 @@ func (x *ListCommitsRequest) GetNewest() bool {
 	return false
 }
 
+func (x *ListCommitsRequest) GetWithTimes() bool {
+	if x != nil {
+		return x.WithTimes
+	}
+	return false
+}
+
+// How long a commit has spent in each phase, as in GetCommitResponse. Together they are the time since it was seen.
+type CommitTimes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	QueueMs       int64                  `protobuf:"varint,1,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`
+	BuildMs       int64                  `protobuf:"varint,2,opt,name=build_ms,json=buildMs,proto3" json:"build_ms,omitempty"`
+	TransferMs    int64                  `protobuf:"varint,3,opt,name=transfer_ms,json=transferMs,proto3" json:"transfer_ms,omitempty"`
+	StartMs       int64                  `protobuf:"varint,4,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	BakeMs        int64                  `protobuf:"varint,5,opt,name=bake_ms,json=bakeMs,proto3" json:"bake_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitTimes) Reset() {
+	*x = CommitTimes{}
+	mi := &file_control_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitTimes) ProtoMessage() {}
+
+func (x *CommitTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitTimes.ProtoReflect.Descriptor instead.
+func (*CommitTimes) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *CommitTimes) GetQueueMs() int64 {
+	if x != nil {
+		return x.QueueMs
+	}
+	return 0
+}
+
+func (x *CommitTimes) GetBuildMs() int64 {
+	if x != nil {
+		return x.BuildMs
+	}
+	return 0
+}
+
+func (x *CommitTimes) GetTransferMs() int64 {
+	if x != nil {
+		return x.TransferMs
+	}
+	return 0
+}
+
+func (x *CommitTimes) GetStartMs() int64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *CommitTimes) GetBakeMs() int64 {
+	if x != nil {
+		return x.BakeMs
+	}
+	return 0
+}
+
 type ListCommitsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
-	Commits       []*Commit `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
+	Commits []*Commit `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
+	// One for each commit, if they were asked for.
+	Times         []*CommitTimes `protobuf:"bytes,680,rep,name=times,proto3" json:"times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3068,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,12 +3081,19 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
 	if x != nil {
 		return x.Commits
+	}
+	return nil
+}
+
+func (x *ListCommitsResponse) GetTimes() []*CommitTimes {
+	if x != nil {
+		return x.Times
 	}
 	return nil
 }
@@ -2952,7 +3109,7 @@ type ListCanaryRunsRequest struct {
 
 func (x *ListCanaryRunsRequest) Reset() {
 	*x = ListCanaryRunsRequest{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3121,7 @@ func (x *ListCanaryRunsRequest) String() string {
 func (*ListCanaryRunsRequest) ProtoMessage() {}
 
 func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3134,7 @@ func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListCanaryRunsRequest) GetService() string {
@@ -3004,7 +3161,7 @@ type ListCanaryRunsResponse struct {
 
 func (x *ListCanaryRunsResponse) Reset() {
 	*x = ListCanaryRunsResponse{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3016,7 +3173,7 @@ func (x *ListCanaryRunsResponse) String() string {
 func (*ListCanaryRunsResponse) ProtoMessage() {}
 
 func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3029,7 +3186,7 @@ func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListCanaryRunsResponse) GetRuns() []*CanaryRun {
@@ -3059,7 +3216,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3228,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3084,7 +3241,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -3154,7 +3311,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3323,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3336,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -3211,7 +3368,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3380,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3393,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -3301,7 +3458,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3470,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3483,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HostService) GetService() string {
@@ -3407,7 +3564,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3576,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3589,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -3486,7 +3643,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3655,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3668,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -3545,7 +3702,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3714,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3727,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -3646,7 +3803,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3815,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3828,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -3698,7 +3855,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3867,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3880,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -3749,7 +3906,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3918,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3931,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -3794,7 +3951,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3806,7 +3963,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3819,7 +3976,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -3840,7 +3997,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +4009,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +4022,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -3897,7 +4054,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +4066,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +4079,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 type DescribeResponse struct {
@@ -3964,14 +4121,16 @@ type DescribeResponse struct {
 	// The relays, stores and builders that this controller has lately refused for their version.
 	TooOld []string `protobuf:"bytes,600,rep,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
 	// Set by the leader only: for each host whose identity several agents use at once, their machines.
-	ClonedHosts   map[string]string `protobuf:"bytes,601,rep,name=cloned_hosts,json=clonedHosts,proto3" json:"cloned_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ClonedHosts map[string]string `protobuf:"bytes,601,rep,name=cloned_hosts,json=clonedHosts,proto3" json:"cloned_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in ServiceStatus. Relays and stores may not be linked yet either.
+	LeaderIsNew   bool `protobuf:"varint,680,opt,name=leader_is_new,json=leaderIsNew,proto3" json:"leader_is_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3983,7 +4142,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3996,7 +4155,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -4167,6 +4326,13 @@ func (x *DescribeResponse) GetClonedHosts() map[string]string {
 	return nil
 }
 
+func (x *DescribeResponse) GetLeaderIsNew() bool {
+	if x != nil {
+		return x.LeaderIsNew
+	}
+	return false
+}
+
 type OverruleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -4176,7 +4342,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4354,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4367,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -4223,7 +4389,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4401,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4414,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -4281,7 +4447,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4293,7 +4459,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4306,7 +4472,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -4324,7 +4490,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4502,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4515,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 type BackupPart struct {
@@ -4363,7 +4529,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4375,7 +4541,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4388,7 +4554,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -4415,7 +4581,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4427,7 +4593,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4440,7 +4606,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -4461,7 +4627,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4473,7 +4639,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4486,7 +4652,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -4521,7 +4687,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4699,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4712,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -4576,7 +4742,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4588,7 +4754,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4601,7 +4767,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -4676,14 +4842,25 @@ type ServiceStatus struct {
 	// Why the controllers keep refusing one of the leader's own steps. That is a bug in Fleetwave.
 	RefusedStep string `protobuf:"bytes,193,opt,name=refused_step,json=refusedStep,proto3" json:"refused_step,omitempty"`
 	// No rollout starts, because the program has data and the file does not state run.replace.
-	LacksReplace  bool `protobuf:"varint,620,opt,name=lacks_replace,json=lacksReplace,proto3" json:"lacks_replace,omitempty"`
+	LacksReplace bool `protobuf:"varint,620,opt,name=lacks_replace,json=lacksReplace,proto3" json:"lacks_replace,omitempty"`
+	// Hosts that the running rollout counts, although they have left the fleet or the service.
+	Departed *SomeHosts `protobuf:"bytes,680,opt,name=departed,proto3" json:"departed,omitempty"`
+	// Set once the running rollout has made no progress for longer than a start or a bake explains: when it last made any.
+	StuckSinceFleetMs int64 `protobuf:"varint,681,opt,name=stuck_since_fleet_ms,json=stuckSinceFleetMs,proto3" json:"stuck_since_fleet_ms,omitempty"`
+	// The members that an operator has excluded, and those of them that are healthy on their goal.
+	Excluded           *SomeHosts `protobuf:"bytes,682,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	ExcludedButHealthy *SomeHosts `protobuf:"bytes,683,opt,name=excluded_but_healthy,json=excludedButHealthy,proto3" json:"excluded_but_healthy,omitempty"`
+	// Silent hosts that were told to run a release which has since been rolled back, and so may still serve it.
+	Unreturned *SomeHosts `protobuf:"bytes,684,opt,name=unreturned,proto3" json:"unreturned,omitempty"`
+	// The leader is so new that hosts which seem silent may only have yet to reach it.
+	LeaderIsNew   bool `protobuf:"varint,685,opt,name=leader_is_new,json=leaderIsNew,proto3" json:"leader_is_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4695,7 +4872,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4708,7 +4885,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -4928,6 +5105,48 @@ func (x *ServiceStatus) GetLacksReplace() bool {
 	return false
 }
 
+func (x *ServiceStatus) GetDeparted() *SomeHosts {
+	if x != nil {
+		return x.Departed
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetStuckSinceFleetMs() int64 {
+	if x != nil {
+		return x.StuckSinceFleetMs
+	}
+	return 0
+}
+
+func (x *ServiceStatus) GetExcluded() *SomeHosts {
+	if x != nil {
+		return x.Excluded
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetExcludedButHealthy() *SomeHosts {
+	if x != nil {
+		return x.ExcludedButHealthy
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetUnreturned() *SomeHosts {
+	if x != nil {
+		return x.Unreturned
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetLeaderIsNew() bool {
+	if x != nil {
+		return x.LeaderIsNew
+	}
+	return false
+}
+
 // Whether a service is up, whichever releases its hosts run. It is about the hosts that count, in every stage.
 type ServiceHealth struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -4949,7 +5168,7 @@ type ServiceHealth struct {
 
 func (x *ServiceHealth) Reset() {
 	*x = ServiceHealth{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4961,7 +5180,7 @@ func (x *ServiceHealth) String() string {
 func (*ServiceHealth) ProtoMessage() {}
 
 func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4974,7 +5193,7 @@ func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
 func (*ServiceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ServiceHealth) GetHosts() uint32 {
@@ -5047,7 +5266,7 @@ type KeptPrograms struct {
 
 func (x *KeptPrograms) Reset() {
 	*x = KeptPrograms{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5059,7 +5278,7 @@ func (x *KeptPrograms) String() string {
 func (*KeptPrograms) ProtoMessage() {}
 
 func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5072,7 +5291,7 @@ func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPrograms.ProtoReflect.Descriptor instead.
 func (*KeptPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *KeptPrograms) GetHosts() *SomeHosts {
@@ -5114,7 +5333,7 @@ type OldPrograms struct {
 
 func (x *OldPrograms) Reset() {
 	*x = OldPrograms{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5126,7 +5345,7 @@ func (x *OldPrograms) String() string {
 func (*OldPrograms) ProtoMessage() {}
 
 func (x *OldPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5139,7 +5358,7 @@ func (x *OldPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
 func (*OldPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *OldPrograms) GetKilled() *SomeHosts {
@@ -5188,7 +5407,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5200,7 +5419,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5213,7 +5432,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -5239,14 +5458,16 @@ type StageStatus struct {
 	// The rollout that is running in this stage, if any.
 	Rollout string `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	// The releases that have succeeded in the stage before and are at this one's gate, oldest first.
-	Waiting       []*GateStatus `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting []*GateStatus `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	// The seq of stable_commit, or zero if that is unknown.
+	StableSeq     uint64 `protobuf:"varint,680,opt,name=stable_seq,json=stableSeq,proto3" json:"stable_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5258,7 +5479,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5271,7 +5492,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *StageStatus) GetName() string {
@@ -5316,6 +5537,13 @@ func (x *StageStatus) GetWaiting() []*GateStatus {
 	return nil
 }
 
+func (x *StageStatus) GetStableSeq() uint64 {
+	if x != nil {
+		return x.StableSeq
+	}
+	return 0
+}
+
 type GateStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Build  string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
@@ -5336,7 +5564,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5348,7 +5576,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5361,7 +5589,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -5440,7 +5668,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5452,7 +5680,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5465,7 +5693,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -5511,7 +5739,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5523,7 +5751,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5536,7 +5764,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -5583,7 +5811,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5595,7 +5823,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5608,7 +5836,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -5672,7 +5900,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5684,7 +5912,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5697,7 +5925,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -5738,7 +5966,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5750,7 +5978,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5763,7 +5991,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -5798,7 +6026,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5810,7 +6038,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5823,7 +6051,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Flow) GetBuild() string {
@@ -5888,7 +6116,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5900,7 +6128,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5913,7 +6141,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -5947,7 +6175,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5959,7 +6187,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5972,7 +6200,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -5995,7 +6223,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6007,7 +6235,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6020,7 +6248,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -6052,7 +6280,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6064,7 +6292,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6077,7 +6305,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 type GetRosterRequest struct {
@@ -6088,7 +6316,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6100,7 +6328,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6113,7 +6341,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 type ObserveCommitsRequest struct {
@@ -6131,7 +6359,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6143,7 +6371,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6156,7 +6384,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -6212,7 +6440,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6224,7 +6452,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6237,7 +6465,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -6290,7 +6518,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6302,7 +6530,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6315,7 +6543,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Setback) GetCommit() string {
@@ -6367,7 +6595,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6379,7 +6607,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6392,7 +6620,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -6456,7 +6684,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6468,7 +6696,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6481,7 +6709,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Change) GetCommit() string {
@@ -6508,7 +6736,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6520,7 +6748,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6533,7 +6761,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -6568,7 +6796,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6580,7 +6808,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6593,7 +6821,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -6687,7 +6915,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6699,7 +6927,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6712,7 +6940,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -6787,7 +7015,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6799,7 +7027,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6812,7 +7040,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -6863,7 +7091,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6875,7 +7103,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6888,7 +7116,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -6933,7 +7161,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6945,7 +7173,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6958,7 +7186,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -7050,12 +7278,15 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\vfleet.proto\"\x06\n" +
-	"\x04Done\"\x89\x01\n" +
+	"\x04Done\"\xfc\x01\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\aservice\x18\x02 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12\x14\n" +
 	"\x05retry\x18\x03 \x01(\bR\x05retry\x12\x19\n" +
-	"\broll_out\x18Z \x01(\bR\arollOut\"\x81\x02\n" +
+	"\broll_out\x18Z \x01(\bR\arollOut\x12/\n" +
+	"\x13keep_others_changes\x18\xa8\x05 \x01(\bR\x11keepOthersChanges\x12,\n" +
+	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x00R\rifFileVersion\x88\x01\x01B\x12\n" +
+	"\x10_if_file_version\"\x81\x02\n" +
 	"\x14ApplyServiceResponse\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\x01 \x01(\rR\thostCount\x12#\n" +
@@ -7103,15 +7334,16 @@ const file_control_proto_rawDesc = "" +
 	"\x06values\x18\x01 \x03(\v2..fleetwave.v1.FetchSecretsResponse.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"R\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"z\n" +
 	"\fServiceOrder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"N\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
+	"\x0efrozen_because\x18\xa8\x05 \x01(\tR\rfrozenBecause\"N\n" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\xb6\x04\n" +
+	"withBranch\"\xda\x04\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -7126,7 +7358,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05bases\x18\a \x03(\tR\x05bases\x120\n" +
 	"\x12branch_read_ms_ago\x18\b \x01(\x03H\x00R\x0fbranchReadMsAgo\x88\x01\x01\x12\x16\n" +
 	"\x06branch\x18\t \x03(\tR\x06branch\x12\x19\n" +
-	"\adropped\x18\x94\x05 \x03(\tR\adroppedB\x15\n" +
+	"\adropped\x18\x94\x05 \x03(\tR\adropped\x12\"\n" +
+	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersionB\x15\n" +
 	"\x13_branch_read_ms_ago\"p\n" +
 	"\vBarredBuild\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
@@ -7211,14 +7444,16 @@ const file_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x99\x02\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xcc\x02\n" +
 	"\fSteerRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x129\n" +
 	"\x06action\x18\x03 \x01(\x0e2!.fleetwave.v1.SteerRequest.ActionR\x06action\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"by_service\x18\x05 \x01(\bR\tbyService\"k\n" +
+	"by_service\x18\x05 \x01(\bR\tbyService\x12\x13\n" +
+	"\x04wave\x18\xa8\x05 \x01(\rR\x04wave\x12\x1c\n" +
+	"\tpaused_by\x18\xa9\x05 \x01(\tR\bpausedBy\"k\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x01\x12\x11\n" +
@@ -7227,7 +7462,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xb4\x05\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xee\x05\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
@@ -7252,7 +7487,10 @@ const file_control_proto_rawDesc = "" +
 	"land_again\x18\x0e \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\x124\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x1b.fleetwave.v1.CommitInStageR\x06stages\x12$\n" +
 	"\rforge_trouble\x18\xfa\x01 \x01(\tR\fforgeTrouble\x12!\n" +
-	"\fpublished_by\x18\x0f \x01(\tR\vpublishedBy\"\x97\x01\n" +
+	"\fpublished_by\x18\x0f \x01(\tR\vpublishedBy\x128\n" +
+	"\n" +
+	"unreturned\x18\xa8\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\n" +
+	"unreturned\"\x97\x01\n" +
 	"\rCommitInStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +
@@ -7269,14 +7507,24 @@ const file_control_proto_rawDesc = "" +
 	"\x0eRebuildRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\tR\x06commit\"y\n" +
+	"\x06commit\x18\x03 \x01(\tR\x06commit\"\x99\x01\n" +
 	"\x12ListCommitsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06newest\x18\x04 \x01(\bR\x06newest\"E\n" +
+	"\x06newest\x18\x04 \x01(\bR\x06newest\x12\x1e\n" +
+	"\n" +
+	"with_times\x18\xa8\x05 \x01(\bR\twithTimes\"\x98\x01\n" +
+	"\vCommitTimes\x12\x19\n" +
+	"\bqueue_ms\x18\x01 \x01(\x03R\aqueueMs\x12\x19\n" +
+	"\bbuild_ms\x18\x02 \x01(\x03R\abuildMs\x12\x1f\n" +
+	"\vtransfer_ms\x18\x03 \x01(\x03R\n" +
+	"transferMs\x12\x19\n" +
+	"\bstart_ms\x18\x04 \x01(\x03R\astartMs\x12\x17\n" +
+	"\abake_ms\x18\x05 \x01(\x03R\x06bakeMs\"w\n" +
 	"\x13ListCommitsResponse\x12.\n" +
-	"\acommits\x18\x01 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\"G\n" +
+	"\acommits\x18\x01 \x03(\v2\x14.fleetwave.v1.CommitR\acommits\x120\n" +
+	"\x05times\x18\xa8\x05 \x03(\v2\x19.fleetwave.v1.CommitTimesR\x05times\"G\n" +
 	"\x15ListCanaryRunsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"E\n" +
@@ -7359,7 +7607,7 @@ const file_control_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04what\x18\x03 \x01(\tR\x04what\"\x11\n" +
-	"\x0fDescribeRequest\"\x9c\v\n" +
+	"\x0fDescribeRequest\"\xc1\v\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x16\n" +
@@ -7388,7 +7636,8 @@ const file_control_proto_rawDesc = "" +
 	"\rstate_version\x18\xf4\x03 \x01(\rR\fstateVersion\x12/\n" +
 	"\x13cannot_lead_because\x18\xf5\x03 \x01(\tR\x11cannotLeadBecause\x12\x18\n" +
 	"\atoo_old\x18\xd8\x04 \x03(\tR\x06tooOld\x12S\n" +
-	"\fcloned_hosts\x18\xd9\x04 \x03(\v2/.fleetwave.v1.DescribeResponse.ClonedHostsEntryR\vclonedHosts\x1a@\n" +
+	"\fcloned_hosts\x18\xd9\x04 \x03(\v2/.fleetwave.v1.DescribeResponse.ClonedHostsEntryR\vclonedHosts\x12#\n" +
+	"\rleader_is_new\x18\xa8\x05 \x01(\bR\vleaderIsNew\x1a@\n" +
 	"\x12AgentVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aE\n" +
@@ -7438,8 +7687,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x87\n" +
-	"\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xd0\f\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -7475,7 +7723,15 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"lost_build\x18\x84\x02 \x01(\tR\tlostBuild\x12\"\n" +
 	"\frefused_step\x18\xc1\x01 \x01(\tR\vrefusedStep\x12$\n" +
-	"\rlacks_replace\x18\xec\x04 \x01(\bR\flacksReplace\"\xdd\x02\n" +
+	"\rlacks_replace\x18\xec\x04 \x01(\bR\flacksReplace\x124\n" +
+	"\bdeparted\x18\xa8\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\bdeparted\x120\n" +
+	"\x14stuck_since_fleet_ms\x18\xa9\x05 \x01(\x03R\x11stuckSinceFleetMs\x124\n" +
+	"\bexcluded\x18\xaa\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\bexcluded\x12J\n" +
+	"\x14excluded_but_healthy\x18\xab\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x12excludedButHealthy\x128\n" +
+	"\n" +
+	"unreturned\x18\xac\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\n" +
+	"unreturned\x12#\n" +
+	"\rleader_is_new\x18\xad\x05 \x01(\bR\vleaderIsNew\"\xdd\x02\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -7498,14 +7754,16 @@ const file_control_proto_rawDesc = "" +
 	"\tkeep_data\x18\x05 \x01(\bR\bkeepData\"7\n" +
 	"\tSomeHosts\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xcd\x01\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xed\x01\n" +
 	"\vStageStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12!\n" +
 	"\fstable_build\x18\x03 \x01(\tR\vstableBuild\x12#\n" +
 	"\rstable_commit\x18\x04 \x01(\tR\fstableCommit\x12\x18\n" +
 	"\arollout\x18\x05 \x01(\tR\arollout\x122\n" +
-	"\awaiting\x18\x06 \x03(\v2\x18.fleetwave.v1.GateStatusR\awaiting\"\xc0\x02\n" +
+	"\awaiting\x18\x06 \x03(\v2\x18.fleetwave.v1.GateStatusR\awaiting\x12\x1e\n" +
+	"\n" +
+	"stable_seq\x18\xa8\x05 \x01(\x04R\tstableSeq\"\xc0\x02\n" +
 	"\n" +
 	"GateStatus\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
@@ -7739,7 +7997,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 103)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -7781,302 +8039,309 @@ var file_control_proto_goTypes = []any{
 	(*PublishRequest)(nil),              // 37: fleetwave.v1.PublishRequest
 	(*RebuildRequest)(nil),              // 38: fleetwave.v1.RebuildRequest
 	(*ListCommitsRequest)(nil),          // 39: fleetwave.v1.ListCommitsRequest
-	(*ListCommitsResponse)(nil),         // 40: fleetwave.v1.ListCommitsResponse
-	(*ListCanaryRunsRequest)(nil),       // 41: fleetwave.v1.ListCanaryRunsRequest
-	(*ListCanaryRunsResponse)(nil),      // 42: fleetwave.v1.ListCanaryRunsResponse
-	(*ListHostsRequest)(nil),            // 43: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 44: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 45: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 46: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 47: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 48: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 49: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 50: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 51: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 52: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 53: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 54: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 55: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 56: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 57: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 58: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 59: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 60: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 61: fleetwave.v1.BackupPart
-	(*RestoreResponse)(nil),             // 62: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 63: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 64: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 65: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 66: fleetwave.v1.ServiceStatus
-	(*ServiceHealth)(nil),               // 67: fleetwave.v1.ServiceHealth
-	(*KeptPrograms)(nil),                // 68: fleetwave.v1.KeptPrograms
-	(*OldPrograms)(nil),                 // 69: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 70: fleetwave.v1.SomeHosts
-	(*StageStatus)(nil),                 // 71: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 72: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 73: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 74: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 75: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 76: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 77: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 78: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 79: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 80: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 81: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 82: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 83: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 84: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 85: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 86: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 87: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 88: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 89: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 90: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 91: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 92: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 93: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 94: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 95: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 96: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 97: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 98: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 99: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 100: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 101: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 102: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 103: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 104: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 105: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 106: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 107: fleetwave.v1.Stamp
-	(*Selector)(nil),                    // 108: fleetwave.v1.Selector
-	(*Release)(nil),                     // 109: fleetwave.v1.Release
-	(*Stage)(nil),                       // 110: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 111: fleetwave.v1.Signed
-	(*Node)(nil),                        // 112: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 113: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 114: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 115: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 116: fleetwave.v1.Role
-	(*Limits)(nil),                      // 117: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 118: fleetwave.v1.Incident
-	(*Proposal)(nil),                    // 119: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 120: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 121: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 122: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 123: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 124: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 125: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 126: fleetwave.v1.ListProvidersResponse
+	(*CommitTimes)(nil),                 // 40: fleetwave.v1.CommitTimes
+	(*ListCommitsResponse)(nil),         // 41: fleetwave.v1.ListCommitsResponse
+	(*ListCanaryRunsRequest)(nil),       // 42: fleetwave.v1.ListCanaryRunsRequest
+	(*ListCanaryRunsResponse)(nil),      // 43: fleetwave.v1.ListCanaryRunsResponse
+	(*ListHostsRequest)(nil),            // 44: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 45: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 46: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 47: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 48: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 49: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 50: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 51: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 52: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 53: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 54: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 55: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 56: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 57: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 58: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 59: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 60: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 61: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 62: fleetwave.v1.BackupPart
+	(*RestoreResponse)(nil),             // 63: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 64: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 65: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 66: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 67: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 68: fleetwave.v1.ServiceHealth
+	(*KeptPrograms)(nil),                // 69: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 70: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 71: fleetwave.v1.SomeHosts
+	(*StageStatus)(nil),                 // 72: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 73: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 74: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 75: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 76: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 77: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 78: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 79: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 80: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 81: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 82: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 83: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 84: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 85: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 86: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 87: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 88: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 89: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 90: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 91: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 92: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 93: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 94: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 95: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 96: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 97: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 98: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 99: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 100: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 101: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 102: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 103: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 104: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 105: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 106: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 107: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 108: fleetwave.v1.Stamp
+	(*Selector)(nil),                    // 109: fleetwave.v1.Selector
+	(*Release)(nil),                     // 110: fleetwave.v1.Release
+	(*Stage)(nil),                       // 111: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 112: fleetwave.v1.Signed
+	(*Node)(nil),                        // 113: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 114: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 115: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 116: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 117: fleetwave.v1.Role
+	(*Limits)(nil),                      // 118: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 119: fleetwave.v1.Incident
+	(*Proposal)(nil),                    // 120: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 121: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 122: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 123: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 124: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 125: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 126: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 127: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	106, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	107, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	107, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	108, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	95,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	106, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	96,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	107, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	71,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	72,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	108, // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	109, // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	109, // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	109, // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	110, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	109, // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	110, // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	110, // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	110, // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	111, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	16,  // 16: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	111, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	112, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	113, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	112, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	113, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	114, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 20: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	114, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	115, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	35,  // 22: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	114, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	115, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	36,  // 24: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	114, // 25: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	115, // 26: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	108, // 27: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	45,  // 28: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	112, // 29: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	46,  // 30: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 31: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	96,  // 32: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	116, // 33: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	108, // 34: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	117, // 35: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	54,  // 36: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	107, // 37: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	112, // 38: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	97,  // 39: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	98,  // 40: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	99,  // 41: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	100, // 42: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	101, // 43: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	2,   // 44: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	112, // 45: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	66,  // 46: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	107, // 47: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	113, // 48: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	75,  // 49: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	76,  // 50: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	78,  // 51: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	19,  // 52: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	74,  // 53: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	73,  // 54: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	114, // 55: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	114, // 56: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	118, // 57: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	71,  // 58: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	67,  // 59: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	70,  // 60: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	70,  // 61: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	70,  // 62: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	69,  // 63: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	68,  // 64: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	70,  // 65: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	70,  // 66: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	70,  // 67: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	70,  // 68: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	72,  // 69: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	107, // 70: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	115, // 71: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	75,  // 72: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	78,  // 73: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	77,  // 74: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	75,  // 75: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	112, // 76: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	111, // 77: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	114, // 78: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	102, // 79: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	103, // 80: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	104, // 81: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	105, // 82: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	106, // 83: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	114, // 84: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	88,  // 85: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	88,  // 86: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	85,  // 87: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	106, // 88: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	88,  // 89: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	119, // 90: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	119, // 91: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	86,  // 92: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	86,  // 93: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 94: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 95: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 96: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 97: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 98: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 99: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 100: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 101: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 102: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 103: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 104: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 105: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 106: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 107: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 108: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 109: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 110: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 111: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 112: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	39,  // 113: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	41,  // 114: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	38,  // 115: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	37,  // 116: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	43,  // 117: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	47,  // 118: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	49,  // 119: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	48,  // 120: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	120, // 121: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	121, // 122: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	51,  // 123: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	52,  // 124: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	58,  // 125: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	60,  // 126: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	59,  // 127: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	59,  // 128: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	55,  // 129: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	57,  // 130: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	61,  // 131: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	63,  // 132: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	64,  // 133: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	64,  // 134: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	79,  // 135: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	122, // 136: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	123, // 137: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	80,  // 138: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	83,  // 139: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 140: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	82,  // 141: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	84,  // 142: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	85,  // 143: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	92,  // 144: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	94,  // 145: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	89,  // 146: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	91,  // 147: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 148: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 149: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 150: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 151: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 152: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 153: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 154: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 155: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 156: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 157: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	124, // 158: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	113, // 159: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	113, // 160: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 161: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	113, // 162: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 163: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	113, // 164: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	113, // 165: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 166: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	40,  // 167: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	42,  // 168: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 169: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 170: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	44,  // 171: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	112, // 172: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	50,  // 173: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 174: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 175: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	125, // 176: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 177: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	53,  // 178: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 179: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	61,  // 180: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 181: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 182: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	56,  // 183: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 184: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	62,  // 185: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 186: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	65,  // 187: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	65,  // 188: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	81,  // 189: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	126, // 190: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	81,  // 191: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	81,  // 192: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	111, // 193: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 194: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 195: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 196: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	87,  // 197: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	93,  // 198: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 199: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	90,  // 200: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 201: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	148, // [148:202] is the sub-list for method output_type
-	94,  // [94:148] is the sub-list for method input_type
-	94,  // [94:94] is the sub-list for extension type_name
-	94,  // [94:94] is the sub-list for extension extendee
-	0,   // [0:94] is the sub-list for field type_name
+	71,  // 25: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	115, // 26: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	40,  // 27: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	116, // 28: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	109, // 29: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	46,  // 30: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	113, // 31: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	47,  // 32: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 33: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	97,  // 34: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	117, // 35: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	109, // 36: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	118, // 37: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	55,  // 38: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	108, // 39: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	113, // 40: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	98,  // 41: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	99,  // 42: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	100, // 43: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	101, // 44: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	102, // 45: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	2,   // 46: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	113, // 47: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	67,  // 48: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	108, // 49: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	114, // 50: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	76,  // 51: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	77,  // 52: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	79,  // 53: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	19,  // 54: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	75,  // 55: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	74,  // 56: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	115, // 57: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	115, // 58: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	119, // 59: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	72,  // 60: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	68,  // 61: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	71,  // 62: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	71,  // 63: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	71,  // 64: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	71,  // 65: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	71,  // 66: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	71,  // 67: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	71,  // 68: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	70,  // 69: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	69,  // 70: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	71,  // 71: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	71,  // 72: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	71,  // 73: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	71,  // 74: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	73,  // 75: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	108, // 76: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	116, // 77: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	76,  // 78: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	79,  // 79: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	78,  // 80: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	76,  // 81: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	113, // 82: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	112, // 83: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	115, // 84: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	103, // 85: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	104, // 86: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	105, // 87: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	106, // 88: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	107, // 89: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	115, // 90: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	89,  // 91: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	89,  // 92: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	86,  // 93: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	107, // 94: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	89,  // 95: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	120, // 96: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	120, // 97: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	87,  // 98: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	87,  // 99: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 100: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 101: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 102: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 103: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 104: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 105: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 106: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 107: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 108: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 109: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 110: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 111: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 112: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 113: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 114: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 115: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 116: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 117: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 118: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	39,  // 119: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	42,  // 120: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	38,  // 121: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	37,  // 122: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	44,  // 123: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	48,  // 124: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	50,  // 125: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	49,  // 126: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	121, // 127: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	122, // 128: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	52,  // 129: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	53,  // 130: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	59,  // 131: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	61,  // 132: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	60,  // 133: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	60,  // 134: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	56,  // 135: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	58,  // 136: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	62,  // 137: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	64,  // 138: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	65,  // 139: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	65,  // 140: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	80,  // 141: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	123, // 142: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	124, // 143: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	81,  // 144: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	84,  // 145: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 146: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	83,  // 147: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	85,  // 148: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	86,  // 149: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	93,  // 150: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	95,  // 151: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	90,  // 152: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	92,  // 153: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 154: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 155: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 156: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 157: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 158: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 159: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 160: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 161: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 162: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 163: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	125, // 164: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	114, // 165: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	114, // 166: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 167: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	114, // 168: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 169: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	114, // 170: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	114, // 171: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 172: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	41,  // 173: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	43,  // 174: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 175: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 176: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	45,  // 177: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	113, // 178: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	51,  // 179: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 180: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 181: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	126, // 182: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 183: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	54,  // 184: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 185: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	62,  // 186: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 187: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 188: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	57,  // 189: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 190: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	63,  // 191: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	3,   // 192: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	66,  // 193: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	66,  // 194: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	82,  // 195: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	127, // 196: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	82,  // 197: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	82,  // 198: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	112, // 199: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 200: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 201: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 202: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	88,  // 203: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	94,  // 204: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 205: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	91,  // 206: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 207: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	154, // [154:208] is the sub-list for method output_type
+	100, // [100:154] is the sub-list for method input_type
+	100, // [100:100] is the sub-list for extension type_name
+	100, // [100:100] is the sub-list for extension extendee
+	0,   // [0:100] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -8086,6 +8351,7 @@ func file_control_proto_init() {
 	}
 	file_access_proto_init()
 	file_fleet_proto_init()
+	file_control_proto_msgTypes[1].OneofWrappers = []any{}
 	file_control_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -8093,7 +8359,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   103,
+			NumMessages:   104,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -651,9 +651,11 @@ func (x *Signed) GetRoots() [][]byte {
 // A moment, on two clocks. Only the fleet's clock decides anything: it is kept in the log, never goes back, and
 // ignores wall clocks. The wall clock is the leader's, for people to read.
 type Stamp struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FleetMs       int64                  `protobuf:"varint,1,opt,name=fleet_ms,json=fleetMs,proto3" json:"fleet_ms,omitempty"`
-	WallUnixMs    int64                  `protobuf:"varint,2,opt,name=wall_unix_ms,json=wallUnixMs,proto3" json:"wall_unix_ms,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FleetMs    int64                  `protobuf:"varint,1,opt,name=fleet_ms,json=fleetMs,proto3" json:"fleet_ms,omitempty"`
+	WallUnixMs int64                  `protobuf:"varint,2,opt,name=wall_unix_ms,json=wallUnixMs,proto3" json:"wall_unix_ms,omitempty"`
+	// The fleet's clock stands still while every controller is down. It has not done so between two stamps that agree in this.
+	ClockRun      uint32 `protobuf:"fixed32,680,opt,name=clock_run,json=clockRun,proto3" json:"clock_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +700,13 @@ func (x *Stamp) GetFleetMs() int64 {
 func (x *Stamp) GetWallUnixMs() int64 {
 	if x != nil {
 		return x.WallUnixMs
+	}
+	return 0
+}
+
+func (x *Stamp) GetClockRun() uint32 {
+	if x != nil {
+		return x.ClockRun
 	}
 	return 0
 }
@@ -5720,11 +5729,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
-	"\x05roots\x18\x03 \x03(\fR\x05roots\"D\n" +
+	"\x05roots\x18\x03 \x03(\fR\x05roots\"b\n" +
 	"\x05Stamp\x12\x19\n" +
 	"\bfleet_ms\x18\x01 \x01(\x03R\afleetMs\x12 \n" +
 	"\fwall_unix_ms\x18\x02 \x01(\x03R\n" +
-	"wallUnixMs\"\xdf\x04\n" +
+	"wallUnixMs\x12\x1c\n" +
+	"\tclock_run\x18\xa8\x05 \x01(\aR\bclockRun\"\xdf\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x16\n" +

@@ -105,6 +105,9 @@ type Command struct {
 	StoresAway *StoresAway `protobuf:"bytes,410,opt,name=stores_away,json=storesAway,proto3" json:"stores_away,omitempty"`
 	// The order asked for bars to be lifted. It is here to tell a repeat by, since lift_bars differs in one.
 	Retry bool `protobuf:"varint,9,opt,name=retry,proto3" json:"retry,omitempty"`
+	// With apply_service: as in ApplyServiceRequest.
+	KeepOthersChanges bool    `protobuf:"varint,680,opt,name=keep_others_changes,json=keepOthersChanges,proto3" json:"keep_others_changes,omitempty"`
+	IfFileVersion     *uint32 `protobuf:"varint,681,opt,name=if_file_version,json=ifFileVersion,proto3,oneof" json:"if_file_version,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
@@ -298,6 +301,20 @@ func (x *Command) GetRetry() bool {
 		return x.Retry
 	}
 	return false
+}
+
+func (x *Command) GetKeepOthersChanges() bool {
+	if x != nil {
+		return x.KeepOthersChanges
+	}
+	return false
+}
+
+func (x *Command) GetIfFileVersion() uint32 {
+	if x != nil && x.IfFileVersion != nil {
+		return *x.IfFileVersion
+	}
+	return 0
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2937,8 +2954,11 @@ type ServiceRecord struct {
 	Forge *ForgeRecord `protobuf:"bytes,250,opt,name=forge,proto3" json:"forge,omitempty"`
 	// Only version 0.1.0 used this.
 	RecipeChangedMs int64 `protobuf:"varint,232,opt,name=recipe_changed_ms,json=recipeChangedMs,proto3" json:"recipe_changed_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Counts the changes to spec. file_changes has the latest, oldest first.
+	FileVersion   uint32        `protobuf:"varint,680,opt,name=file_version,json=fileVersion,proto3" json:"file_version,omitempty"`
+	FileChanges   []*FileChange `protobuf:"bytes,681,rep,name=file_changes,json=fileChanges,proto3" json:"file_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -3263,6 +3283,20 @@ func (x *ServiceRecord) GetRecipeChangedMs() int64 {
 		return x.RecipeChangedMs
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetFileVersion() uint32 {
+	if x != nil {
+		return x.FileVersion
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetFileChanges() []*FileChange {
+	if x != nil {
+		return x.FileChanges
+	}
+	return nil
 }
 
 // A ForgeRecord is what a new leader needs to know about a service's forge, besides each commit's forge_checksum.
@@ -4188,6 +4222,77 @@ func (x *KeyRecords) GetListedOthers() [][]byte {
 	return nil
 }
 
+// A change to one key of a service's file. An older copy of the file would take it back.
+type FileChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Checksums of the key, and of the value that it had before.
+	Key         uint32 `protobuf:"fixed32,1,opt,name=key,proto3" json:"key,omitempty"`
+	FormerValue uint32 `protobuf:"fixed32,2,opt,name=former_value,json=formerValue,proto3" json:"former_value,omitempty"`
+	MadeFleetMs int64  `protobuf:"varint,3,opt,name=made_fleet_ms,json=madeFleetMs,proto3" json:"made_fleet_ms,omitempty"`
+	// The operator who made it, and then those who have applied a file since.
+	KnownTo       []string `protobuf:"bytes,4,rep,name=known_to,json=knownTo,proto3" json:"known_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileChange) Reset() {
+	*x = FileChange{}
+	mi := &file_log_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileChange) ProtoMessage() {}
+
+func (x *FileChange) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
+func (*FileChange) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *FileChange) GetKey() uint32 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *FileChange) GetFormerValue() uint32 {
+	if x != nil {
+		return x.FormerValue
+	}
+	return 0
+}
+
+func (x *FileChange) GetMadeFleetMs() int64 {
+	if x != nil {
+		return x.MadeFleetMs
+	}
+	return 0
+}
+
+func (x *FileChange) GetKnownTo() []string {
+	if x != nil {
+		return x.KnownTo
+	}
+	return nil
+}
+
 type StartCanaryRound_Side struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the stable release.
@@ -4200,7 +4305,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4212,7 +4317,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4264,7 +4369,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4276,7 +4381,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4454,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4361,7 +4466,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4416,7 +4521,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xd4\x1e\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xc7\x1f\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -4432,7 +4537,9 @@ const file_log_proto_rawDesc = "" +
 	"\x0erollout_pinned\x18T \x01(\bR\rrolloutPinned\x12:\n" +
 	"\vstores_away\x18\x9a\x03 \x01(\v2\x18.fleetwave.v1.StoresAwayR\n" +
 	"storesAway\x12\x14\n" +
-	"\x05retry\x18\t \x01(\bR\x05retry\x128\n" +
+	"\x05retry\x18\t \x01(\bR\x05retry\x12/\n" +
+	"\x13keep_others_changes\x18\xa8\x05 \x01(\bR\x11keepOthersChanges\x12,\n" +
+	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x01R\rifFileVersion\x88\x01\x01\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
 	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x12G\n" +
@@ -4504,7 +4611,8 @@ const file_log_proto_rawDesc = "" +
 	"\vbranch_read\x18\xae\x01 \x01(\v2\x12.fleetwave.v1.DoneH\x00R\n" +
 	"branchRead\x12I\n" +
 	"\x10name_old_release\x18\xb0\x01 \x01(\v2\x1c.fleetwave.v1.NameOldReleaseH\x00R\x0enameOldReleaseB\x06\n" +
-	"\x04kind\"\xd2\x02\n" +
+	"\x04kindB\x12\n" +
+	"\x10_if_file_version\"\xd2\x02\n" +
 	"\tBeginTerm\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
 	"\n" +
@@ -4675,7 +4783,7 @@ const file_log_proto_rawDesc = "" +
 	"storesAway\x129\n" +
 	"\vkey_records\x18\x10 \x01(\v2\x18.fleetwave.v1.KeyRecordsR\n" +
 	"keyRecords\x12'\n" +
-	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\"\x9a\x0e\n" +
+	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\"\xfc\x0e\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -4724,7 +4832,9 @@ const file_log_proto_rawDesc = "" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageRecordR\x06stages\x12$\n" +
 	"\rlast_sequence\x18\xab\x01 \x01(\x04R\flastSequence\x120\n" +
 	"\x05forge\x18\xfa\x01 \x01(\v2\x19.fleetwave.v1.ForgeRecordR\x05forge\x12+\n" +
-	"\x11recipe_changed_ms\x18\xe8\x01 \x01(\x03R\x0frecipeChangedMs\"\x9b\x01\n" +
+	"\x11recipe_changed_ms\x18\xe8\x01 \x01(\x03R\x0frecipeChangedMs\x12\"\n" +
+	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersion\x12<\n" +
+	"\ffile_changes\x18\xa9\x05 \x03(\v2\x18.fleetwave.v1.FileChangeR\vfileChanges\"\x9b\x01\n" +
 	"\vForgeRecord\x12\x1f\n" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12\x1b\n" +
@@ -4810,7 +4920,13 @@ const file_log_proto_rawDesc = "" +
 	"lastSerial\x12\x18\n" +
 	"\arevoked\x18\x02 \x03(\fR\arevoked\x12/\n" +
 	"\x11listed_departures\x18\x03 \x03(\fB\x02\x18\x01R\x10listedDepartures\x12'\n" +
-	"\rlisted_others\x18\x04 \x03(\fB\x02\x18\x01R\flistedOthersB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\rlisted_others\x18\x04 \x03(\fB\x02\x18\x01R\flistedOthers\"\x80\x01\n" +
+	"\n" +
+	"FileChange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\aR\x03key\x12!\n" +
+	"\fformer_value\x18\x02 \x01(\aR\vformerValue\x12\"\n" +
+	"\rmade_fleet_ms\x18\x03 \x01(\x03R\vmadeFleetMs\x12\x19\n" +
+	"\bknown_to\x18\x04 \x03(\tR\aknownToB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -4825,7 +4941,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -4861,180 +4977,182 @@ var file_log_proto_goTypes = []any{
 	(*Bar)(nil),                     // 31: fleetwave.v1.Bar
 	(*OrderReceipt)(nil),            // 32: fleetwave.v1.OrderReceipt
 	(*KeyRecords)(nil),              // 33: fleetwave.v1.KeyRecords
-	nil,                             // 34: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 35: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 36: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 37: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 38: fleetwave.v1.CanaryRound.Side
-	nil,                             // 39: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 40: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 41: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 42: fleetwave.v1.Node
-	(*MemberList)(nil),              // 43: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 44: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 45: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 46: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 47: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 48: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 49: fleetwave.v1.Keys
-	(*Service)(nil),                 // 50: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 51: fleetwave.v1.ServiceOrder
-	(*Secret)(nil),                  // 52: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 53: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 54: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 55: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 56: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 57: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 58: fleetwave.v1.RebuildRequest
-	(*PublishRequest)(nil),          // 59: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 60: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 61: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 62: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 63: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 64: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 65: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 66: fleetwave.v1.Done
-	(Role)(0),                       // 67: fleetwave.v1.Role
-	(*Selector)(nil),                // 68: fleetwave.v1.Selector
-	(Cause)(0),                      // 69: fleetwave.v1.Cause
-	(*Run)(nil),                     // 70: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 71: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 72: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 73: fleetwave.v1.Access
-	(*Goal)(nil),                    // 74: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 75: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 76: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 77: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 78: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 79: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 80: fleetwave.v1.Proposal
-	(*Release)(nil),                 // 81: fleetwave.v1.Release
-	(CanaryRun_Result)(0),           // 82: fleetwave.v1.CanaryRun.Result
+	(*FileChange)(nil),              // 34: fleetwave.v1.FileChange
+	nil,                             // 35: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 36: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 37: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 38: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 39: fleetwave.v1.CanaryRound.Side
+	nil,                             // 40: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 41: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 42: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 43: fleetwave.v1.Node
+	(*MemberList)(nil),              // 44: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 45: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 46: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 47: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 48: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 49: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 50: fleetwave.v1.Keys
+	(*Service)(nil),                 // 51: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 52: fleetwave.v1.ServiceOrder
+	(*Secret)(nil),                  // 53: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 54: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 55: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 56: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 57: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 58: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 59: fleetwave.v1.RebuildRequest
+	(*PublishRequest)(nil),          // 60: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 61: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 62: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 63: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 64: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 65: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 66: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 67: fleetwave.v1.Done
+	(Role)(0),                       // 68: fleetwave.v1.Role
+	(*Selector)(nil),                // 69: fleetwave.v1.Selector
+	(Cause)(0),                      // 70: fleetwave.v1.Cause
+	(*Run)(nil),                     // 71: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 72: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 73: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 74: fleetwave.v1.Access
+	(*Goal)(nil),                    // 75: fleetwave.v1.Goal
+	(*Rollout)(nil),                 // 76: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 77: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 78: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 79: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 80: fleetwave.v1.Incident
+	(*Proposal)(nil),                // 81: fleetwave.v1.Proposal
+	(*Release)(nil),                 // 82: fleetwave.v1.Release
+	(CanaryRun_Result)(0),           // 83: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	40,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	40,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	41,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	42,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	41,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	41,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	42,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	43,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
 	2,   // 5: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	43,  // 6: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	44,  // 6: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 7: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	42,  // 8: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	42,  // 9: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	44,  // 10: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	43,  // 8: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	43,  // 9: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	45,  // 10: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 11: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	45,  // 12: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	46,  // 13: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	47,  // 14: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	48,  // 15: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	49,  // 16: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	50,  // 17: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	51,  // 18: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	51,  // 19: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	51,  // 20: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	52,  // 21: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	53,  // 22: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	54,  // 23: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	46,  // 12: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	47,  // 13: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	48,  // 14: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	49,  // 15: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	50,  // 16: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	51,  // 17: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	52,  // 18: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	52,  // 19: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	52,  // 20: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	53,  // 21: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	54,  // 22: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	55,  // 23: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 24: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	55,  // 25: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	56,  // 26: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	57,  // 27: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	56,  // 25: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	57,  // 26: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	58,  // 27: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	8,   // 28: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	8,   // 29: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	58,  // 30: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	59,  // 31: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	59,  // 30: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	60,  // 31: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
 	13,  // 32: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	60,  // 33: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	61,  // 33: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
 	24,  // 34: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	61,  // 35: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	62,  // 35: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	9,   // 36: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	10,  // 37: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	11,  // 38: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
 	14,  // 39: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
 	13,  // 40: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	62,  // 41: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	63,  // 42: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	64,  // 43: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	63,  // 41: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	64,  // 42: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	65,  // 43: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	15,  // 44: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
 	16,  // 45: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
 	17,  // 46: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	42,  // 47: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	65,  // 48: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	43,  // 47: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	66,  // 48: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
 	27,  // 49: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	66,  // 50: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	66,  // 51: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	67,  // 50: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	67,  // 51: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
 	12,  // 52: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	42,  // 53: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	43,  // 54: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	43,  // 53: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	44,  // 54: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
 	4,   // 55: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	42,  // 56: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	67,  // 57: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	40,  // 58: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	68,  // 59: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	34,  // 60: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	40,  // 61: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	35,  // 62: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	69,  // 63: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	36,  // 64: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	37,  // 65: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	43,  // 56: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	68,  // 57: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	41,  // 58: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	69,  // 59: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	35,  // 60: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	41,  // 61: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	36,  // 62: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	70,  // 63: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	37,  // 64: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	38,  // 65: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
 	16,  // 66: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	38,  // 67: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	40,  // 68: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	40,  // 69: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	70,  // 70: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	71,  // 71: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	39,  // 67: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	41,  // 68: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	41,  // 69: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	71,  // 70: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	72,  // 71: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
 	0,   // 72: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	40,  // 73: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	42,  // 74: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	41,  // 73: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	43,  // 74: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
 	5,   // 75: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	43,  // 76: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	44,  // 76: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
 	22,  // 77: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
 	32,  // 78: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	72,  // 79: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	72,  // 80: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	52,  // 81: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	73,  // 82: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	73,  // 79: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	73,  // 80: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	53,  // 81: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	74,  // 82: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
 	7,   // 83: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
 	33,  // 84: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	50,  // 85: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	74,  // 86: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	75,  // 87: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	76,  // 88: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	55,  // 89: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	51,  // 85: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	75,  // 86: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	76,  // 87: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	77,  // 88: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	56,  // 89: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
 	31,  // 90: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	77,  // 91: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	78,  // 91: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
 	8,   // 92: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
 	30,  // 93: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
 	20,  // 94: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
 	29,  // 95: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
 	19,  // 96: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	78,  // 97: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	79,  // 97: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
 	18,  // 98: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	79,  // 99: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	80,  // 99: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
 	28,  // 100: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
 	25,  // 101: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
 	23,  // 102: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	80,  // 103: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	39,  // 104: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	80,  // 105: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	81,  // 106: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	26,  // 107: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	81,  // 108: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	81,  // 109: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	40,  // 110: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	78,  // 111: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	79,  // 112: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	69,  // 113: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	40,  // 114: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	82,  // 115: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	78,  // 116: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	81,  // 117: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	118, // [118:118] is the sub-list for method output_type
-	118, // [118:118] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	34,  // 103: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	81,  // 104: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	40,  // 105: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	81,  // 106: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	82,  // 107: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	26,  // 108: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	82,  // 109: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	82,  // 110: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	41,  // 111: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	79,  // 112: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	80,  // 113: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	70,  // 114: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	41,  // 115: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	83,  // 116: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	79,  // 117: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	82,  // 118: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	119, // [119:119] is the sub-list for method output_type
+	119, // [119:119] is the sub-list for method input_type
+	119, // [119:119] is the sub-list for extension type_name
+	119, // [119:119] is the sub-list for extension extendee
+	0,   // [0:119] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -5113,7 +5231,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
