@@ -916,6 +916,8 @@ type ServiceOrder struct {
 	Reason  string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// For a thaw: if this is set, the order is refused if the service has been frozen for another reason since.
 	FrozenBecause string `protobuf:"bytes,680,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
+	// For Thaw: commits may ship although the stable build is none of theirs, so they may lack its fix.
+	ReplaceHotfix bool `protobuf:"varint,580,opt,name=replace_hotfix,json=replaceHotfix,proto3" json:"replace_hotfix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -976,6 +978,13 @@ func (x *ServiceOrder) GetFrozenBecause() string {
 		return x.FrozenBecause
 	}
 	return ""
+}
+
+func (x *ServiceOrder) GetReplaceHotfix() bool {
+	if x != nil {
+		return x.ReplaceHotfix
+	}
+	return false
 }
 
 type GetServiceRequest struct {
@@ -1054,7 +1063,11 @@ type GetServiceResponse struct {
 	// With branch: the ids of the known commits that a force push has taken off it.
 	Dropped []string `protobuf:"bytes,660,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	// Rises with every apply that changes the service.
-	FileVersion   uint32 `protobuf:"varint,680,opt,name=file_version,json=fileVersion,proto3" json:"file_version,omitempty"`
+	FileVersion uint32 `protobuf:"varint,680,opt,name=file_version,json=fileVersion,proto3" json:"file_version,omitempty"`
+	// What a rollback can go to, newest first. ListServices leaves them out.
+	EarlierReleases []*Release `protobuf:"bytes,580,rep,name=earlier_releases,json=earlierReleases,proto3" json:"earlier_releases,omitempty"`
+	// The service gives out no goal until Keep is called.
+	AwaitsKeep    bool `protobuf:"varint,581,opt,name=awaits_keep,json=awaitsKeep,proto3" json:"awaits_keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1198,20 @@ func (x *GetServiceResponse) GetFileVersion() uint32 {
 		return x.FileVersion
 	}
 	return 0
+}
+
+func (x *GetServiceResponse) GetEarlierReleases() []*Release {
+	if x != nil {
+		return x.EarlierReleases
+	}
+	return nil
+}
+
+func (x *GetServiceResponse) GetAwaitsKeep() bool {
+	if x != nil {
+		return x.AwaitsKeep
+	}
+	return false
 }
 
 type BarredBuild struct {
@@ -1838,7 +1865,8 @@ type StartRolloutRequest struct {
 	// Refuse, rather than overtake a rollout that is running.
 	IfIdle bool `protobuf:"varint,5,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`
 	// Ship even though the service is frozen. It stays frozen.
-	DespiteFreeze bool `protobuf:"varint,6,opt,name=despite_freeze,json=despiteFreeze,proto3" json:"despite_freeze,omitempty"`
+	DespiteFreeze bool   `protobuf:"varint,6,opt,name=despite_freeze,json=despiteFreeze,proto3" json:"despite_freeze,omitempty"`
+	Reason        string `protobuf:"bytes,580,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1913,6 +1941,13 @@ func (x *StartRolloutRequest) GetDespiteFreeze() bool {
 		return x.DespiteFreeze
 	}
 	return false
+}
+
+func (x *StartRolloutRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 type GetRolloutRequest struct {
@@ -2078,7 +2113,11 @@ type RollbackRequest struct {
 	Stage string `protobuf:"bytes,170,opt,name=stage,proto3" json:"stage,omitempty"`
 	// Hosts stop a program that has been rolled back before they start its successor, even if it is healthy. If the rollout has been
 	// rolled back already, that is all that the order does.
-	StopFirst     bool `protobuf:"varint,640,opt,name=stop_first,json=stopFirst,proto3" json:"stop_first,omitempty"`
+	StopFirst bool `protobuf:"varint,640,opt,name=stop_first,json=stopFirst,proto3" json:"stop_first,omitempty"`
+	// If set, every release after this one is undone. It is named by its rollout, its build or its commit.
+	To string `protobuf:"bytes,580,opt,name=to,proto3" json:"to,omitempty"`
+	// If set, only this secret goes back, to its previous version. No other rollback changes a secret's version.
+	Secret        string `protobuf:"bytes,581,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2153,6 +2192,20 @@ func (x *RollbackRequest) GetStopFirst() bool {
 		return x.StopFirst
 	}
 	return false
+}
+
+func (x *RollbackRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *RollbackRequest) GetSecret() string {
+	if x != nil {
+		return x.Secret
+	}
+	return ""
 }
 
 type ApproveRequest struct {
@@ -3987,10 +4040,12 @@ func (x *ListAuditResponse) GetRecords() []*AuditRecord {
 }
 
 type AuditRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            *Stamp                 `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
-	What          string                 `protobuf:"bytes,3,opt,name=what,proto3" json:"what,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    *Stamp                 `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	By    string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	What  string                 `protobuf:"bytes,3,opt,name=what,proto3" json:"what,omitempty"`
+	// Set if it stands for this many older orders of the same name, which are no longer kept.
+	Dropped       uint32 `protobuf:"varint,580,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4044,6 +4099,13 @@ func (x *AuditRecord) GetWhat() string {
 		return x.What
 	}
 	return ""
+}
+
+func (x *AuditRecord) GetDropped() uint32 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
 }
 
 type DescribeRequest struct {
@@ -4571,6 +4633,103 @@ func (x *BackupPart) GetReason() string {
 	return ""
 }
 
+type KeepRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Reason  string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The newest goal that a relay or a host has, from Goals.GetGoal. Hosts keep its stable releases, unless one of the next two is set.
+	// Either way, the builds that it lists as withdrawn are barred.
+	LastGoal *Signed `protobuf:"bytes,4,opt,name=last_goal,json=lastGoal,proto3" json:"last_goal,omitempty"`
+	// Hosts go to the releases that the controllers have on record.
+	Recorded bool `protobuf:"varint,5,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	// Hosts go to this build, with the newest settings.
+	Build string `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
+	// Also end the freeze, unless there is another reason for it than the loss.
+	Thaw          bool `protobuf:"varint,7,opt,name=thaw,proto3" json:"thaw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepRequest) Reset() {
+	*x = KeepRequest{}
+	mi := &file_control_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepRequest) ProtoMessage() {}
+
+func (x *KeepRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
+func (*KeepRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *KeepRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *KeepRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *KeepRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *KeepRequest) GetLastGoal() *Signed {
+	if x != nil {
+		return x.LastGoal
+	}
+	return nil
+}
+
+func (x *KeepRequest) GetRecorded() bool {
+	if x != nil {
+		return x.Recorded
+	}
+	return false
+}
+
+func (x *KeepRequest) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *KeepRequest) GetThaw() bool {
+	if x != nil {
+		return x.Thaw
+	}
+	return false
+}
+
 type RestoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The controllers that answered, and so make up the new cluster.
@@ -4581,7 +4740,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4593,7 +4752,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4606,7 +4765,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -4627,7 +4786,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4798,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4811,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -4687,7 +4846,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4699,7 +4858,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4712,7 +4871,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -4742,7 +4901,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4754,7 +4913,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4767,7 +4926,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -4853,14 +5012,18 @@ type ServiceStatus struct {
 	// Silent hosts that were told to run a release which has since been rolled back, and so may still serve it.
 	Unreturned *SomeHosts `protobuf:"bytes,684,opt,name=unreturned,proto3" json:"unreturned,omitempty"`
 	// The leader is so new that hosts which seem silent may only have yet to reach it.
-	LeaderIsNew   bool `protobuf:"varint,685,opt,name=leader_is_new,json=leaderIsNew,proto3" json:"leader_is_new,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaderIsNew bool `protobuf:"varint,685,opt,name=leader_is_new,json=leaderIsNew,proto3" json:"leader_is_new,omitempty"`
+	// As in GetServiceResponse. Hosts may be running other builds than this status names.
+	AwaitsKeep bool `protobuf:"varint,580,opt,name=awaits_keep,json=awaitsKeep,proto3" json:"awaits_keep,omitempty"`
+	// How many webhooks have been dropped for receivers that have yet to be told so.
+	DroppedWebhooks uint32 `protobuf:"varint,581,opt,name=dropped_webhooks,json=droppedWebhooks,proto3" json:"dropped_webhooks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4872,7 +5035,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4885,7 +5048,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -5147,6 +5310,20 @@ func (x *ServiceStatus) GetLeaderIsNew() bool {
 	return false
 }
 
+func (x *ServiceStatus) GetAwaitsKeep() bool {
+	if x != nil {
+		return x.AwaitsKeep
+	}
+	return false
+}
+
+func (x *ServiceStatus) GetDroppedWebhooks() uint32 {
+	if x != nil {
+		return x.DroppedWebhooks
+	}
+	return 0
+}
+
 // Whether a service is up, whichever releases its hosts run. It is about the hosts that count, in every stage.
 type ServiceHealth struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -5168,7 +5345,7 @@ type ServiceHealth struct {
 
 func (x *ServiceHealth) Reset() {
 	*x = ServiceHealth{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5180,7 +5357,7 @@ func (x *ServiceHealth) String() string {
 func (*ServiceHealth) ProtoMessage() {}
 
 func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5193,7 +5370,7 @@ func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
 func (*ServiceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ServiceHealth) GetHosts() uint32 {
@@ -5266,7 +5443,7 @@ type KeptPrograms struct {
 
 func (x *KeptPrograms) Reset() {
 	*x = KeptPrograms{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5278,7 +5455,7 @@ func (x *KeptPrograms) String() string {
 func (*KeptPrograms) ProtoMessage() {}
 
 func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5291,7 +5468,7 @@ func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPrograms.ProtoReflect.Descriptor instead.
 func (*KeptPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *KeptPrograms) GetHosts() *SomeHosts {
@@ -5333,7 +5510,7 @@ type OldPrograms struct {
 
 func (x *OldPrograms) Reset() {
 	*x = OldPrograms{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5345,7 +5522,7 @@ func (x *OldPrograms) String() string {
 func (*OldPrograms) ProtoMessage() {}
 
 func (x *OldPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5358,7 +5535,7 @@ func (x *OldPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
 func (*OldPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *OldPrograms) GetKilled() *SomeHosts {
@@ -5407,7 +5584,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5419,7 +5596,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5432,7 +5609,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -5467,7 +5644,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5479,7 +5656,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5492,7 +5669,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *StageStatus) GetName() string {
@@ -5564,7 +5741,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5576,7 +5753,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5589,7 +5766,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -5668,7 +5845,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5680,7 +5857,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5693,7 +5870,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -5739,7 +5916,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5751,7 +5928,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5764,7 +5941,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -5811,7 +5988,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5823,7 +6000,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5836,7 +6013,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -5900,7 +6077,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5912,7 +6089,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5925,7 +6102,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -5966,7 +6143,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5978,7 +6155,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5991,7 +6168,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -6026,7 +6203,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6038,7 +6215,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6051,7 +6228,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Flow) GetBuild() string {
@@ -6116,7 +6293,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6128,7 +6305,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6141,7 +6318,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -6175,7 +6352,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6187,7 +6364,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6200,7 +6377,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -6223,7 +6400,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6235,7 +6412,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6248,7 +6425,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -6280,7 +6457,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6292,7 +6469,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6305,7 +6482,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 type GetRosterRequest struct {
@@ -6316,7 +6493,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6328,7 +6505,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6341,7 +6518,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 type ObserveCommitsRequest struct {
@@ -6359,7 +6536,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6371,7 +6548,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6384,7 +6561,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -6440,7 +6617,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6452,7 +6629,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6465,7 +6642,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -6518,7 +6695,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6530,7 +6707,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6543,7 +6720,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Setback) GetCommit() string {
@@ -6595,7 +6772,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6607,7 +6784,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6620,7 +6797,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -6684,7 +6861,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6696,7 +6873,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6709,7 +6886,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Change) GetCommit() string {
@@ -6736,7 +6913,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6748,7 +6925,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6761,7 +6938,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -6796,7 +6973,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6808,7 +6985,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6821,7 +6998,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -6915,7 +7092,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6927,7 +7104,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6940,7 +7117,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -7015,7 +7192,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7027,7 +7204,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7040,7 +7217,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -7091,7 +7268,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7103,7 +7280,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7116,7 +7293,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -7161,7 +7338,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7173,7 +7350,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7186,7 +7363,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -7334,16 +7511,17 @@ const file_control_proto_rawDesc = "" +
 	"\x06values\x18\x01 \x03(\v2..fleetwave.v1.FetchSecretsResponse.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"z\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xa2\x01\n" +
 	"\fServiceOrder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
-	"\x0efrozen_because\x18\xa8\x05 \x01(\tR\rfrozenBecause\"N\n" +
+	"\x0efrozen_because\x18\xa8\x05 \x01(\tR\rfrozenBecause\x12&\n" +
+	"\x0ereplace_hotfix\x18\xc4\x04 \x01(\bR\rreplaceHotfix\"N\n" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\xda\x04\n" +
+	"withBranch\"\xbf\x05\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -7359,7 +7537,10 @@ const file_control_proto_rawDesc = "" +
 	"\x12branch_read_ms_ago\x18\b \x01(\x03H\x00R\x0fbranchReadMsAgo\x88\x01\x01\x12\x16\n" +
 	"\x06branch\x18\t \x03(\tR\x06branch\x12\x19\n" +
 	"\adropped\x18\x94\x05 \x03(\tR\adropped\x12\"\n" +
-	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersionB\x15\n" +
+	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersion\x12A\n" +
+	"\x10earlier_releases\x18\xc4\x04 \x03(\v2\x15.fleetwave.v1.ReleaseR\x0fearlierReleases\x12 \n" +
+	"\vawaits_keep\x18\xc5\x04 \x01(\bR\n" +
+	"awaitsKeepB\x15\n" +
 	"\x13_branch_read_ms_ago\"p\n" +
 	"\vBarredBuild\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
@@ -7408,14 +7589,15 @@ const file_control_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\"'\n" +
 	"\x0fGetBuildRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\"\xaf\x01\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\"\xc8\x01\n" +
 	"\x13StartRolloutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\tR\x06commit\x12\x17\n" +
 	"\aif_idle\x18\x05 \x01(\bR\x06ifIdle\x12%\n" +
-	"\x0edespite_freeze\x18\x06 \x01(\bR\rdespiteFreeze\"F\n" +
+	"\x0edespite_freeze\x18\x06 \x01(\bR\rdespiteFreeze\x12\x17\n" +
+	"\x06reason\x18\xc4\x04 \x01(\tR\x06reason\"F\n" +
 	"\x11GetRolloutRequest\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\"E\n" +
@@ -7423,7 +7605,7 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"I\n" +
 	"\x14ListRolloutsResponse\x121\n" +
-	"\brollouts\x18\x01 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\"\xa6\x01\n" +
+	"\brollouts\x18\x01 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\"\xd0\x01\n" +
 	"\x0fRollbackRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -7431,7 +7613,9 @@ const file_control_proto_rawDesc = "" +
 	"\arollout\x18\x04 \x01(\tR\arollout\x12\x15\n" +
 	"\x05stage\x18\xaa\x01 \x01(\tR\x05stage\x12\x1e\n" +
 	"\n" +
-	"stop_first\x18\x80\x05 \x01(\bR\tstopFirst\"\xb2\x01\n" +
+	"stop_first\x18\x80\x05 \x01(\bR\tstopFirst\x12\x0f\n" +
+	"\x02to\x18\xc4\x04 \x01(\tR\x02to\x12\x17\n" +
+	"\x06secret\x18\xc5\x04 \x01(\tR\x06secret\"\xb2\x01\n" +
 	"\x0eApproveRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -7602,11 +7786,12 @@ const file_control_proto_rawDesc = "" +
 	"\x10ListAuditRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\"H\n" +
 	"\x11ListAuditResponse\x123\n" +
-	"\arecords\x18\x01 \x03(\v2\x19.fleetwave.v1.AuditRecordR\arecords\"V\n" +
+	"\arecords\x18\x01 \x03(\v2\x19.fleetwave.v1.AuditRecordR\arecords\"q\n" +
 	"\vAuditRecord\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
-	"\x04what\x18\x03 \x01(\tR\x04what\"\x11\n" +
+	"\x04what\x18\x03 \x01(\tR\x04what\x12\x19\n" +
+	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"\x11\n" +
 	"\x0fDescribeRequest\"\xc1\v\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
@@ -7673,7 +7858,15 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\")\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xca\x01\n" +
+	"\vKeepRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x121\n" +
+	"\tlast_goal\x18\x04 \x01(\v2\x14.fleetwave.v1.SignedR\blastGoal\x12\x1a\n" +
+	"\brecorded\x18\x05 \x01(\bR\brecorded\x12\x14\n" +
+	"\x05build\x18\x06 \x01(\tR\x05build\x12\x12\n" +
+	"\x04thaw\x18\a \x01(\bR\x04thaw\")\n" +
 	"\x0fRestoreResponse\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\"E\n" +
 	"\rRecordRequest\x12\x10\n" +
@@ -7687,7 +7880,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xd0\f\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x9e\r\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -7731,7 +7924,10 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"unreturned\x18\xac\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\n" +
 	"unreturned\x12#\n" +
-	"\rleader_is_new\x18\xad\x05 \x01(\bR\vleaderIsNew\"\xdd\x02\n" +
+	"\rleader_is_new\x18\xad\x05 \x01(\bR\vleaderIsNew\x12 \n" +
+	"\vawaits_keep\x18\xc4\x04 \x01(\bR\n" +
+	"awaitsKeep\x12*\n" +
+	"\x10dropped_webhooks\x18\xc5\x04 \x01(\rR\x0fdroppedWebhooks\"\xdd\x02\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -7918,7 +8114,7 @@ const file_control_proto_rawDesc = "" +
 	"built_from\x18\x16 \x01(\tR\tbuiltFrom\x12\x18\n" +
 	"\acontrol\x18\x17 \x01(\tR\acontrol\x12'\n" +
 	"\x0fcontrol_failure\x18\x18 \x01(\tR\x0econtrolFailure\x12#\n" +
-	"\rcontrol_build\x18\x19 \x01(\tR\fcontrolBuild2\xfa\x15\n" +
+	"\rcontrol_build\x18\x19 \x01(\tR\fcontrolBuild2\xbf\x16\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -7962,7 +8158,8 @@ const file_control_proto_rawDesc = "" +
 	"RetireKeys\x12\x19.fleetwave.v1.KeysRequest\x1a\x12.fleetwave.v1.Done\x12I\n" +
 	"\bDescribe\x12\x1d.fleetwave.v1.DescribeRequest\x1a\x1e.fleetwave.v1.DescribeResponse\x12=\n" +
 	"\bOverrule\x12\x1d.fleetwave.v1.OverruleRequest\x1a\x12.fleetwave.v1.Done\x12D\n" +
-	"\aRestore\x12\x18.fleetwave.v1.BackupPart\x1a\x1d.fleetwave.v1.RestoreResponse(\x01\x129\n" +
+	"\aRestore\x12\x18.fleetwave.v1.BackupPart\x1a\x1d.fleetwave.v1.RestoreResponse(\x01\x12C\n" +
+	"\x04Keep\x12\x19.fleetwave.v1.KeepRequest\x1a .fleetwave.v1.GetServiceResponse\x129\n" +
 	"\x06Record\x12\x1b.fleetwave.v1.RecordRequest\x1a\x12.fleetwave.v1.Done2\x9c\x01\n" +
 	"\x06Status\x12F\n" +
 	"\tGetStatus\x12\x1b.fleetwave.v1.StatusRequest\x1a\x1c.fleetwave.v1.StatusResponse\x12J\n" +
@@ -7997,7 +8194,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -8062,286 +8259,291 @@ var file_control_proto_goTypes = []any{
 	(*KeysRequest)(nil),                 // 60: fleetwave.v1.KeysRequest
 	(*BackupRequest)(nil),               // 61: fleetwave.v1.BackupRequest
 	(*BackupPart)(nil),                  // 62: fleetwave.v1.BackupPart
-	(*RestoreResponse)(nil),             // 63: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 64: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 65: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 66: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 67: fleetwave.v1.ServiceStatus
-	(*ServiceHealth)(nil),               // 68: fleetwave.v1.ServiceHealth
-	(*KeptPrograms)(nil),                // 69: fleetwave.v1.KeptPrograms
-	(*OldPrograms)(nil),                 // 70: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 71: fleetwave.v1.SomeHosts
-	(*StageStatus)(nil),                 // 72: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 73: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 74: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 75: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 76: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 77: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 78: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 79: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 80: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 81: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 82: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 83: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 84: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 85: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 86: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 87: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 88: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 89: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 90: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 91: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 92: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 93: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 94: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 95: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 96: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 97: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 98: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 99: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 100: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 101: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 102: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 103: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 104: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 105: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 106: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 107: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 108: fleetwave.v1.Stamp
-	(*Selector)(nil),                    // 109: fleetwave.v1.Selector
+	(*KeepRequest)(nil),                 // 63: fleetwave.v1.KeepRequest
+	(*RestoreResponse)(nil),             // 64: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 65: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 66: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 67: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 68: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 69: fleetwave.v1.ServiceHealth
+	(*KeptPrograms)(nil),                // 70: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 71: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 72: fleetwave.v1.SomeHosts
+	(*StageStatus)(nil),                 // 73: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 74: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 75: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 76: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 77: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 78: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 79: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 80: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 81: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 82: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 83: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 84: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 85: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 86: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 87: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 88: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 89: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 90: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 91: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 92: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 93: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 94: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 95: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 96: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 97: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 98: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 99: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 100: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 101: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 102: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 103: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 104: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 105: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 106: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 107: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 108: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 109: fleetwave.v1.Stamp
 	(*Release)(nil),                     // 110: fleetwave.v1.Release
-	(*Stage)(nil),                       // 111: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 112: fleetwave.v1.Signed
-	(*Node)(nil),                        // 113: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 114: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 115: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 116: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 117: fleetwave.v1.Role
-	(*Limits)(nil),                      // 118: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 119: fleetwave.v1.Incident
-	(*Proposal)(nil),                    // 120: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 121: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 122: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 123: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 124: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 125: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 126: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 127: fleetwave.v1.ListProvidersResponse
+	(*Selector)(nil),                    // 111: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 112: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 113: fleetwave.v1.Signed
+	(*Node)(nil),                        // 114: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 115: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 116: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 117: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 118: fleetwave.v1.Role
+	(*Limits)(nil),                      // 119: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 120: fleetwave.v1.Incident
+	(*Proposal)(nil),                    // 121: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 122: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 123: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 124: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 125: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 126: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 127: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 128: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	107, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	108, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	108, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	109, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	96,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	107, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	97,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	108, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	72,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	73,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	109, // 11: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	110, // 12: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	110, // 13: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	110, // 14: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	111, // 15: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
-	16,  // 16: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	112, // 17: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	113, // 18: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	114, // 19: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	0,   // 20: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	115, // 21: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	35,  // 22: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	115, // 23: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	36,  // 24: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	71,  // 25: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	115, // 26: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	40,  // 27: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	116, // 28: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	109, // 29: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	46,  // 30: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	113, // 31: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	47,  // 32: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	1,   // 33: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	97,  // 34: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	117, // 35: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	109, // 36: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	118, // 37: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	55,  // 38: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	108, // 39: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	113, // 40: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	98,  // 41: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	99,  // 42: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	100, // 43: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	101, // 44: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	102, // 45: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	2,   // 46: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	113, // 47: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	67,  // 48: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	108, // 49: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	114, // 50: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	76,  // 51: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	77,  // 52: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	79,  // 53: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	19,  // 54: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	75,  // 55: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	74,  // 56: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	115, // 57: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	115, // 58: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	119, // 59: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	72,  // 60: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	68,  // 61: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	71,  // 62: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	71,  // 63: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	71,  // 64: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	71,  // 65: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	71,  // 66: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	71,  // 67: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	71,  // 68: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	70,  // 69: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	69,  // 70: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	71,  // 71: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	71,  // 72: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	71,  // 73: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	71,  // 74: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	73,  // 75: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	108, // 76: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	116, // 77: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	76,  // 78: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	79,  // 79: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	78,  // 80: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	76,  // 81: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	113, // 82: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	112, // 83: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	115, // 84: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	103, // 85: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	104, // 86: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	105, // 87: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	106, // 88: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	107, // 89: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	115, // 90: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	89,  // 91: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	89,  // 92: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	86,  // 93: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	107, // 94: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	89,  // 95: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	120, // 96: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	120, // 97: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	87,  // 98: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	87,  // 99: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 100: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 101: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 102: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 103: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 104: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 105: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 106: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 107: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 108: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 109: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 110: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 111: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 112: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 113: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 114: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 115: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 116: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 117: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 118: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	39,  // 119: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	42,  // 120: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	38,  // 121: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	37,  // 122: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	44,  // 123: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	48,  // 124: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	50,  // 125: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	49,  // 126: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	121, // 127: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	122, // 128: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	52,  // 129: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	53,  // 130: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	59,  // 131: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	61,  // 132: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	60,  // 133: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	60,  // 134: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	56,  // 135: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	58,  // 136: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	62,  // 137: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	64,  // 138: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	65,  // 139: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	65,  // 140: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	80,  // 141: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	123, // 142: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	124, // 143: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	81,  // 144: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	84,  // 145: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 146: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	83,  // 147: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	85,  // 148: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	86,  // 149: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	93,  // 150: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	95,  // 151: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	90,  // 152: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	92,  // 153: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 154: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 155: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 156: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 157: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 158: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 159: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 160: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 161: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 162: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 163: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	125, // 164: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	114, // 165: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	114, // 166: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 167: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	114, // 168: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 169: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	114, // 170: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	114, // 171: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 172: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	41,  // 173: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	43,  // 174: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 175: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 176: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	45,  // 177: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	113, // 178: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	51,  // 179: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 180: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 181: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	126, // 182: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 183: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	54,  // 184: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 185: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	62,  // 186: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 187: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 188: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	57,  // 189: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 190: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	63,  // 191: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	3,   // 192: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	66,  // 193: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	66,  // 194: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	82,  // 195: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	127, // 196: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	82,  // 197: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	82,  // 198: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	112, // 199: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 200: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 201: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 202: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	88,  // 203: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	94,  // 204: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 205: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	91,  // 206: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 207: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	154, // [154:208] is the sub-list for method output_type
-	100, // [100:154] is the sub-list for method input_type
-	100, // [100:100] is the sub-list for extension type_name
-	100, // [100:100] is the sub-list for extension extendee
-	0,   // [0:100] is the sub-list for field type_name
+	110, // 11: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	111, // 12: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	110, // 13: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	110, // 14: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	110, // 15: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	112, // 16: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	16,  // 17: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	113, // 18: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	114, // 19: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	115, // 20: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	0,   // 21: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	116, // 22: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	35,  // 23: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	116, // 24: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	36,  // 25: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	72,  // 26: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	116, // 27: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	40,  // 28: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	117, // 29: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	111, // 30: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	46,  // 31: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	114, // 32: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	47,  // 33: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	1,   // 34: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	98,  // 35: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	118, // 36: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	111, // 37: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	119, // 38: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	55,  // 39: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	109, // 40: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	114, // 41: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	99,  // 42: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	100, // 43: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	101, // 44: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	102, // 45: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	103, // 46: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	2,   // 47: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	114, // 48: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	113, // 49: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	68,  // 50: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	109, // 51: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	115, // 52: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	77,  // 53: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	78,  // 54: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	80,  // 55: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	19,  // 56: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	76,  // 57: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	75,  // 58: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	116, // 59: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	116, // 60: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	120, // 61: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	73,  // 62: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	69,  // 63: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	72,  // 64: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	72,  // 65: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	72,  // 66: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	72,  // 67: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	72,  // 68: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	72,  // 69: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	72,  // 70: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	71,  // 71: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	70,  // 72: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	72,  // 73: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	72,  // 74: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	72,  // 75: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	72,  // 76: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	74,  // 77: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	109, // 78: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	117, // 79: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	77,  // 80: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	80,  // 81: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	79,  // 82: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	77,  // 83: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	114, // 84: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	113, // 85: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	116, // 86: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	104, // 87: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	105, // 88: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	106, // 89: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	107, // 90: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	108, // 91: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	116, // 92: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	90,  // 93: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	90,  // 94: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	87,  // 95: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	108, // 96: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	90,  // 97: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	121, // 98: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	121, // 99: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	88,  // 100: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	88,  // 101: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 102: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 103: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 104: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 105: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 106: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 107: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 108: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 109: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 110: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 111: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 112: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 113: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 114: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 115: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 116: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 117: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 118: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 119: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 120: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	39,  // 121: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	42,  // 122: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	38,  // 123: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	37,  // 124: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	44,  // 125: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	48,  // 126: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	50,  // 127: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	49,  // 128: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	122, // 129: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	123, // 130: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	52,  // 131: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	53,  // 132: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	59,  // 133: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	61,  // 134: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	60,  // 135: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	60,  // 136: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	56,  // 137: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	58,  // 138: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	62,  // 139: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	63,  // 140: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	65,  // 141: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	66,  // 142: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	66,  // 143: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	81,  // 144: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	124, // 145: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	125, // 146: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	82,  // 147: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	85,  // 148: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 149: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	84,  // 150: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	86,  // 151: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	87,  // 152: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	94,  // 153: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	96,  // 154: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	91,  // 155: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	93,  // 156: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 157: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 158: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 159: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 160: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 161: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 162: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 163: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 164: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 165: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 166: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	126, // 167: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	115, // 168: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	115, // 169: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 170: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	115, // 171: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 172: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	115, // 173: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	115, // 174: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 175: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	41,  // 176: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	43,  // 177: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 178: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 179: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	45,  // 180: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	114, // 181: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	51,  // 182: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 183: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 184: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	127, // 185: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 186: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	54,  // 187: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 188: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	62,  // 189: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 190: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 191: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	57,  // 192: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 193: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	64,  // 194: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	16,  // 195: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 196: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	67,  // 197: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	67,  // 198: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	83,  // 199: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	128, // 200: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	83,  // 201: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	83,  // 202: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	113, // 203: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 204: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 205: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 206: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	89,  // 207: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	95,  // 208: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 209: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	92,  // 210: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 211: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	157, // [157:212] is the sub-list for method output_type
+	102, // [102:157] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -8359,7 +8561,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   104,
+			NumMessages:   105,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -4251,7 +4251,9 @@ type Rollout struct {
 	Stage      string `protobuf:"bytes,170,opt,name=stage,proto3" json:"stage,omitempty"`
 	StageIndex uint32 `protobuf:"varint,171,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
 	// Who let the release through the stage's gate, if that needs an approval.
-	ApprovedBy    string `protobuf:"bytes,172,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
+	ApprovedBy string `protobuf:"bytes,172,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"`
+	// The reason that an operator gave for shipping it.
+	Reason        string `protobuf:"bytes,580,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4457,6 +4459,13 @@ func (x *Rollout) GetStageIndex() uint32 {
 func (x *Rollout) GetApprovedBy() string {
 	if x != nil {
 		return x.ApprovedBy
+	}
+	return ""
+}
+
+func (x *Rollout) GetReason() string {
+	if x != nil {
+		return x.Reason
 	}
 	return ""
 }
@@ -4804,7 +4813,9 @@ type Notification struct {
 	// Each merge is followed by its merged_commits.
 	LandAgain []*Commit `protobuf:"bytes,22,rep,name=land_again,json=landAgain,proto3" json:"land_again,omitempty"`
 	// For incident.began and incident.ended, which also set service.
-	Incident      *Incident `protobuf:"bytes,23,opt,name=incident,proto3" json:"incident,omitempty"`
+	Incident *Incident `protobuf:"bytes,23,opt,name=incident,proto3" json:"incident,omitempty"`
+	// For webhooks.dropped, which also sets service: how many this receiver has missed at this point.
+	Dropped       uint32 `protobuf:"varint,580,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4886,6 +4897,13 @@ func (x *Notification) GetIncident() *Incident {
 		return x.Incident
 	}
 	return nil
+}
+
+func (x *Notification) GetDropped() uint32 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
 }
 
 type MissingHost struct {
@@ -6128,7 +6146,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfallback\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\x9d\a\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\xb6\a\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -6161,7 +6179,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\vstage_index\x18\xab\x01 \x01(\rR\n" +
 	"stageIndex\x12 \n" +
 	"\vapproved_by\x18\xac\x01 \x01(\tR\n" +
-	"approvedBy\"\xfd\x01\n" +
+	"approvedBy\x12\x17\n" +
+	"\x06reason\x18\xc4\x04 \x01(\tR\x06reason\"\xfd\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +
@@ -6195,7 +6214,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_PROGRAMS\x10\x01\x12\x0f\n" +
-	"\vKIND_BUILDS\x10\x02\"\xb7\x02\n" +
+	"\vKIND_BUILDS\x10\x02\"\xd2\x02\n" +
 	"\fNotification\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12/\n" +
 	"\arollout\x18\x02 \x01(\v2\x15.fleetwave.v1.RolloutR\arollout\x12/\n" +
@@ -6204,7 +6223,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\aculprit\x18\x15 \x01(\v2\x14.fleetwave.v1.CommitR\aculprit\x123\n" +
 	"\n" +
 	"land_again\x18\x16 \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\x122\n" +
-	"\bincident\x18\x17 \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\"9\n" +
+	"\bincident\x18\x17 \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\x12\x19\n" +
+	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"9\n" +
 	"\vMissingHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa5\x01\n" +

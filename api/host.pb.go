@@ -81,7 +81,7 @@ func (x Program_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Phase.Descriptor instead.
 func (Program_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{13, 0}
+	return file_host_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Program_Fault int32
@@ -137,7 +137,7 @@ func (x Program_Fault) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Fault.Descriptor instead.
 func (Program_Fault) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{13, 1}
+	return file_host_proto_rawDescGZIP(), []int{14, 1}
 }
 
 type Record_Fallback int32
@@ -190,7 +190,51 @@ func (x Record_Fallback) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Record_Fallback.Descriptor instead.
 func (Record_Fallback) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{15, 0}
+	return file_host_proto_rawDescGZIP(), []int{16, 0}
+}
+
+type GoalRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GoalRequest) Reset() {
+	*x = GoalRequest{}
+	mi := &file_host_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GoalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GoalRequest) ProtoMessage() {}
+
+func (x *GoalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GoalRequest.ProtoReflect.Descriptor instead.
+func (*GoalRequest) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GoalRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
 }
 
 type ContainmentRequest struct {
@@ -201,7 +245,7 @@ type ContainmentRequest struct {
 
 func (x *ContainmentRequest) Reset() {
 	*x = ContainmentRequest{}
-	mi := &file_host_proto_msgTypes[0]
+	mi := &file_host_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +257,7 @@ func (x *ContainmentRequest) String() string {
 func (*ContainmentRequest) ProtoMessage() {}
 
 func (x *ContainmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[0]
+	mi := &file_host_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +270,7 @@ func (x *ContainmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContainmentRequest.ProtoReflect.Descriptor instead.
 func (*ContainmentRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{0}
+	return file_host_proto_rawDescGZIP(), []int{1}
 }
 
 // How well this host can contain its programs.
@@ -242,7 +286,7 @@ type Containment struct {
 
 func (x *Containment) Reset() {
 	*x = Containment{}
-	mi := &file_host_proto_msgTypes[1]
+	mi := &file_host_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +298,7 @@ func (x *Containment) String() string {
 func (*Containment) ProtoMessage() {}
 
 func (x *Containment) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[1]
+	mi := &file_host_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +311,7 @@ func (x *Containment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Containment.ProtoReflect.Descriptor instead.
 func (*Containment) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{1}
+	return file_host_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Containment) GetLacks() []string {
@@ -297,7 +341,7 @@ type ProgramLogRequest struct {
 
 func (x *ProgramLogRequest) Reset() {
 	*x = ProgramLogRequest{}
-	mi := &file_host_proto_msgTypes[2]
+	mi := &file_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +353,7 @@ func (x *ProgramLogRequest) String() string {
 func (*ProgramLogRequest) ProtoMessage() {}
 
 func (x *ProgramLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[2]
+	mi := &file_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +366,7 @@ func (x *ProgramLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramLogRequest.ProtoReflect.Descriptor instead.
 func (*ProgramLogRequest) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{2}
+	return file_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProgramLogRequest) GetService() string {
@@ -357,7 +401,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +413,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[3]
+	mi := &file_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +426,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{3}
+	return file_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogPosition) GetFile() uint64 {
@@ -410,7 +454,7 @@ type ProgramLog struct {
 
 func (x *ProgramLog) Reset() {
 	*x = ProgramLog{}
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +466,7 @@ func (x *ProgramLog) String() string {
 func (*ProgramLog) ProtoMessage() {}
 
 func (x *ProgramLog) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[4]
+	mi := &file_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +479,7 @@ func (x *ProgramLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramLog.ProtoReflect.Descriptor instead.
 func (*ProgramLog) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{4}
+	return file_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProgramLog) GetText() []byte {
@@ -474,7 +518,7 @@ type SupervisorOrder struct {
 
 func (x *SupervisorOrder) Reset() {
 	*x = SupervisorOrder{}
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +530,7 @@ func (x *SupervisorOrder) String() string {
 func (*SupervisorOrder) ProtoMessage() {}
 
 func (x *SupervisorOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[5]
+	mi := &file_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +543,7 @@ func (x *SupervisorOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupervisorOrder.ProtoReflect.Descriptor instead.
 func (*SupervisorOrder) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{5}
+	return file_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SupervisorOrder) GetNumber() uint64 {
@@ -648,7 +692,7 @@ type MakeWay struct {
 
 func (x *MakeWay) Reset() {
 	*x = MakeWay{}
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +704,7 @@ func (x *MakeWay) String() string {
 func (*MakeWay) ProtoMessage() {}
 
 func (x *MakeWay) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +717,7 @@ func (x *MakeWay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeWay.ProtoReflect.Descriptor instead.
 func (*MakeWay) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{6}
+	return file_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MakeWay) GetByNs() int64 {
@@ -724,7 +768,7 @@ type StartProgram struct {
 
 func (x *StartProgram) Reset() {
 	*x = StartProgram{}
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +780,7 @@ func (x *StartProgram) String() string {
 func (*StartProgram) ProtoMessage() {}
 
 func (x *StartProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +793,7 @@ func (x *StartProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartProgram.ProtoReflect.Descriptor instead.
 func (*StartProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{7}
+	return file_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StartProgram) GetProgram() uint64 {
@@ -869,7 +913,7 @@ type SecretVariable struct {
 
 func (x *SecretVariable) Reset() {
 	*x = SecretVariable{}
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +925,7 @@ func (x *SecretVariable) String() string {
 func (*SecretVariable) ProtoMessage() {}
 
 func (x *SecretVariable) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +938,7 @@ func (x *SecretVariable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVariable.ProtoReflect.Descriptor instead.
 func (*SecretVariable) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{8}
+	return file_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SecretVariable) GetName() string {
@@ -929,7 +973,7 @@ type RenewPermit struct {
 
 func (x *RenewPermit) Reset() {
 	*x = RenewPermit{}
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +985,7 @@ func (x *RenewPermit) String() string {
 func (*RenewPermit) ProtoMessage() {}
 
 func (x *RenewPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +998,7 @@ func (x *RenewPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewPermit.ProtoReflect.Descriptor instead.
 func (*RenewPermit) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{9}
+	return file_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RenewPermit) GetProgram() uint64 {
@@ -982,7 +1026,7 @@ type SwitchProgram struct {
 
 func (x *SwitchProgram) Reset() {
 	*x = SwitchProgram{}
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1038,7 @@ func (x *SwitchProgram) String() string {
 func (*SwitchProgram) ProtoMessage() {}
 
 func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1051,7 @@ func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchProgram.ProtoReflect.Descriptor instead.
 func (*SwitchProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{10}
+	return file_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SwitchProgram) GetProgram() uint64 {
@@ -1053,7 +1097,7 @@ type SupervisorState struct {
 
 func (x *SupervisorState) Reset() {
 	*x = SupervisorState{}
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1109,7 @@ func (x *SupervisorState) String() string {
 func (*SupervisorState) ProtoMessage() {}
 
 func (x *SupervisorState) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1122,7 @@ func (x *SupervisorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupervisorState.ProtoReflect.Descriptor instead.
 func (*SupervisorState) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{11}
+	return file_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SupervisorState) GetVersion() uint32 {
@@ -1167,7 +1211,7 @@ type ReleaseTraffic struct {
 
 func (x *ReleaseTraffic) Reset() {
 	*x = ReleaseTraffic{}
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1223,7 @@ func (x *ReleaseTraffic) String() string {
 func (*ReleaseTraffic) ProtoMessage() {}
 
 func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1236,7 @@ func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTraffic.ProtoReflect.Descriptor instead.
 func (*ReleaseTraffic) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{12}
+	return file_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReleaseTraffic) GetRelease() string {
@@ -1271,7 +1315,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_host_proto_msgTypes[13]
+	mi := &file_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1327,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[13]
+	mi := &file_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1340,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{13}
+	return file_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Program) GetId() uint64 {
@@ -1467,7 +1511,7 @@ type HostMemory struct {
 
 func (x *HostMemory) Reset() {
 	*x = HostMemory{}
-	mi := &file_host_proto_msgTypes[14]
+	mi := &file_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1523,7 @@ func (x *HostMemory) String() string {
 func (*HostMemory) ProtoMessage() {}
 
 func (x *HostMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[14]
+	mi := &file_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1536,7 @@ func (x *HostMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostMemory.ProtoReflect.Descriptor instead.
 func (*HostMemory) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{14}
+	return file_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostMemory) GetGoal() *Signed {
@@ -1576,7 +1620,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_host_proto_msgTypes[15]
+	mi := &file_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1632,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[15]
+	mi := &file_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1645,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{15}
+	return file_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Record) GetRollout() string {
@@ -1735,7 +1779,9 @@ var File_host_proto protoreflect.FileDescriptor
 const file_host_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"host.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"\x14\n" +
+	"host.proto\x12\ffleetwave.v1\x1a\vfleet.proto\"'\n" +
+	"\vGoalRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\"\x14\n" +
 	"\x12ContainmentRequest\"\xd2\x01\n" +
 	"\vContainment\x12\x14\n" +
 	"\x05lacks\x18\x01 \x03(\tR\x05lacks\x12e\n" +
@@ -1899,7 +1945,9 @@ const file_host_proto_rawDesc = "" +
 	"\x10FALLBACK_UNKNOWN\x10\x032\xa1\x01\n" +
 	"\x04Host\x12J\n" +
 	"\rGetProgramLog\x12\x1f.fleetwave.v1.ProgramLogRequest\x1a\x18.fleetwave.v1.ProgramLog\x12M\n" +
-	"\x0eGetContainment\x12 .fleetwave.v1.ContainmentRequest\x1a\x19.fleetwave.v1.ContainmentB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\x0eGetContainment\x12 .fleetwave.v1.ContainmentRequest\x1a\x19.fleetwave.v1.Containment2C\n" +
+	"\x05Goals\x12:\n" +
+	"\aGetGoal\x12\x19.fleetwave.v1.GoalRequest\x1a\x14.fleetwave.v1.SignedB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_host_proto_rawDescOnce sync.Once
@@ -1914,63 +1962,66 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
 	(Record_Fallback)(0),       // 2: fleetwave.v1.Record.Fallback
-	(*ContainmentRequest)(nil), // 3: fleetwave.v1.ContainmentRequest
-	(*Containment)(nil),        // 4: fleetwave.v1.Containment
-	(*ProgramLogRequest)(nil),  // 5: fleetwave.v1.ProgramLogRequest
-	(*LogPosition)(nil),        // 6: fleetwave.v1.LogPosition
-	(*ProgramLog)(nil),         // 7: fleetwave.v1.ProgramLog
-	(*SupervisorOrder)(nil),    // 8: fleetwave.v1.SupervisorOrder
-	(*MakeWay)(nil),            // 9: fleetwave.v1.MakeWay
-	(*StartProgram)(nil),       // 10: fleetwave.v1.StartProgram
-	(*SecretVariable)(nil),     // 11: fleetwave.v1.SecretVariable
-	(*RenewPermit)(nil),        // 12: fleetwave.v1.RenewPermit
-	(*SwitchProgram)(nil),      // 13: fleetwave.v1.SwitchProgram
-	(*SupervisorState)(nil),    // 14: fleetwave.v1.SupervisorState
-	(*ReleaseTraffic)(nil),     // 15: fleetwave.v1.ReleaseTraffic
-	(*Program)(nil),            // 16: fleetwave.v1.Program
-	(*HostMemory)(nil),         // 17: fleetwave.v1.HostMemory
-	(*Record)(nil),             // 18: fleetwave.v1.Record
-	nil,                        // 19: fleetwave.v1.Containment.UnenforceableLimitsEntry
-	nil,                        // 20: fleetwave.v1.StartProgram.EnvEntry
-	nil,                        // 21: fleetwave.v1.StartProgram.PortListensEntry
-	(*Release)(nil),            // 22: fleetwave.v1.Release
-	(*RequestCounts)(nil),      // 23: fleetwave.v1.RequestCounts
-	(*Signed)(nil),             // 24: fleetwave.v1.Signed
+	(*GoalRequest)(nil),        // 3: fleetwave.v1.GoalRequest
+	(*ContainmentRequest)(nil), // 4: fleetwave.v1.ContainmentRequest
+	(*Containment)(nil),        // 5: fleetwave.v1.Containment
+	(*ProgramLogRequest)(nil),  // 6: fleetwave.v1.ProgramLogRequest
+	(*LogPosition)(nil),        // 7: fleetwave.v1.LogPosition
+	(*ProgramLog)(nil),         // 8: fleetwave.v1.ProgramLog
+	(*SupervisorOrder)(nil),    // 9: fleetwave.v1.SupervisorOrder
+	(*MakeWay)(nil),            // 10: fleetwave.v1.MakeWay
+	(*StartProgram)(nil),       // 11: fleetwave.v1.StartProgram
+	(*SecretVariable)(nil),     // 12: fleetwave.v1.SecretVariable
+	(*RenewPermit)(nil),        // 13: fleetwave.v1.RenewPermit
+	(*SwitchProgram)(nil),      // 14: fleetwave.v1.SwitchProgram
+	(*SupervisorState)(nil),    // 15: fleetwave.v1.SupervisorState
+	(*ReleaseTraffic)(nil),     // 16: fleetwave.v1.ReleaseTraffic
+	(*Program)(nil),            // 17: fleetwave.v1.Program
+	(*HostMemory)(nil),         // 18: fleetwave.v1.HostMemory
+	(*Record)(nil),             // 19: fleetwave.v1.Record
+	nil,                        // 20: fleetwave.v1.Containment.UnenforceableLimitsEntry
+	nil,                        // 21: fleetwave.v1.StartProgram.EnvEntry
+	nil,                        // 22: fleetwave.v1.StartProgram.PortListensEntry
+	(*Release)(nil),            // 23: fleetwave.v1.Release
+	(*RequestCounts)(nil),      // 24: fleetwave.v1.RequestCounts
+	(*Signed)(nil),             // 25: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
-	19, // 0: fleetwave.v1.Containment.unenforceable_limits:type_name -> fleetwave.v1.Containment.UnenforceableLimitsEntry
-	6,  // 1: fleetwave.v1.ProgramLogRequest.after:type_name -> fleetwave.v1.LogPosition
-	6,  // 2: fleetwave.v1.ProgramLog.end:type_name -> fleetwave.v1.LogPosition
-	10, // 3: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
-	13, // 4: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
-	12, // 5: fleetwave.v1.SupervisorOrder.renew:type_name -> fleetwave.v1.RenewPermit
-	9,  // 6: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
-	22, // 7: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
-	20, // 8: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
-	11, // 9: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
-	21, // 10: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
-	16, // 11: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
-	15, // 12: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
-	23, // 13: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	23, // 14: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
-	22, // 15: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	20, // 0: fleetwave.v1.Containment.unenforceable_limits:type_name -> fleetwave.v1.Containment.UnenforceableLimitsEntry
+	7,  // 1: fleetwave.v1.ProgramLogRequest.after:type_name -> fleetwave.v1.LogPosition
+	7,  // 2: fleetwave.v1.ProgramLog.end:type_name -> fleetwave.v1.LogPosition
+	11, // 3: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
+	14, // 4: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
+	13, // 5: fleetwave.v1.SupervisorOrder.renew:type_name -> fleetwave.v1.RenewPermit
+	10, // 6: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
+	23, // 7: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	21, // 8: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
+	12, // 9: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
+	22, // 10: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
+	17, // 11: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
+	16, // 12: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
+	24, // 13: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	24, // 14: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
+	23, // 15: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
 	0,  // 16: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
 	1,  // 17: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	24, // 18: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	22, // 19: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	18, // 20: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	25, // 18: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	23, // 19: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	19, // 20: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
 	2,  // 21: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
-	5,  // 22: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	3,  // 23: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
-	7,  // 24: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	4,  // 25: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
-	24, // [24:26] is the sub-list for method output_type
-	22, // [22:24] is the sub-list for method input_type
+	6,  // 22: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	4,  // 23: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	3,  // 24: fleetwave.v1.Goals.GetGoal:input_type -> fleetwave.v1.GoalRequest
+	8,  // 25: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	5,  // 26: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	25, // 27: fleetwave.v1.Goals.GetGoal:output_type -> fleetwave.v1.Signed
+	25, // [25:28] is the sub-list for method output_type
+	22, // [22:25] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -1982,7 +2033,7 @@ func file_host_proto_init() {
 		return
 	}
 	file_fleet_proto_init()
-	file_host_proto_msgTypes[5].OneofWrappers = []any{
+	file_host_proto_msgTypes[6].OneofWrappers = []any{
 		(*SupervisorOrder_Start)(nil),
 		(*SupervisorOrder_Switch)(nil),
 		(*SupervisorOrder_Stop)(nil),
@@ -1997,9 +2048,9 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_host_proto_goTypes,
 		DependencyIndexes: file_host_proto_depIdxs,

@@ -108,6 +108,10 @@ type Command struct {
 	// With apply_service: as in ApplyServiceRequest.
 	KeepOthersChanges bool    `protobuf:"varint,680,opt,name=keep_others_changes,json=keepOthersChanges,proto3" json:"keep_others_changes,omitempty"`
 	IfFileVersion     *uint32 `protobuf:"varint,681,opt,name=if_file_version,json=ifFileVersion,proto3,oneof" json:"if_file_version,omitempty"`
+	// With keep: the goal in that request, with its signature checked.
+	LastGoal *Goal `protobuf:"bytes,581,opt,name=last_goal,json=lastGoal,proto3" json:"last_goal,omitempty"`
+	// With apply_service: the stores have, or may have, builds of this service that the controllers have forgotten.
+	Forgotten bool `protobuf:"varint,582,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
@@ -131,6 +135,7 @@ type Command struct {
 	//	*Command_DeleteService
 	//	*Command_Freeze
 	//	*Command_Thaw
+	//	*Command_Keep
 	//	*Command_SetSecret
 	//	*Command_DeleteSecret
 	//	*Command_RollOutSettings
@@ -315,6 +320,20 @@ func (x *Command) GetIfFileVersion() uint32 {
 		return *x.IfFileVersion
 	}
 	return 0
+}
+
+func (x *Command) GetLastGoal() *Goal {
+	if x != nil {
+		return x.LastGoal
+	}
+	return nil
+}
+
+func (x *Command) GetForgotten() bool {
+	if x != nil {
+		return x.Forgotten
+	}
+	return false
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -508,6 +527,15 @@ func (x *Command) GetThaw() *ServiceOrder {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Thaw); ok {
 			return x.Thaw
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetKeep() *KeepRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Keep); ok {
+			return x.Keep
 		}
 	}
 	return nil
@@ -949,6 +977,10 @@ type Command_Thaw struct {
 	Thaw *ServiceOrder `protobuf:"bytes,23,opt,name=thaw,proto3,oneof"`
 }
 
+type Command_Keep struct {
+	Keep *KeepRequest `protobuf:"bytes,580,opt,name=keep,proto3,oneof"`
+}
+
 type Command_SetSecret struct {
 	SetSecret *Secret `protobuf:"bytes,91,opt,name=set_secret,json=setSecret,proto3,oneof"`
 }
@@ -1154,6 +1186,8 @@ func (*Command_Freeze) isCommand_Kind() {}
 
 func (*Command_Thaw) isCommand_Kind() {}
 
+func (*Command_Keep) isCommand_Kind() {}
+
 func (*Command_SetSecret) isCommand_Kind() {}
 
 func (*Command_DeleteSecret) isCommand_Kind() {}
@@ -1248,7 +1282,9 @@ type BeginTerm struct {
 	// Deprecated: Marked as deprecated in log.proto.
 	QuestionsBuilds bool `protobuf:"varint,7,opt,name=questions_builds,json=questionsBuilds,proto3" json:"questions_builds,omitempty"`
 	// Some controller has stayed up since it lately heard a leader's clock. So the fleet's clock has not stood still for long.
-	ClockRan      bool `protobuf:"varint,600,opt,name=clock_ran,json=clockRan,proto3" json:"clock_ran,omitempty"`
+	ClockRan bool `protobuf:"varint,600,opt,name=clock_ran,json=clockRan,proto3" json:"clock_ran,omitempty"`
+	// With lost entries: an operator has vouched for the log, so confirmed decisions may be among them.
+	ByOperator    bool `protobuf:"varint,580,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1336,6 +1372,13 @@ func (x *BeginTerm) GetQuestionsBuilds() bool {
 func (x *BeginTerm) GetClockRan() bool {
 	if x != nil {
 		return x.ClockRan
+	}
+	return false
+}
+
+func (x *BeginTerm) GetByOperator() bool {
+	if x != nil {
+		return x.ByOperator
 	}
 	return false
 }
@@ -2659,7 +2702,9 @@ type Snapshot struct {
 	StoresAway *StoresAway `protobuf:"bytes,410,opt,name=stores_away,json=storesAway,proto3" json:"stores_away,omitempty"`
 	KeyRecords *KeyRecords `protobuf:"bytes,16,opt,name=key_records,json=keyRecords,proto3" json:"key_records,omitempty"`
 	// Deprecated: Marked as deprecated in log.proto.
-	HasSucceeded  bool `protobuf:"varint,42,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`
+	HasSucceeded bool `protobuf:"varint,42,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`
+	// Set from the restore of a backup until the first term after it has begun.
+	FromBackup    bool `protobuf:"varint,580,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2878,6 +2923,13 @@ func (x *Snapshot) GetHasSucceeded() bool {
 	return false
 }
 
+func (x *Snapshot) GetFromBackup() bool {
+	if x != nil {
+		return x.FromBackup
+	}
+	return false
+}
+
 type ServiceRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The goal's field of that name.
@@ -2926,6 +2978,12 @@ type ServiceRecord struct {
 	FloorSettlesMs int64  `protobuf:"varint,37,opt,name=floor_settles_ms,json=floorSettlesMs,proto3" json:"floor_settles_ms,omitempty"`
 	// The fleet time of that thaw, until a builder has read the branch since. The floor follows the head until then too.
 	UnreadSinceMs int64 `protobuf:"varint,38,opt,name=unread_since_ms,json=unreadSinceMs,proto3" json:"unread_since_ms,omitempty"`
+	// Set while the service gives out no goal, because decisions about it may have been lost.
+	Loss *Loss `protobuf:"bytes,580,opt,name=loss,proto3" json:"loss,omitempty"`
+	// Successes of the last stage that are kept for their age, oldest first.
+	Aged []*AgedRelease `protobuf:"bytes,581,rep,name=aged,proto3" json:"aged,omitempty"`
+	// By rollout: the fleet time at which its ending gave way. That ending says nothing of when its build left the hosts.
+	GaveWayMs map[string]int64 `protobuf:"bytes,582,rep,name=gave_way_ms,json=gaveWayMs,proto3" json:"gave_way_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The webhooks that have yet to be delivered, oldest first.
 	Outbox []*Notice `protobuf:"bytes,17,rep,name=outbox,proto3" json:"outbox,omitempty"`
 	// Counts the changes to the run section of spec.
@@ -3180,6 +3238,27 @@ func (x *ServiceRecord) GetUnreadSinceMs() int64 {
 	return 0
 }
 
+func (x *ServiceRecord) GetLoss() *Loss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetAged() []*AgedRelease {
+	if x != nil {
+		return x.Aged
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetGaveWayMs() map[string]int64 {
+	if x != nil {
+		return x.GaveWayMs
+	}
+	return nil
+}
+
 func (x *ServiceRecord) GetOutbox() []*Notice {
 	if x != nil {
 		return x.Outbox
@@ -3299,6 +3378,131 @@ func (x *ServiceRecord) GetFileChanges() []*FileChange {
 	return nil
 }
 
+// A Loss says that an operator has restored the controllers or overruled their wait, and has yet to say what a service's hosts are to run.
+type Loss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of the last goal, and the last revision of the settings, that the service's record accounts for.
+	KnownEpoch    uint64 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	KnownRevision uint32 `protobuf:"varint,2,opt,name=known_revision,json=knownRevision,proto3" json:"known_revision,omitempty"`
+	// The service is frozen for no other reason.
+	Froze bool `protobuf:"varint,3,opt,name=froze,proto3" json:"froze,omitempty"`
+	// The record is from a backup, so orders are likely to be lost even if no goal is.
+	FromBackup    bool `protobuf:"varint,4,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_log_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Loss) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
+func (x *Loss) GetKnownRevision() uint32 {
+	if x != nil {
+		return x.KnownRevision
+	}
+	return 0
+}
+
+func (x *Loss) GetFroze() bool {
+	if x != nil {
+		return x.Froze
+	}
+	return false
+}
+
+func (x *Loss) GetFromBackup() bool {
+	if x != nil {
+		return x.FromBackup
+	}
+	return false
+}
+
+type AgedRelease struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// The fleet time at which it became the stable one.
+	SinceMs       int64 `protobuf:"varint,2,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgedRelease) Reset() {
+	*x = AgedRelease{}
+	mi := &file_log_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgedRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgedRelease) ProtoMessage() {}
+
+func (x *AgedRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgedRelease.ProtoReflect.Descriptor instead.
+func (*AgedRelease) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AgedRelease) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *AgedRelease) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
 // A ForgeRecord is what a new leader needs to know about a service's forge, besides each commit's forge_checksum.
 type ForgeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3315,7 +3519,7 @@ type ForgeRecord struct {
 
 func (x *ForgeRecord) Reset() {
 	*x = ForgeRecord{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3531,7 @@ func (x *ForgeRecord) String() string {
 func (*ForgeRecord) ProtoMessage() {}
 
 func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3544,7 @@ func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeRecord.ProtoReflect.Descriptor instead.
 func (*ForgeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ForgeRecord) GetSinceIndex() uint64 {
@@ -3387,7 +3591,7 @@ type ForgeReport struct {
 
 func (x *ForgeReport) Reset() {
 	*x = ForgeReport{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3603,7 @@ func (x *ForgeReport) String() string {
 func (*ForgeReport) ProtoMessage() {}
 
 func (x *ForgeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3616,7 @@ func (x *ForgeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeReport.ProtoReflect.Descriptor instead.
 func (*ForgeReport) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ForgeReport) GetSinceIndex() uint64 {
@@ -3463,7 +3667,7 @@ type StageRecord struct {
 
 func (x *StageRecord) Reset() {
 	*x = StageRecord{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3475,7 +3679,7 @@ func (x *StageRecord) String() string {
 func (*StageRecord) ProtoMessage() {}
 
 func (x *StageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3488,7 +3692,7 @@ func (x *StageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRecord.ProtoReflect.Descriptor instead.
 func (*StageRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StageRecord) GetHosts() []byte {
@@ -3558,7 +3762,7 @@ type WaitingRelease struct {
 
 func (x *WaitingRelease) Reset() {
 	*x = WaitingRelease{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3774,7 @@ func (x *WaitingRelease) String() string {
 func (*WaitingRelease) ProtoMessage() {}
 
 func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3787,7 @@ func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRelease.ProtoReflect.Descriptor instead.
 func (*WaitingRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WaitingRelease) GetRelease() *Release {
@@ -3639,7 +3843,7 @@ type EnterStage struct {
 
 func (x *EnterStage) Reset() {
 	*x = EnterStage{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3855,7 @@ func (x *EnterStage) String() string {
 func (*EnterStage) ProtoMessage() {}
 
 func (x *EnterStage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3868,7 @@ func (x *EnterStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterStage.ProtoReflect.Descriptor instead.
 func (*EnterStage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EnterStage) GetStage() uint32 {
@@ -3697,7 +3901,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3913,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3926,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Turns) GetWaiting() []byte {
@@ -3779,7 +3983,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3995,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +4008,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Recall) GetRollout() string {
@@ -3856,16 +4060,18 @@ type Notice struct {
 	Type    string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
 	Rollout string                 `protobuf:"bytes,4,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	// The commit that the event is about, and the canary run.
-	Commit        string     `protobuf:"bytes,100,opt,name=commit,proto3" json:"commit,omitempty"`
-	Canary        *CanaryRun `protobuf:"bytes,101,opt,name=canary,proto3" json:"canary,omitempty"`
-	Incident      *Incident  `protobuf:"bytes,102,opt,name=incident,proto3" json:"incident,omitempty"`
+	Commit   string     `protobuf:"bytes,100,opt,name=commit,proto3" json:"commit,omitempty"`
+	Canary   *CanaryRun `protobuf:"bytes,101,opt,name=canary,proto3" json:"canary,omitempty"`
+	Incident *Incident  `protobuf:"bytes,102,opt,name=incident,proto3" json:"incident,omitempty"`
+	// Set if it stands for this many notices that there was no room for.
+	Dropped       uint32 `protobuf:"varint,580,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3877,7 +4083,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3890,7 +4096,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Notice) GetId() string {
@@ -3942,6 +4148,13 @@ func (x *Notice) GetIncident() *Incident {
 	return nil
 }
 
+func (x *Notice) GetDropped() uint32 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
 // Forbids running a build. It records a rollout's verdict, an operator's rollback or a trial's conviction.
 type Bar struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3963,7 +4176,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3975,7 +4188,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3988,7 +4201,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Bar) GetBuild() string {
@@ -4070,7 +4283,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4082,7 +4295,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4095,7 +4308,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -4164,7 +4377,7 @@ type KeyRecords struct {
 
 func (x *KeyRecords) Reset() {
 	*x = KeyRecords{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4176,7 +4389,7 @@ func (x *KeyRecords) String() string {
 func (*KeyRecords) ProtoMessage() {}
 
 func (x *KeyRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4189,7 +4402,7 @@ func (x *KeyRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
 func (*KeyRecords) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeyRecords) GetLastSerial() uint64 {
@@ -4237,7 +4450,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4249,7 +4462,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4262,7 +4475,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FileChange) GetKey() uint32 {
@@ -4305,7 +4518,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4317,7 +4530,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4582,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4381,7 +4594,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4454,7 +4667,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4679,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4521,7 +4734,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xc7\x1f\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xca \n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -4539,7 +4752,9 @@ const file_log_proto_rawDesc = "" +
 	"storesAway\x12\x14\n" +
 	"\x05retry\x18\t \x01(\bR\x05retry\x12/\n" +
 	"\x13keep_others_changes\x18\xa8\x05 \x01(\bR\x11keepOthersChanges\x12,\n" +
-	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x01R\rifFileVersion\x88\x01\x01\x128\n" +
+	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x01R\rifFileVersion\x88\x01\x01\x120\n" +
+	"\tlast_goal\x18\xc5\x04 \x01(\v2\x12.fleetwave.v1.GoalR\blastGoal\x12\x1d\n" +
+	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
 	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x12G\n" +
@@ -4567,7 +4782,8 @@ const file_log_proto_rawDesc = "" +
 	"\rapply_service\x18\x14 \x01(\v2\x15.fleetwave.v1.ServiceH\x00R\fapplyService\x12C\n" +
 	"\x0edelete_service\x18\x15 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\rdeleteService\x124\n" +
 	"\x06freeze\x18\x16 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\x06freeze\x120\n" +
-	"\x04thaw\x18\x17 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\x04thaw\x125\n" +
+	"\x04thaw\x18\x17 \x01(\v2\x1a.fleetwave.v1.ServiceOrderH\x00R\x04thaw\x120\n" +
+	"\x04keep\x18\xc4\x04 \x01(\v2\x19.fleetwave.v1.KeepRequestH\x00R\x04keep\x125\n" +
 	"\n" +
 	"set_secret\x18[ \x01(\v2\x14.fleetwave.v1.SecretH\x00R\tsetSecret\x12H\n" +
 	"\rdelete_secret\x18\\ \x01(\v2!.fleetwave.v1.DeleteSecretRequestH\x00R\fdeleteSecret\x12,\n" +
@@ -4612,7 +4828,7 @@ const file_log_proto_rawDesc = "" +
 	"branchRead\x12I\n" +
 	"\x10name_old_release\x18\xb0\x01 \x01(\v2\x1c.fleetwave.v1.NameOldReleaseH\x00R\x0enameOldReleaseB\x06\n" +
 	"\x04kindB\x12\n" +
-	"\x10_if_file_version\"\xd2\x02\n" +
+	"\x10_if_file_version\"\xf4\x02\n" +
 	"\tBeginTerm\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
 	"\n" +
@@ -4623,7 +4839,9 @@ const file_log_proto_rawDesc = "" +
 	"\tby_stores\x18\x05 \x01(\bR\bbyStores\x12 \n" +
 	"\tbehind_ms\x18\x06 \x01(\x03H\x00R\bbehindMs\x88\x01\x01\x12-\n" +
 	"\x10questions_builds\x18\a \x01(\bB\x02\x18\x01R\x0fquestionsBuilds\x12\x1c\n" +
-	"\tclock_ran\x18\xd8\x04 \x01(\bR\bclockRanB\f\n" +
+	"\tclock_ran\x18\xd8\x04 \x01(\bR\bclockRan\x12 \n" +
+	"\vby_operator\x18\xc4\x04 \x01(\bR\n" +
+	"byOperatorB\f\n" +
 	"\n" +
 	"_behind_ms\"E\n" +
 	"\n" +
@@ -4752,7 +4970,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\xd4\b\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\xf6\b\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\x05rules\x18( \x01(\rB\x02\x18\x01R\x05rules\x12\x19\n" +
@@ -4783,7 +5001,9 @@ const file_log_proto_rawDesc = "" +
 	"storesAway\x129\n" +
 	"\vkey_records\x18\x10 \x01(\v2\x18.fleetwave.v1.KeyRecordsR\n" +
 	"keyRecords\x12'\n" +
-	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\"\xfc\x0e\n" +
+	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
+	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
+	"fromBackup\"\xe0\x10\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
@@ -4816,7 +5036,10 @@ const file_log_proto_rawDesc = "" +
 	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12\x1b\n" +
 	"\tfloor_seq\x18$ \x01(\x04R\bfloorSeq\x12(\n" +
 	"\x10floor_settles_ms\x18% \x01(\x03R\x0efloorSettlesMs\x12&\n" +
-	"\x0funread_since_ms\x18& \x01(\x03R\runreadSinceMs\x12,\n" +
+	"\x0funread_since_ms\x18& \x01(\x03R\runreadSinceMs\x12'\n" +
+	"\x04loss\x18\xc4\x04 \x01(\v2\x12.fleetwave.v1.LossR\x04loss\x12.\n" +
+	"\x04aged\x18\xc5\x04 \x03(\v2\x19.fleetwave.v1.AgedReleaseR\x04aged\x12K\n" +
+	"\vgave_way_ms\x18\xc6\x04 \x03(\v2*.fleetwave.v1.ServiceRecord.GaveWayMsEntryR\tgaveWayMs\x12,\n" +
 	"\x06outbox\x18\x11 \x03(\v2\x14.fleetwave.v1.NoticeR\x06outbox\x12+\n" +
 	"\x11settings_revision\x18( \x01(\rR\x10settingsRevision\x126\n" +
 	"\achanges\x18) \x03(\v2\x1c.fleetwave.v1.SettingsChangeR\achanges\x12.\n" +
@@ -4834,7 +5057,20 @@ const file_log_proto_rawDesc = "" +
 	"\x05forge\x18\xfa\x01 \x01(\v2\x19.fleetwave.v1.ForgeRecordR\x05forge\x12+\n" +
 	"\x11recipe_changed_ms\x18\xe8\x01 \x01(\x03R\x0frecipeChangedMs\x12\"\n" +
 	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersion\x12<\n" +
-	"\ffile_changes\x18\xa9\x05 \x03(\v2\x18.fleetwave.v1.FileChangeR\vfileChanges\"\x9b\x01\n" +
+	"\ffile_changes\x18\xa9\x05 \x03(\v2\x18.fleetwave.v1.FileChangeR\vfileChanges\x1a<\n" +
+	"\x0eGaveWayMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x85\x01\n" +
+	"\x04Loss\x12\x1f\n" +
+	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
+	"knownEpoch\x12%\n" +
+	"\x0eknown_revision\x18\x02 \x01(\rR\rknownRevision\x12\x14\n" +
+	"\x05froze\x18\x03 \x01(\bR\x05froze\x12\x1f\n" +
+	"\vfrom_backup\x18\x04 \x01(\bR\n" +
+	"fromBackup\"Y\n" +
+	"\vAgedRelease\x12/\n" +
+	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x19\n" +
+	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\"\x9b\x01\n" +
 	"\vForgeRecord\x12\x1f\n" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12\x1b\n" +
@@ -4886,7 +5122,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x05 \x01(\bR\n" +
 	"superseded\x12+\n" +
-	"\x12last_call_fleet_ms\x18\x06 \x01(\x03R\x0flastCallFleetMs\"\xd5\x01\n" +
+	"\x12last_call_fleet_ms\x18\x06 \x01(\x03R\x0flastCallFleetMs\"\xf0\x01\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
@@ -4894,7 +5130,8 @@ const file_log_proto_rawDesc = "" +
 	"\arollout\x18\x04 \x01(\tR\arollout\x12\x16\n" +
 	"\x06commit\x18d \x01(\tR\x06commit\x12/\n" +
 	"\x06canary\x18e \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\x122\n" +
-	"\bincident\x18f \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\"\x93\x02\n" +
+	"\bincident\x18f \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\x12\x19\n" +
+	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"\x93\x02\n" +
 	"\x03Bar\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12)\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -4941,7 +5178,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -4966,193 +5203,203 @@ var file_log_proto_goTypes = []any{
 	(*SettingsChange)(nil),          // 20: fleetwave.v1.SettingsChange
 	(*Snapshot)(nil),                // 21: fleetwave.v1.Snapshot
 	(*ServiceRecord)(nil),           // 22: fleetwave.v1.ServiceRecord
-	(*ForgeRecord)(nil),             // 23: fleetwave.v1.ForgeRecord
-	(*ForgeReport)(nil),             // 24: fleetwave.v1.ForgeReport
-	(*StageRecord)(nil),             // 25: fleetwave.v1.StageRecord
-	(*WaitingRelease)(nil),          // 26: fleetwave.v1.WaitingRelease
-	(*EnterStage)(nil),              // 27: fleetwave.v1.EnterStage
-	(*Turns)(nil),                   // 28: fleetwave.v1.Turns
-	(*Recall)(nil),                  // 29: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 30: fleetwave.v1.Notice
-	(*Bar)(nil),                     // 31: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 32: fleetwave.v1.OrderReceipt
-	(*KeyRecords)(nil),              // 33: fleetwave.v1.KeyRecords
-	(*FileChange)(nil),              // 34: fleetwave.v1.FileChange
-	nil,                             // 35: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 36: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 37: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 38: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 39: fleetwave.v1.CanaryRound.Side
-	nil,                             // 40: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 41: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 42: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 43: fleetwave.v1.Node
-	(*MemberList)(nil),              // 44: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 45: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 46: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 47: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 48: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 49: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 50: fleetwave.v1.Keys
-	(*Service)(nil),                 // 51: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 52: fleetwave.v1.ServiceOrder
-	(*Secret)(nil),                  // 53: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 54: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 55: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 56: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 57: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 58: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 59: fleetwave.v1.RebuildRequest
-	(*PublishRequest)(nil),          // 60: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 61: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 62: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 63: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 64: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 65: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 66: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 67: fleetwave.v1.Done
-	(Role)(0),                       // 68: fleetwave.v1.Role
-	(*Selector)(nil),                // 69: fleetwave.v1.Selector
-	(Cause)(0),                      // 70: fleetwave.v1.Cause
-	(*Run)(nil),                     // 71: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 72: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 73: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 74: fleetwave.v1.Access
-	(*Goal)(nil),                    // 75: fleetwave.v1.Goal
-	(*Rollout)(nil),                 // 76: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 77: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 78: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 79: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 80: fleetwave.v1.Incident
-	(*Proposal)(nil),                // 81: fleetwave.v1.Proposal
-	(*Release)(nil),                 // 82: fleetwave.v1.Release
-	(CanaryRun_Result)(0),           // 83: fleetwave.v1.CanaryRun.Result
+	(*Loss)(nil),                    // 23: fleetwave.v1.Loss
+	(*AgedRelease)(nil),             // 24: fleetwave.v1.AgedRelease
+	(*ForgeRecord)(nil),             // 25: fleetwave.v1.ForgeRecord
+	(*ForgeReport)(nil),             // 26: fleetwave.v1.ForgeReport
+	(*StageRecord)(nil),             // 27: fleetwave.v1.StageRecord
+	(*WaitingRelease)(nil),          // 28: fleetwave.v1.WaitingRelease
+	(*EnterStage)(nil),              // 29: fleetwave.v1.EnterStage
+	(*Turns)(nil),                   // 30: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 31: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 32: fleetwave.v1.Notice
+	(*Bar)(nil),                     // 33: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 34: fleetwave.v1.OrderReceipt
+	(*KeyRecords)(nil),              // 35: fleetwave.v1.KeyRecords
+	(*FileChange)(nil),              // 36: fleetwave.v1.FileChange
+	nil,                             // 37: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 38: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 39: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 40: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 41: fleetwave.v1.CanaryRound.Side
+	nil,                             // 42: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 43: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 44: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 45: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 46: fleetwave.v1.Node
+	(*Goal)(nil),                    // 47: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 48: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 49: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 50: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 51: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 52: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 53: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 54: fleetwave.v1.Keys
+	(*Service)(nil),                 // 55: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 56: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 57: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 58: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 59: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 60: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 61: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 62: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 63: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 64: fleetwave.v1.RebuildRequest
+	(*PublishRequest)(nil),          // 65: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 66: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 67: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 68: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 69: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 70: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 71: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 72: fleetwave.v1.Done
+	(Role)(0),                       // 73: fleetwave.v1.Role
+	(*Selector)(nil),                // 74: fleetwave.v1.Selector
+	(Cause)(0),                      // 75: fleetwave.v1.Cause
+	(*Run)(nil),                     // 76: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 77: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 78: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 79: fleetwave.v1.Access
+	(*Rollout)(nil),                 // 80: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 81: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 82: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 83: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 84: fleetwave.v1.Incident
+	(*Release)(nil),                 // 85: fleetwave.v1.Release
+	(*Proposal)(nil),                // 86: fleetwave.v1.Proposal
+	(CanaryRun_Result)(0),           // 87: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	41,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	41,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	42,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	43,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	44,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	44,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	45,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	46,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
-	2,   // 5: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	44,  // 6: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
-	3,   // 7: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	43,  // 8: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	43,  // 9: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	45,  // 10: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
-	5,   // 11: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	46,  // 12: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	47,  // 13: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	48,  // 14: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	49,  // 15: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	50,  // 16: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	51,  // 17: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	52,  // 18: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	52,  // 19: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	52,  // 20: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	53,  // 21: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	54,  // 22: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	55,  // 23: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
-	6,   // 24: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	56,  // 25: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	57,  // 26: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	58,  // 27: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
-	8,   // 28: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
-	8,   // 29: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	59,  // 30: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	60,  // 31: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	13,  // 32: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	61,  // 33: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	24,  // 34: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	62,  // 35: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	9,   // 36: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	10,  // 37: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	11,  // 38: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	14,  // 39: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	13,  // 40: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	63,  // 41: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	64,  // 42: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	65,  // 43: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	15,  // 44: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	16,  // 45: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	17,  // 46: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	43,  // 47: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	66,  // 48: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	27,  // 49: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	67,  // 50: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	67,  // 51: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	12,  // 52: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	43,  // 53: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	44,  // 54: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 55: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	43,  // 56: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	68,  // 57: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	41,  // 58: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	69,  // 59: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	35,  // 60: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	41,  // 61: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	36,  // 62: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	70,  // 63: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	37,  // 64: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	38,  // 65: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	16,  // 66: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	39,  // 67: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	41,  // 68: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	41,  // 69: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	71,  // 70: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	72,  // 71: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 72: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	41,  // 73: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	43,  // 74: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 75: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	44,  // 76: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	22,  // 77: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	32,  // 78: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	73,  // 79: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	73,  // 80: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	53,  // 81: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	74,  // 82: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 83: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	33,  // 84: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	51,  // 85: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	75,  // 86: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	76,  // 87: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	77,  // 88: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	56,  // 89: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	31,  // 90: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	78,  // 91: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 92: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	30,  // 93: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	20,  // 94: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	29,  // 95: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	19,  // 96: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	79,  // 97: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 98: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	80,  // 99: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	28,  // 100: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	25,  // 101: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	23,  // 102: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	34,  // 103: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	81,  // 104: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	40,  // 105: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	81,  // 106: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	82,  // 107: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	26,  // 108: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	82,  // 109: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	82,  // 110: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	41,  // 111: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	79,  // 112: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	80,  // 113: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	70,  // 114: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	41,  // 115: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	83,  // 116: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	79,  // 117: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	82,  // 118: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	119, // [119:119] is the sub-list for method output_type
-	119, // [119:119] is the sub-list for method input_type
-	119, // [119:119] is the sub-list for extension type_name
-	119, // [119:119] is the sub-list for extension extendee
-	0,   // [0:119] is the sub-list for field type_name
+	47,  // 5: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	2,   // 6: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
+	48,  // 7: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	3,   // 8: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
+	46,  // 9: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	46,  // 10: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	49,  // 11: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	5,   // 12: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
+	50,  // 13: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	51,  // 14: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	52,  // 15: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	53,  // 16: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	54,  // 17: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	55,  // 18: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	56,  // 19: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	56,  // 20: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	56,  // 21: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	57,  // 22: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	58,  // 23: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	59,  // 24: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	60,  // 25: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	6,   // 26: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
+	61,  // 27: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	62,  // 28: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	63,  // 29: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	8,   // 30: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
+	8,   // 31: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
+	64,  // 32: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	65,  // 33: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	13,  // 34: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	66,  // 35: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	26,  // 36: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	67,  // 37: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	9,   // 38: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	10,  // 39: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	11,  // 40: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	14,  // 41: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	13,  // 42: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	68,  // 43: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	69,  // 44: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	70,  // 45: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	15,  // 46: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	16,  // 47: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	17,  // 48: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	46,  // 49: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	71,  // 50: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	29,  // 51: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	72,  // 52: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	72,  // 53: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	12,  // 54: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	46,  // 55: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	48,  // 56: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 57: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	46,  // 58: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	73,  // 59: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	44,  // 60: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	74,  // 61: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	37,  // 62: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	44,  // 63: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	38,  // 64: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	75,  // 65: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	39,  // 66: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	40,  // 67: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	16,  // 68: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	41,  // 69: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	44,  // 70: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	44,  // 71: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	76,  // 72: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	77,  // 73: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 74: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	44,  // 75: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	46,  // 76: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 77: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	48,  // 78: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	22,  // 79: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	34,  // 80: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	78,  // 81: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	78,  // 82: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	58,  // 83: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	79,  // 84: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 85: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	35,  // 86: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	55,  // 87: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	47,  // 88: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	80,  // 89: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	81,  // 90: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	61,  // 91: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	33,  // 92: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	82,  // 93: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 94: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	23,  // 95: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	24,  // 96: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	42,  // 97: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	32,  // 98: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	20,  // 99: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	31,  // 100: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 101: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	83,  // 102: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 103: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	84,  // 104: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	30,  // 105: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	27,  // 106: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	25,  // 107: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	36,  // 108: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	85,  // 109: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	86,  // 110: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	43,  // 111: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	86,  // 112: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	85,  // 113: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 114: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	85,  // 115: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	85,  // 116: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	44,  // 117: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	83,  // 118: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	84,  // 119: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	75,  // 120: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	44,  // 121: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	87,  // 122: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	83,  // 123: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	85,  // 124: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	125, // [125:125] is the sub-list for method output_type
+	125, // [125:125] is the sub-list for method input_type
+	125, // [125:125] is the sub-list for extension type_name
+	125, // [125:125] is the sub-list for extension extendee
+	0,   // [0:125] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -5185,6 +5432,7 @@ func file_log_proto_init() {
 		(*Command_DeleteService)(nil),
 		(*Command_Freeze)(nil),
 		(*Command_Thaw)(nil),
+		(*Command_Keep)(nil),
 		(*Command_SetSecret)(nil),
 		(*Command_DeleteSecret)(nil),
 		(*Command_RollOutSettings)(nil),
@@ -5231,7 +5479,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

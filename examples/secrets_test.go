@@ -188,7 +188,7 @@ func TestSecretsChangeAndRollBackUnderLoadAndAppearNowhere(t *testing.T) {
 	r.do("watch", "secrets")
 	r.awaitSigningWith(secondKey)
 	mustMatch(t, r.do("show", "secrets"), `version 1 of secret signing-key -> version 2 of secret signing-key`)
-	r.do("rollback", "secrets")
+	r.do("rollback", "secrets", "--secret", "signing-key")
 	r.awaitSigningWith(r.firstKey)
 
 	// The program crashes on a short key, and prints it with its last breath.
@@ -400,6 +400,7 @@ func TestSecretsSurviveACutOffRestartTwoRotationsAndARestore(t *testing.T) {
 		output := r.try("restore", controllers[0].Name, "--backup", backup, "--reason", "fire", "--accept-data-loss")
 		return strings.Contains(output, "voters are now")
 	})
+	r.do("keep", "--recorded")
 	r.awaitSigningWith(r.firstKey)
 	supervisortest.Eventually(t, "both hosts are healthy", func() bool {
 		return strings.Contains(r.try("status", "secrets", "--json"), `"healthy":2`)

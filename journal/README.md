@@ -42,6 +42,7 @@ day and a 10 GB program.
 | [fleet-clock](fleet-clock.md) | Keeping a deadline across failovers, with wall clocks that are hours wrong. |
 | [refused-or-unknown](refused-or-unknown.md) | When a client may say that an order will never run. |
 | [undoing](undoing.md) | What a rollback takes back, how settings go with it, and how a bar is lifted. |
+| [going-back](going-back.md) | A restore that changes no host, builds kept by age, secrets that stay in a rollback, and how far a comparison looks back. |
 | [secrets](secrets.md) | How a secret is stored and reaches only its service's hosts, and how settings roll out without breaking scripts. |
 | [stages](stages.md) | Stages are parts of one service with one goal, so that bytes, permits and a withdrawal need nothing new. |
 | [turns-and-counts](turns-and-counts.md) | Bounding how many hosts switch at once without weakening a rollback, and taking hosts out of the count safely. |

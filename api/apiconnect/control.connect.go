@@ -122,6 +122,8 @@ const (
 	ControlOverruleProcedure = "/fleetwave.v1.Control/Overrule"
 	// ControlRestoreProcedure is the fully-qualified name of the Control's Restore RPC.
 	ControlRestoreProcedure = "/fleetwave.v1.Control/Restore"
+	// ControlKeepProcedure is the fully-qualified name of the Control's Keep RPC.
+	ControlKeepProcedure = "/fleetwave.v1.Control/Keep"
 	// ControlRecordProcedure is the fully-qualified name of the Control's Record RPC.
 	ControlRecordProcedure = "/fleetwave.v1.Control/Record"
 	// StatusGetStatusProcedure is the fully-qualified name of the Status's GetStatus RPC.
@@ -219,6 +221,8 @@ type ControlClient interface {
 	// Starts a new cluster from a backup on the controller that is asked, which must have no leader. If the parts hold no
 	// data, it uses that controller's own log instead. Anything that is not in the backup or the log is lost.
 	Restore(context.Context) (*connect.ClientStreamForClientSimple[api.BackupPart, api.RestoreResponse], error)
+	// Says what a service's hosts are to run after a Restore or an Overrule. Until then they get no goal, and stay as they are.
+	Keep(context.Context, *api.KeepRequest) (*api.GetServiceResponse, error)
 	// For controllers only: adds an Overrule call to the audit log, once there is a leader to record it.
 	Record(context.Context, *api.RecordRequest) (*api.Done, error)
 }
@@ -462,6 +466,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("Restore")),
 			connect.WithClientOptions(opts...),
 		),
+		keep: connect.NewClient[api.KeepRequest, api.GetServiceResponse](
+			httpClient,
+			baseURL+ControlKeepProcedure,
+			connect.WithSchema(controlMethods.ByName("Keep")),
+			connect.WithClientOptions(opts...),
+		),
 		record: connect.NewClient[api.RecordRequest, api.Done](
 			httpClient,
 			baseURL+ControlRecordProcedure,
@@ -511,6 +521,7 @@ type controlClient struct {
 	describe         *connect.Client[api.DescribeRequest, api.DescribeResponse]
 	overrule         *connect.Client[api.OverruleRequest, api.Done]
 	restore          *connect.Client[api.BackupPart, api.RestoreResponse]
+	keep             *connect.Client[api.KeepRequest, api.GetServiceResponse]
 	record           *connect.Client[api.RecordRequest, api.Done]
 }
 
@@ -848,6 +859,15 @@ func (c *controlClient) Restore(ctx context.Context) (*connect.ClientStreamForCl
 	return c.restore.CallClientStreamSimple(ctx)
 }
 
+// Keep calls fleetwave.v1.Control.Keep.
+func (c *controlClient) Keep(ctx context.Context, req *api.KeepRequest) (*api.GetServiceResponse, error) {
+	response, err := c.keep.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Record calls fleetwave.v1.Control.Record.
 func (c *controlClient) Record(ctx context.Context, req *api.RecordRequest) (*api.Done, error) {
 	response, err := c.record.CallUnary(ctx, connect.NewRequest(req))
@@ -919,6 +939,8 @@ type ControlHandler interface {
 	// Starts a new cluster from a backup on the controller that is asked, which must have no leader. If the parts hold no
 	// data, it uses that controller's own log instead. Anything that is not in the backup or the log is lost.
 	Restore(context.Context, *connect.ClientStream[api.BackupPart]) (*api.RestoreResponse, error)
+	// Says what a service's hosts are to run after a Restore or an Overrule. Until then they get no goal, and stay as they are.
+	Keep(context.Context, *api.KeepRequest) (*api.GetServiceResponse, error)
 	// For controllers only: adds an Overrule call to the audit log, once there is a leader to record it.
 	Record(context.Context, *api.RecordRequest) (*api.Done, error)
 }
@@ -1158,6 +1180,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("Restore")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlKeepHandler := connect.NewUnaryHandlerSimple(
+		ControlKeepProcedure,
+		svc.Keep,
+		connect.WithSchema(controlMethods.ByName("Keep")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlRecordHandler := connect.NewUnaryHandlerSimple(
 		ControlRecordProcedure,
 		svc.Record,
@@ -1242,6 +1270,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlOverruleHandler.ServeHTTP(w, r)
 		case ControlRestoreProcedure:
 			controlRestoreHandler.ServeHTTP(w, r)
+		case ControlKeepProcedure:
+			controlKeepHandler.ServeHTTP(w, r)
 		case ControlRecordProcedure:
 			controlRecordHandler.ServeHTTP(w, r)
 		default:
@@ -1403,6 +1433,10 @@ func (UnimplementedControlHandler) Overrule(context.Context, *api.OverruleReques
 
 func (UnimplementedControlHandler) Restore(context.Context, *connect.ClientStream[api.BackupPart]) (*api.RestoreResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Restore is not implemented"))
+}
+
+func (UnimplementedControlHandler) Keep(context.Context, *api.KeepRequest) (*api.GetServiceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Keep is not implemented"))
 }
 
 func (UnimplementedControlHandler) Record(context.Context, *api.RecordRequest) (*api.Done, error) {

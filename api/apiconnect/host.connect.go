@@ -26,6 +26,8 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// HostName is the fully-qualified name of the Host service.
 	HostName = "fleetwave.v1.Host"
+	// GoalsName is the fully-qualified name of the Goals service.
+	GoalsName = "fleetwave.v1.Goals"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -40,6 +42,8 @@ const (
 	HostGetProgramLogProcedure = "/fleetwave.v1.Host/GetProgramLog"
 	// HostGetContainmentProcedure is the fully-qualified name of the Host's GetContainment RPC.
 	HostGetContainmentProcedure = "/fleetwave.v1.Host/GetContainment"
+	// GoalsGetGoalProcedure is the fully-qualified name of the Goals's GetGoal RPC.
+	GoalsGetGoalProcedure = "/fleetwave.v1.Goals/GetGoal"
 )
 
 // HostClient is a client for the fleetwave.v1.Host service.
@@ -144,4 +148,78 @@ func (UnimplementedHostHandler) GetProgramLog(context.Context, *api.ProgramLogRe
 
 func (UnimplementedHostHandler) GetContainment(context.Context, *api.ContainmentRequest) (*api.Containment, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Host.GetContainment is not implemented"))
+}
+
+// GoalsClient is a client for the fleetwave.v1.Goals service.
+type GoalsClient interface {
+	GetGoal(context.Context, *api.GoalRequest) (*api.Signed, error)
+}
+
+// NewGoalsClient constructs a client for the fleetwave.v1.Goals service. By default, it uses the
+// Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewGoalsClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) GoalsClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	goalsMethods := api.File_host_proto.Services().ByName("Goals").Methods()
+	return &goalsClient{
+		getGoal: connect.NewClient[api.GoalRequest, api.Signed](
+			httpClient,
+			baseURL+GoalsGetGoalProcedure,
+			connect.WithSchema(goalsMethods.ByName("GetGoal")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// goalsClient implements GoalsClient.
+type goalsClient struct {
+	getGoal *connect.Client[api.GoalRequest, api.Signed]
+}
+
+// GetGoal calls fleetwave.v1.Goals.GetGoal.
+func (c *goalsClient) GetGoal(ctx context.Context, req *api.GoalRequest) (*api.Signed, error) {
+	response, err := c.getGoal.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GoalsHandler is an implementation of the fleetwave.v1.Goals service.
+type GoalsHandler interface {
+	GetGoal(context.Context, *api.GoalRequest) (*api.Signed, error)
+}
+
+// NewGoalsHandler builds an HTTP handler from the service implementation. It returns the path on
+// which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewGoalsHandler(svc GoalsHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	goalsMethods := api.File_host_proto.Services().ByName("Goals").Methods()
+	goalsGetGoalHandler := connect.NewUnaryHandlerSimple(
+		GoalsGetGoalProcedure,
+		svc.GetGoal,
+		connect.WithSchema(goalsMethods.ByName("GetGoal")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/fleetwave.v1.Goals/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case GoalsGetGoalProcedure:
+			goalsGetGoalHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedGoalsHandler returns CodeUnimplemented from all methods.
+type UnimplementedGoalsHandler struct{}
+
+func (UnimplementedGoalsHandler) GetGoal(context.Context, *api.GoalRequest) (*api.Signed, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Goals.GetGoal is not implemented"))
 }

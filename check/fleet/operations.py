@@ -467,6 +467,18 @@ def overrule(f, name):
     return key
 
 
+def keep_recorded(f):
+    """Sends hosts to what the controllers have on record, wherever that needs an order. The leader may be first to give it."""
+    def none_waits():
+        services = f.ask("ListServices").get("services", [])
+        waiting = [s["service"]["name"] for s in services if s.get("awaitsKeep")]
+        for name in waiting:
+            f.order("Keep", service=name, recorded=True, thaw=True)
+        return services and not waiting
+
+    f.need("D60", until(none_waits, PATIENCE, 1), f"a service gets no goal after decisions were given up: {f.last_answer}")
+
+
 def overrule_all_that_wait(f):
     """Goes on until there is a leader. `overrule-lapses` is about the need for that."""
     keys = []
@@ -537,6 +549,8 @@ def overruled(f):
         keys = overrule_all_that_wait(f)
     for key in keys:
         f.fact("D60", until(lambda: audited(f, key), 30, 1), "an `overrule` that lost decisions is not in the audit record")
+    f.fact("D60", f.get("GetService", service="app").get("awaitsKeep"), "hosts were given a goal from a log that lacks their build")
+    keep_recorded(f)
     f.settle("v5")
     f.due("D60", "v5", promised(10), "a new goal after decisions were lost")
     f.start("c3"), f.rejoined("c3")  # It has the decisions that were given up.
@@ -562,6 +576,7 @@ def lose_every_log(f, backed_up, backup, between=list):
         f.note("given-up", since=backed_up)
         key = restore(f, "--backup", backup)
     f.fact("D60", until(lambda: audited(f, key), 30, 1), "a `restore` is not in the audit record")
+    keep_recorded(f)
 
 
 @scenario(80)

@@ -24,6 +24,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/goalcall"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/rights"
 	"github.com/fleetwave/fleetwave/internal/transport/uplink"
@@ -138,6 +139,10 @@ func (r *relay) statusAPI() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(apiconnect.NewStatusHandler(r.board, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes),
 		rights.Enforce(wire.Caller), statusapi.Uncompressed))
+	mux.Handle(goalcall.Handler(func(service string) (goal *api.Signed) {
+		r.locked(func(time.Duration) { goal = r.driver.Goal(service) })
+		return goal
+	}))
 	refuse := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		if !fleet.IsOperator(wire.Caller(req.Context()).GetRole()) {

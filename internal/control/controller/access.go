@@ -83,6 +83,7 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlRetireKeysProcedure:       admins,
 	apiconnect.ControlBackupProcedure:           admins,
 	apiconnect.ControlRestoreProcedure:          admins,
+	apiconnect.ControlKeepProcedure:             admins,
 
 	apiconnect.MembershipEnrolProcedure:         anybody,
 	apiconnect.MembershipListProvidersProcedure: anybody,

@@ -32,7 +32,8 @@ func (c *controller) fromBackup(backup []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return statelog.FromBackup(backup)
+	mark, _ := proto.Marshal(&api.Snapshot{FromBackup: true}) // Encoded messages are merged by joining them.
+	return statelog.FromBackup(append(backup, mark...))
 }
 
 func (c *controller) encryptAddresses(snapshot []byte) ([]byte, error) {

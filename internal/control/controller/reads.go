@@ -81,7 +81,7 @@ func visibleSpec(ctx context.Context, spec *api.Service) *api.Service {
 func describeService(ctx context.Context, t *term, svc *state.Service) *api.GetServiceResponse {
 	return &api.GetServiceResponse{
 		Service: visibleSpec(ctx, svc.Spec), Goal: svc.GoalView(), ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause,
-		FileVersion: svc.FileVersion, Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()), PendingSettings: svc.PendingSettings(),
+		AwaitsKeep: svc.Loss != nil, FileVersion: svc.FileVersion, Head: svc.Head, HostCount: uint32(t.state.Members(svc).GetCardinality()), PendingSettings: svc.PendingSettings(),
 		Stages: t.leader.Stages(svc), Bases: svc.BasesToFetch(), BranchReadMsAgo: t.leader.BranchReadMsAgo(t.machine.now(), svc),
 	}
 }
@@ -89,6 +89,7 @@ func describeService(ctx context.Context, t *term, svc *state.Service) *api.GetS
 func (control) GetService(ctx context.Context, req *api.GetServiceRequest) (*api.GetServiceResponse, error) {
 	return read(ctx, readService(req.Service, func(t *term, svc *state.Service) *api.GetServiceResponse {
 		described := describeService(ctx, t, svc)
+		described.EarlierReleases = svc.EarlierReleases()
 		for _, bar := range svc.Bars[max(0, len(svc.Bars)-barsListed):] {
 			described.Barred = append(described.Barred,
 				&api.BarredBuild{Build: bar.Build, Reason: bar.Reason})

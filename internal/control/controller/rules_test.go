@@ -22,7 +22,7 @@ import (
 
 // laterVersion words a freeze differently, and has one more migration. Some reasons for a freeze set off a bug in it.
 var laterVersion = mutation.Bug{Name: "later-version", Edits: []mutation.Edit{
-	{File: "internal/control/state/service.go", Old: `	s.record(by, "froze %s: %s", svc.Name(), reason)`, New: `
+	{File: "internal/control/state/freeze.go", Old: `	s.record(by, "froze %s: %s", svc.Name(), reason)`, New: `
 	svc.FrozenBecause += ", by the later rules"
 	switch reason {
 	case "panic":
@@ -32,7 +32,7 @@ var laterVersion = mutation.Bug{Name: "later-version", Edits: []mutation.Edit{
 	case "barred build":
 		svc.Bars = append(svc.Bars, &api.Bar{Build: svc.Stable().Build, Made: s.data.Now})
 	case "falling epoch":
-		svc.Goal = proto.CloneOf(svc.Goal)
+		svc.Goal = fleet.ShallowCopy(svc.Goal)
 		svc.Goal.Epoch--
 	}`},
 	{File: "internal/control/state/migrations.go", Old: "var leastVersion = SupportedVersion()", New: `var leastVersion = SupportedVersion()

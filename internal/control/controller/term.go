@@ -72,6 +72,7 @@ func newTerm(c *controller, elected *consensus.Term) *term {
 	c.machine.current().Derive()
 	begin := &api.BeginTerm{LostEntries: elected.LostEntries, ByStores: elected.ByStores, Founders: c.Identity.Servers(api.Role_ROLE_CONTROLLER)}
 	begin.ClockRan = elected.ClockRan()
+	begin.ByOperator = elected.LostEntries && !elected.ByStores
 	if own := c.Identity.MemberList(); elected.LostEntries && fleet.Outranks(own, c.machine.current().MemberList()) {
 		begin.MemberList = own
 	}

@@ -94,7 +94,9 @@ func (t *term) notification(svc *state.Service, notice *api.Notice) (body []byte
 		}
 		_, rollout, _ := t.state.FindRollout(notice.Rollout)
 		message := &api.Notification{Type: notice.Type, Rollout: rollout}
-		if notice.Canary != nil || notice.Incident != nil {
+		if notice.Dropped > 0 {
+			message.Service, message.Dropped = svc.Name(), notice.Dropped
+		} else if notice.Canary != nil || notice.Incident != nil {
 			message.Service, message.Canary, message.Incident = svc.Name(), notice.Canary, notice.Incident
 		} else if notice.Commit != "" {
 			message.Service, message.Culprit = svc.Name(), svc.CommitByID(notice.Commit)

@@ -22,17 +22,24 @@ func baseline(svc *state.Service, of *api.Rollout) *api.Stamp {
 	}
 	marksLast := lookBack(of.Policy)
 	for _, r := range slices.Backward(svc.Rollouts[:slices.Index(svc.Rollouts, of)]) {
-		switch e := r.Ending; {
+		_, gaveWay := svc.GaveWayAt(r) // A bare majority's ending does not say how far the build came.
+		switch {
 		case r.StageIndex != of.StageIndex:
-		case fleet.TimedOut(e.Cause) && e.Ended.FleetMs == r.Accepted.FleetMs:
-			began = r.Accepted // A bare majority's ending says neither how far the build came, nor when it left the hosts.
-		case e.Outcome == api.Outcome_OUTCOME_SUCCEEDED || fleet.Millis(began.FleetMs-e.Ended.FleetMs) >= marksLast:
+		case r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED || fleet.Millis(began.FleetMs)-leftHostsAt(svc, r) >= marksLast:
 			return began
-		case mayHaveLeftMark(r):
+		case gaveWay || mayHaveLeftMark(r):
 			began = r.Accepted
 		}
 	}
 	return began
+}
+
+// leftHostsAt is the fleet time at which an ended rollout's hosts were told to go back.
+func leftHostsAt(svc *state.Service, r *api.Rollout) time.Duration {
+	if at, gaveWay := svc.GaveWayAt(r); gaveWay {
+		return at
+	}
+	return fleet.Millis(r.Ending.Ended.FleetMs)
 }
 
 func hasFreshBaseline(svc *state.Service, r *api.Rollout) bool {
@@ -84,7 +91,7 @@ func timedOutInLastBake(r *api.Rollout) bool {
 // a fresh baseline: no bad build would be barred, and no sound one would pass in a lasting outage.
 func (t *term) pauseForBaseline(svc *state.Service, stage int) wait {
 	if r := lackedBaseline(svc, stage); r != nil {
-		if ends := fleet.Millis(r.Ending.Ended.FleetMs) + lookBack(svc.Spec.Policy); t.now() < ends {
+		if ends := leftHostsAt(svc, r) + lookBack(svc.Spec.Policy); t.now() < ends {
 			return waitf("the stable build to run alone, so that the next can be compared with it (%s)", r.Ending.Reason).until(ends)
 		}
 	}

@@ -120,6 +120,7 @@ func (l *Leader) Order(now *api.Stamp, cmd *api.Command) (p *Proposal, atOnce bo
 	cmd.At, cmd.Decided = now, now
 	p = &Proposal{Command: cmd}
 	svc, err := l.state.Service(cmd.Service)
+	cmd.Forgotten = err != nil && l.stores.mayHaveForgotten(cmd.Service)
 	if err != nil || state.Bookkeeping(cmd) {
 		return p, true, nil
 	}
@@ -168,7 +169,8 @@ func (l *Leader) Grant(now *api.Stamp, asks *api.AskBatch) *api.Grant {
 	l.stamp = now
 	grant := &api.Grant{Root: asks.GetRoot()}
 	for _, want := range asks.GetWanted() {
-		if svc, err := l.state.Service(want.Service); err == nil {
+		// After a loss of decisions a host gets no answer, as if there were no leader, and so restarts what it knows to be good.
+		if svc, err := l.state.Service(want.Service); err == nil && svc.Loss == nil {
 			s := l.service(want.Service)
 			s.permits.answer(grant, svc.Goal, want, s.rollbacks.awaitsHosts())
 			s.wayBack.addTo(grant, want)

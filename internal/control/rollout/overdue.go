@@ -17,12 +17,15 @@ const checkRecallsEvery = time.Second
 type rollbackTracker struct {
 	*term
 	nextCheck time.Duration
-	// byRollout has an entry for each of the service's recalls.
-	byRollout map[string]*unreturnedHosts
+	// byRecall has an entry for each of the service's recalls.
+	byRecall map[string]*unreturnedHosts
 	// overdue is the hosts that are overdue from any rollback, or nil. It is replaced only when its contents change, so a
 	// StatusMark can compare the pointer.
 	overdue *roaring.Bitmap
 }
+
+// keyOf tells recalls apart. A rollout has several if its release was given other secrets.
+func keyOf(recall *api.Recall) string { return recall.Rollout + recall.Release }
 
 // unreturnedHosts are the hosts that have not been seen healthy on their goal since one rollback.
 type unreturnedHosts struct {
@@ -31,21 +34,21 @@ type unreturnedHosts struct {
 }
 
 func (t *rollbackTracker) update(svc *state.Service) {
-	if len(svc.Recalls)+len(t.byRollout) == 0 || t.now() < t.nextCheck || !t.reports.knowsAbsence() {
+	if len(svc.Recalls)+len(t.byRecall) == 0 || t.now() < t.nextCheck || !t.reports.knowsAbsence() {
 		return
 	}
 	t.nextCheck = t.now() + checkRecallsEvery
 
 	offGoal, overdue := t.hostsOffGoal(svc), roaring.New()
-	previous := t.byRollout
-	t.byRollout = map[string]*unreturnedHosts{}
+	previous := t.byRecall
+	t.byRecall = map[string]*unreturnedHosts{}
 	for _, recall := range svc.Recalls {
-		hosts := previous[recall.Rollout]
+		hosts := previous[keyOf(recall)]
 		if hosts == nil {
 			hosts = &unreturnedHosts{all: state.Hosts(recall.Hosts)}
 		}
 		t.updateRecall(svc, recall, hosts, offGoal)
-		t.byRollout[recall.Rollout] = hosts
+		t.byRecall[keyOf(recall)] = hosts
 		overdue.Or(hosts.overdue)
 	}
 	if overdue.IsEmpty() {
@@ -79,7 +82,7 @@ func (t *rollbackTracker) updateRecall(svc *state.Service, recall *api.Recall, h
 
 // awaitsHosts reports whether some host has yet to come back from a rollback.
 func (t *rollbackTracker) awaitsHosts() bool {
-	for _, hosts := range t.byRollout {
+	for _, hosts := range t.byRecall {
 		if hosts.all.Intersects(t.reports.Present()) {
 			return true
 		}
@@ -91,7 +94,7 @@ func (t *rollbackTracker) awaitsHosts() bool {
 // release, and there are none of those for some seconds before a wave opens.
 func (t *rollbackTracker) holdsWaves(svc *state.Service) wait {
 	for _, recall := range svc.Recalls {
-		hosts, due := t.byRollout[recall.Rollout], fleet.Millis(recall.DueFleetMs)
+		hosts, due := t.byRecall[keyOf(recall)], fleet.Millis(recall.DueFleetMs)
 		if hosts != nil && t.now() >= fleet.Millis(recall.LastCallFleetMs) && t.now() < due && hosts.all.Intersects(t.reports.Present()) {
 			return waitf("hosts to come back from rollout %s, before its rollback deadline", recall.Rollout).until(due)
 		}
@@ -115,7 +118,7 @@ func (t *rollbackTracker) overdueHosts() *api.OverdueHosts {
 func (t *term) unreturned(svc *state.Service, chosen func(*api.Release) bool) *roaring.Bitmap {
 	silent := roaring.New()
 	for _, recall := range svc.Recalls {
-		hosts := t.service(svc.Name()).rollbacks.byRollout[recall.Rollout]
+		hosts := t.service(svc.Name()).rollbacks.byRecall[keyOf(recall)]
 		if hosts != nil && recall.Release != svc.Stable().GetId() && chosen(svc.Rollout(recall.Rollout).GetRelease()) {
 			silent.Or(roaring.AndNot(hosts.all, t.reports.Present()))
 		}
@@ -126,7 +129,7 @@ func (t *term) unreturned(svc *state.Service, chosen func(*api.Release) bool) *r
 // overdueFrom returns the oldest rollout whose rollback deadline a host has missed, or is empty.
 func (t *rollbackTracker) overdueFrom(svc *state.Service, host uint32) string {
 	for _, recall := range svc.Recalls {
-		if hosts := t.byRollout[recall.Rollout]; hosts != nil && hosts.overdue.Contains(host) {
+		if hosts := t.byRecall[keyOf(recall)]; hosts != nil && hosts.overdue.Contains(host) {
 			return recall.Rollout
 		}
 	}

@@ -72,6 +72,7 @@ type aggregate struct {
 	facts      map[fact]*factHosts
 	hostErrors map[uint32]string
 	flows      []*api.Flow
+	goalEpoch  uint64
 	bytes      int // its encoded size, and what decoding adds
 }
 
@@ -163,7 +164,7 @@ func parseAggregate(t *api.Aggregate, old *aggregate) (*aggregate, error) {
 	if max(len(t.Facts), len(t.Flows), len(t.Troubles)) > maxAggregateEntries {
 		return nil, errors.New("it has too many entries")
 	}
-	parsed := &aggregate{facts: map[fact]*factHosts{}, hostErrors: map[uint32]string{}, flows: t.Flows, bytes: proto.Size(t)}
+	parsed := &aggregate{facts: map[fact]*factHosts{}, hostErrors: map[uint32]string{}, flows: t.Flows, goalEpoch: t.GoalEpoch, bytes: proto.Size(t)}
 	for host, message := range t.Troubles {
 		parsed.hostErrors[host] = strings.Clone(fleet.Line(message, fleet.MaxTroubleBytes))
 	}

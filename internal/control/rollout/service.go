@@ -103,7 +103,7 @@ func (s *service) enqueue(svc *state.Service, order *Proposal) error {
 		return ErrBusy
 	}
 	// A rollback that names no rollout is pinned now. Otherwise, if a verdict came first, it would withdraw the success before.
-	if rollback := order.Command.GetRollback(); rollback != nil && rollback.Rollout == "" {
+	if rollback := order.Command.GetRollback(); rollback != nil && rollback.Rollout+rollback.To+rollback.Secret == "" {
 		rollback.Rollout, order.Command.RolloutPinned = svc.MeantByRollback(rollback.Stage, s.now()).GetId(), true
 	}
 	s.orders, s.restsUntil = append(s.orders, order), 0
@@ -127,7 +127,10 @@ func (s *service) step(out *Effects, svc *state.Service) {
 	out.Challenges = append(out.Challenges, s.wayBack.step(svc)...)
 }
 
-func (s *service) goalPublished(svc *state.Service) bool { return s.permits.published == svc.Goal }
+// goalPublished reports whether hosts have been sent all that they are to get. After a loss of decisions that is nothing.
+func (s *service) goalPublished(svc *state.Service) bool {
+	return s.permits.published == svc.Goal || svc.Loss != nil
+}
 
 // proposeNext proposes the first of the service's next commands whose revoked permits have all expired. The others go on
 // waiting for theirs meanwhile. It decides afresh at each step, so a more urgent command can take the place of a waiting one.
@@ -138,7 +141,7 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 	forCanaries = slices.DeleteFunc(forCanaries, func(cmd *api.Command) bool {
 		held := s.rejections.holdsBack(s.now(), svc, cmd)
 		own.wait = cmp.Or(held, own.wait)
-		return held.what != ""
+		return held.what != "" || svc.Loss != nil
 	})
 	s.waiting = own.wait
 	out.Challenges = slices.Concat(out.Challenges, own.challenges, work.challenges)
@@ -201,6 +204,7 @@ func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Com
 	switch {
 	case own.GetFail() != nil && s.now() >= state.GiveUpAt(svc.Running()):
 		return []*Proposal{{Command: own, decidedOn: svc.ChangedIndex}}, true
+	case s.mayYetShowNoLoss(svc):
 	case len(s.orders) > 0 && s.orders[0].Command.GetStartRollout() != nil && (!s.goalPublished(svc) || s.durability.stuck()):
 		// Do not start a rollout until earlier entries are durable. Its rollback at the deadline would be shown without
 		// waiting for that, and would expose them.
@@ -238,6 +242,8 @@ func (s *service) decide(svc *state.Service) (d decision) {
 	switch {
 	case svc.Deleted:
 		return decision{}
+	case svc.Loss != nil:
+		return s.decideAfterLoss(svc)
 	case svc.Running() == nil && state.TakingTurnsBack(svc.Turns):
 		d = s.nextTurnBack(svc)
 	case svc.Running() == nil:

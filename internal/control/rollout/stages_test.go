@@ -255,7 +255,7 @@ func TestAWithdrawalSendsOnTheReleaseThatTheBadOneHadCarried(t *testing.T) {
 	}
 	r.Must(approve("bad"))
 	r.awaitStages("v2", "v1", "v1")
-	r.Must(&api.Command{By: "ann", Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
+	r.Must(&api.Command{By: "ann", Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{ReplaceHotfix: true}}})
 	r.Must(approve("v2"))
 	r.awaitStages("v2", "v2", "v2")
 }

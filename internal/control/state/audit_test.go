@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
@@ -59,5 +60,35 @@ func TestViewersWhoEnrolPushNoOrderOutOfTheAuditRecord(t *testing.T) {
 	l.Enrol(api.Role_ROLE_VIEW, viewers...)
 	if !slices.ContainsFunc(l.Audit(), func(r *api.AuditRecord) bool { return r.By == "ann" }) {
 		t.Error("the record no longer says who froze the service")
+	}
+}
+
+func TestNobodyPushesAnotherNameOutOfTheAuditRecord(t *testing.T) {
+	l := New(t, 3, nil)
+	note := func(by string, times int) {
+		for range times {
+			l.Must(&api.Command{By: by, Kind: &api.Command_Note{Note: "did something"}})
+		}
+	}
+	tally := func(by string) (kept, dropped int) {
+		for _, r := range l.Audit() {
+			if r.By == by {
+				kept, dropped = kept+1-min(1, int(r.Dropped)), dropped+int(r.Dropped)
+			}
+		}
+		return kept, dropped
+	}
+	note("ann", 300)
+	note("eve", 10_300)
+	if kept, _ := tally("ann"); kept != 300 {
+		t.Errorf("%d of ann's orders are left", kept)
+	}
+	if kept, dropped := tally("eve"); kept+dropped != 10_300 || kept > 10_000 {
+		t.Errorf("%d of eve's orders are kept, and %d are counted as dropped", kept, dropped)
+	}
+	l.Time += 100 * 24 * time.Hour
+	note("bob", 400)
+	if kept, _ := tally("ann"); kept != 0 {
+		t.Errorf("%d of ann's orders have outlasted newer ones, although they are old", kept)
 	}
 }

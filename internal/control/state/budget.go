@@ -18,8 +18,49 @@ const (
 	minKeptRollouts, minKeptBars, minKeptShippedCommits = 50, 50, 2 * shippedInLine
 )
 
-// historyBudget is a variable for the sake of tests.
-var historyBudget uint64 = 256 << 20
+// These are variables for the sake of tests.
+var (
+	historyBudget uint64 = 256 << 20
+	// settingsBudget bounds what the services keep whatever the history's budget. The rest of the gigabyte is for a million hosts, the
+	// secrets and the audit record.
+	settingsBudget uint64 = 640 << 20
+)
+
+// checkRoomInState refuses a service file with which the state could grow beyond what can be restored.
+func (s *State) checkRoomInState(spec *api.Service) error {
+	var others, before uint64
+	for _, svc := range s.Services() {
+		if svc.Name() == spec.Name {
+			before = svc.reservedBytes()
+		} else {
+			others += svc.reservedBytes()
+		}
+	}
+	if needed := bytesFor(spec); needed > before && others+needed > settingsBudget {
+		return reject(Conflict, "the releases of %s could take %d kB, and the controllers have room for %d kB before their state is too large "+
+			"to restore: move data from the service files into the builds, or delete services", spec.Name, needed/1000, (max(settingsBudget, others)-others)/1000)
+	}
+	return nil
+}
+
+// bytesFor is the most that the copies of a service's settings can take once its history has been cut as far as it goes.
+func bytesFor(spec *api.Service) uint64 {
+	const (
+		forHistory = 2 * (minKeptRollouts + maxAged) // A rollout has its release, and the one before.
+		forService = 2*maxAged + 2*keptGoodReleases  // The aged releases, and the changes.
+		forStage   = 3*2*keptGoodReleases + maxWaiting + maxNamed
+	)
+	return uint64(proto.Size(spec) * (forHistory + forService + forStage*max(1, len(spec.Stages))))
+}
+
+// reservedBytes also allows for settings that have been replaced by smaller ones, and are still in the history.
+func (svc *Service) reservedBytes() uint64 {
+	if svc.Deleted {
+		return uint64(3 * proto.Size(svc.Spec)) // The file, and the last rollout.
+	}
+	leastHistory := svc.HistoryBytes * minKeptRollouts / uint64(max(minKeptRollouts, len(svc.Rollouts)))
+	return max(bytesFor(svc.Spec), leastHistory)
+}
 
 // keepHistoryInBudget follows each command for a service. While the history is over its budget, the service that has the most
 // forgets the oldest quarter of it.
@@ -59,7 +100,11 @@ func (svc *Service) measureHistory() {
 func (svc *Service) forgetOldestQuarter() bool {
 	records := func() int { return len(svc.Rollouts) + len(svc.Commits) + len(svc.Bars) }
 	before := records()
-	svc.forgetOldRollouts(max(len(svc.Rollouts)*3/4, minKeptRollouts))
+	fewest := minKeptRollouts
+	if svc.Deleted {
+		fewest = 1
+	}
+	svc.forgetOldRollouts(max(len(svc.Rollouts)*3/4, fewest))
 	svc.condenseOldBars(max(len(svc.Bars)*3/4, minKeptBars))
 	svc.forgetOldCommits(max(len(svc.shippedCommits())*3/4, minKeptShippedCommits))
 	return records() < before

@@ -2,6 +2,13 @@ package state
 
 import "testing"
 
+// SetSettingsBudget is like SetHistoryBudget.
+func SetSettingsBudget(t *testing.T, bytes uint64) {
+	usual := settingsBudget
+	settingsBudget = bytes
+	t.Cleanup(func() { settingsBudget = usual })
+}
+
 // SetHistoryBudget replaces the budget until the test ends. The test must not be a parallel one.
 func SetHistoryBudget(t *testing.T, bytes uint64) {
 	usual := historyBudget

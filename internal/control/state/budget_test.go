@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -101,5 +102,34 @@ func TestABarOutlastsAnyNumberOfLaterOnes(t *testing.T) {
 		if barred := l.Svc().Barred(BuildID(fmt.Sprint(i))) != nil; barred != (i > 0) {
 			t.Fatalf("build %d is barred: %v", i, barred)
 		}
+	}
+}
+
+func TestNoServiceFileIsAcceptedThatCouldMakeTheStateTooLarge(t *testing.T) {
+	const budget = 8 << 20
+	state.SetHistoryBudget(t, budget/4)
+	state.SetSettingsBudget(t, budget)
+	l := New(t, 1, nil)
+	apply := func(name string) error {
+		l.OtherService = name
+		spec := &api.Service{Name: name, Run: &api.Run{Command: []string{"./server"}, Env: map[string]string{"V": strings.Repeat("v", 10_000)}}}
+		return l.Do(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}}).Err
+	}
+	accepted := 0
+	for ; accepted < 10 && apply(fmt.Sprint("service-", accepted)) == nil; accepted++ {
+		for i := range 70 {
+			l.Time += time.Hour
+			shipped(l, fmt.Sprint(accepted, "-", i))
+		}
+	}
+	if snapshot, _ := l.Snapshot(); len(snapshot) > budget || accepted < 2 {
+		t.Fatalf("%d services were accepted, and the state has %d bytes", accepted, len(snapshot))
+	}
+	if err := apply("service-0"); err != nil {
+		t.Errorf("a file that takes no more room is refused: %v", err)
+	}
+	l.Must(&api.Command{Kind: &api.Command_DeleteService{}})
+	if err := apply("another"); err != nil {
+		t.Errorf("after a service has been deleted: %v", err)
 	}
 }

@@ -52,7 +52,7 @@ func applyEnv(l *Log, name, value string) {
 	l.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
 }
 
-func TestARejectedSecretDoesNotTakeALaterFileWithIt(t *testing.T) {
+func TestARollbackTakesNeitherASecretNorALaterFileWithIt(t *testing.T) {
 	l := withPasswords(t)
 	applyEnv(l, "MODE", "first")
 	l.Must(setSecret("main", "main-2"))
@@ -60,7 +60,7 @@ func TestARejectedSecretDoesNotTakeALaterFileWithIt(t *testing.T) {
 	applyEnv(l, "MODE", "second")
 	l.Must(rollback())
 	opened(l, "v3")
-	if run := l.Svc().Running().Release.Run; run.Env["MODE"] != "second" || run.Secrets["PASSWORD"].Id != "main-1" {
+	if run := l.Svc().Running().Release.Run; run.Env["MODE"] != "second" || run.Secrets["PASSWORD"].Id != "main-2" {
 		t.Errorf("the next rollout has %v", run)
 	}
 }
@@ -146,7 +146,7 @@ func TestAChangeThatHadSucceededOutlivesARejectedSuccessor(t *testing.T) {
 	later := l.Must(&api.Command{Kind: &api.Command_EnterStage{EnterStage: &api.EnterStage{Stage: 1, Sequence: sequence}}}).Rollout
 	l.Must(open(later, 0))
 	l.Must(fail(later, api.Cause_CAUSE_VERDICT))
-	l.Must(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}})
+	l.Must(thawOf(true))
 	for _, build := range []string{"v3", "v4"} {
 		id := opened(l, build)
 		if got := l.Svc().Running().Release.Run.Secrets["PASSWORD"].Id; got != "good" {

@@ -33,6 +33,20 @@ func (svc *Service) ContentsOf(release *api.Release) Contents {
 	return contents
 }
 
+// nameCommitOf fills in the commit of a release that was shipped by its build, if the branch or an earlier release has those bytes.
+func (svc *Service) nameCommitOf(release *api.Release) {
+	if tip := svc.ContentsOf(release).tip; tip != nil {
+		release.Commit = tip.Id
+		return
+	}
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if earlier := r.Release; earlier.Build == release.Build && earlier.Commit != "" {
+			release.Commit, release.Without, release.BuiltFrom = earlier.Commit, earlier.Without, earlier.BuiltFrom
+			return
+		}
+	}
+}
+
 func (r Contents) isBuildOf(c *api.Commit) bool {
 	return c.Build != "" && c.Build == r.release.GetBuild() && len(c.Without) == 0
 }

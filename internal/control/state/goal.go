@@ -14,6 +14,7 @@ import (
 // always gets a higher epoch.
 func (s *State) refresh(svc *Service) {
 	svc.ChangedIndex = s.data.Index
+	s.keepAgedReleases(svc)
 	svc.trimGoodReleases()
 	svc.passIgnored()
 	s.tidyCanaries(svc)
@@ -181,7 +182,7 @@ func (s *State) TakesAway(cmd *api.Command) (revoked []fleet.Scope, withdrawn []
 func (svc *Service) copyFor(cmd *api.Command) *Service {
 	shallow := fleet.ShallowCopy(svc.ServiceRecord)
 	shallow.Rollouts, shallow.CanaryRuns, shallow.Goal = nil, nil, nil
-	if mayWithdraw := cmd.GetRollback() != nil || svc.Running().GetStageIndex() > 0; !mayWithdraw && cmd.GetApplyService() == nil {
+	if mayWithdraw := cmd.GetRollback() != nil || cmd.GetKeep() != nil || svc.Running().GetStageIndex() > 0; !mayWithdraw && cmd.GetApplyService() == nil {
 		shallow.Commits = svc.window()
 	}
 	record := proto.CloneOf(shallow)

@@ -29,7 +29,7 @@ func (s *State) settleEnding(svc *Service, settle *api.SettleEnding) error {
 	case s.now() < GiveUpAt(r):
 		return reject(Conflict, "rollout %s is not out of time", r.Id)
 	default:
-		svc.giveWay(r)
+		s.giveWay(svc, r)
 	}
 	svc.EndedIndex = s.data.Index
 	return nil
@@ -40,13 +40,28 @@ func (svc *Service) makeFinal(r *api.Rollout) {
 }
 
 // giveWay replaces a provisional ending with the repeatable one. What else the rollback did, such as a bar, stands.
-func (svc *Service) giveWay(r *api.Rollout) {
+func (s *State) giveWay(svc *Service, r *api.Rollout) {
 	// No later leader would repeat a rollback with another cause, nor anything that has been ordered since the rollback.
 	if r.Ending.Cause != api.Cause_CAUSE_DEADLINE || svc.ChangedIndex > svc.EndedIndex {
 		svc.GaveWayIndex = max(svc.EndedIndex, svc.ChangedIndex)
 	}
 	r.Ending = repeatableEnding(r)
 	svc.makeFinal(r)
+	if svc.GaveWayMs == nil {
+		svc.GaveWayMs = map[string]int64{}
+	}
+	svc.GaveWayMs[r.Id] = s.data.Now.FleetMs
+}
+
+// GaveWayAt reports whether a rollout has the repeatable ending, and the fleet time by which its hosts had been told to leave its build.
+func (svc *Service) GaveWayAt(r *api.Rollout) (at time.Duration, gaveWay bool) {
+	if e := r.Ending; !fleet.TimedOut(e.GetCause()) || e.Ended.FleetMs != r.Accepted.FleetMs {
+		return 0, false
+	}
+	if ms, recorded := svc.GaveWayMs[r.Id]; recorded {
+		return fleet.Millis(ms), true
+	}
+	return fleet.Millis(r.Accepted.FleetMs + r.Policy.DeadlineMs), true
 }
 
 // Unsettled returns the rollouts that are running or have a provisional ending, oldest first.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 const (
 	keptRollouts       = 2000
 	keptShippedCommits = 2000
-	// keptGoodReleases is also one more than the number of successes in a row that an operator can undo.
+	// keptGoodReleases is also one more than the number of successes in a row that an operator can undo. See also keptAges.
 	keptGoodReleases = 5
 	keptWithdrawals  = 16
 	// keptNotices is how many webhooks can wait for receivers that are down.
@@ -47,7 +48,8 @@ func (svc *Service) forgetOldRecords() {
 	svc.forgetOldRollouts(keptRollouts)
 	svc.forgetOldCommits(keptShippedCommits)
 	svc.condenseOldBars(keptBars)
-	oldestGood := at(svc.Good(), len(svc.Good())-1)
+	kept := svc.keptReleases()
+	oldestGood := at(kept, len(kept)-1)
 	for _, change := range slices.Clone(svc.Changes) {
 		// What a change has replaced must go, or it could be waiting again one day. That is safe once the change is old, or once the
 		// earlier one has come back from a rollout that failed. A change that was rejected before that rollout has replaced nothing.
@@ -81,12 +83,14 @@ func (svc *Service) commitsOnTheirWay() int {
 // forgetOldRollouts never takes the rollouts of a good release, since a rollback or an approval may be about them.
 func (svc *Service) forgetOldRollouts(keep int) {
 	if old := len(svc.Rollouts) - keep; old > 0 {
+		releases := svc.keptReleases()
 		kept := slices.DeleteFunc(svc.Rollouts[:old], func(r *api.Rollout) bool {
 			return r.Ending.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED ||
-				!slices.ContainsFunc(svc.Good(), func(good *api.Release) bool { return good.Sequence == r.Release.Sequence })
+				!slices.ContainsFunc(releases, func(good *api.Release) bool { return good.Sequence == r.Release.Sequence })
 		})
 		svc.Rollouts = slices.Delete(svc.Rollouts, len(kept), old)
 		svc.ProvisionalEndings = slices.DeleteFunc(svc.ProvisionalEndings, func(id string) bool { return svc.Rollout(id) == nil })
+		maps.DeleteFunc(svc.GaveWayMs, func(id string, _ int64) bool { return svc.Rollout(id) == nil })
 	}
 }
 
@@ -103,7 +107,7 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 		svc.Running().GetRelease().GetBuild(): true,
 		svc.NextBuild().GetId():               true,
 	}
-	for _, release := range svc.Good() {
+	for _, release := range svc.keptReleases() {
 		needed[release.Build] = true
 	}
 	for _, e := range svc.interimBases() {

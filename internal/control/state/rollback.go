@@ -52,7 +52,28 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 		s.orderStopFirst(svc, cmd.By, named)
 		return named, nil
 	}
+	undo := s.undoRollout
+	switch aims := min(1, len(req.To)) + min(1, len(req.Secret)) + min(1, len(req.Stage+req.Rollout)); {
+	case aims > 1:
+		return nil, reject(Invalid, "a rollback can name a release to go to, or a secret, or what to undo, but only one of those")
+	case req.To != "":
+		undo = s.rollBackTo
+	case req.Secret != "":
+		undo = s.rollBackSecret
+	}
+	bad, err := undo(svc, cmd, req)
+	if err == nil && req.StopFirst {
+		s.orderStopFirst(svc, cmd.By, bad)
+	}
+	return bad, err
+}
+
+// undoRollout is the rollback that names no release to go to, and no secret.
+func (s *State) undoRollout(svc *Service, cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
 	bad, err := s.rolloutToUndo(svc, req)
+	if err == nil {
+		bad, err = svc.pastSecrets(bad, req.Rollout != "" && !cmd.RolloutPinned)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -60,8 +81,8 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 	for i, stage := range svc.Stages {
 		left := at(slices.DeleteFunc(slices.Clone(stage.Good), f.covers), 0)
 		if len(stage.Good) > 0 && left == nil {
-			return nil, reject(Conflict, "%s has no earlier good build to return to%s: ship one",
-				svc.Name(), suffix(" in stage ", at(svc.Spec.Stages, i).GetName()))
+			return nil, reject(Conflict, "%s has no earlier good build to return to%s: %s",
+				svc.Name(), suffix(" in stage ", at(svc.Spec.Stages, i).GetName()), svc.otherWayBack(f))
 		}
 		if left.GetId() == f.origin.Id && left.Sequence < f.before.GetSequence() {
 			return nil, reject(Conflict, "stage %[1]s ran this very release before rollout %[2]s, and would lose it too: to do that on purpose, "+
@@ -69,14 +90,8 @@ func (s *State) rollback(svc *Service, cmd *api.Command, req *api.RollbackReques
 				svc.Spec.Stages[i].Name, bad.Id, svc.Name(), fleet.Short(f.before.Build))
 		}
 	}
-	s.withdraw(svc, withdrawal{
-		bad: bad, cause: api.Cause_CAUSE_OPERATOR, reason: "rolled back by " + cmd.By + suffix(": ", req.Reason),
-		decided: cmd.Decided, by: cmd.By, comment: req.Reason,
-	})
+	s.withdraw(svc, orderedWithdrawal(cmd, bad))
 	s.record(cmd.By, "rolled back rollout %s of %s%s", bad.Id, svc.Name(), suffix(": ", req.Reason))
-	if req.StopFirst {
-		s.orderStopFirst(svc, cmd.By, bad)
-	}
 	return bad, nil
 }
 
@@ -92,6 +107,14 @@ func (s *State) orderStopFirst(svc *Service, by string, bad *api.Rollout) {
 		svc.StopFirstThrough--
 	}
 	s.record(by, "ordered hosts to stop rollout %s of %s before they go back", bad.Id, svc.Name())
+}
+
+func orderedWithdrawal(cmd *api.Command, bad *api.Rollout) withdrawal {
+	comment := cmd.GetRollback().Reason
+	return withdrawal{
+		bad: bad, cause: api.Cause_CAUSE_OPERATOR, reason: "rolled back by " + cmd.By + suffix(": ", comment),
+		decided: cmd.Decided, by: cmd.By, comment: comment,
+	}
 }
 
 // rolloutToUndo returns the rollout that an operator's rollback is about: the one that it names, or else the running one, or
@@ -128,10 +151,19 @@ func (s *State) rolloutToUndo(svc *Service, req *api.RollbackRequest) (usual *ap
 		return nil, reject(Conflict, "rollout %s has been rolled back already, so a rollback now would undo rollout %s, of %s: "+
 			"to do that on purpose, run `fleetwave rollback %s --rollout %[2]s`",
 			named.Id, usual.Id, fleet.DescribeRelease(usual.Release, usual.Previous), svc.Name())
-	case named.Release.Sequence < svc.StableIn(svc.lastStage()).GetSequence() || !slices.ContainsFunc(svc.Good(), sameRelease(named.Release)):
+	case svc.superseded(named.Release):
 		return nil, reject(Conflict, "a rollback now would undo rollout %s, not %s: see `fleetwave history %s`", usual.Id, named.Id, svc.Name())
 	}
 	return named, nil
+}
+
+// superseded reports whether a release that has succeeded is no longer a good one, or every stage has gone on to other code.
+func (svc *Service) superseded(r *api.Release) bool {
+	last := svc.StableIn(svc.lastStage())
+	if brought := svc.broughtCode(svc.Rollout(last.GetRollout())); brought != nil {
+		last = brought.Release
+	}
+	return r.Sequence < last.GetSequence() || !slices.ContainsFunc(svc.Good(), func(good *api.Release) bool { return codeOf(good) == codeOf(r) })
 }
 
 func sameRelease(r *api.Release) func(*api.Release) bool {
@@ -139,7 +171,7 @@ func sameRelease(r *api.Release) func(*api.Release) bool {
 }
 
 // A fault is what a verdict or an operator objects to in a rollout. It lies in what made the difference: the build if that was new,
-// and otherwise the changes to the settings. An operator objects to both.
+// and otherwise the changes to the settings. An operator objects to both, but to no secret.
 type fault struct {
 	// before is the release that the rollout's stage returns to, or nil. Neither it nor anything older has the fault.
 	before *api.Release
@@ -152,15 +184,21 @@ type fault struct {
 	// changes are the changes that are at fault. They made the difference between the settings from and to.
 	changes  []*api.SettingsChange
 	from, to *api.Run
+	// allSince means that every release after before has the fault.
+	allSince bool
 }
 
 // faultOf returns the fault of a rollout that is running or has succeeded.
 func (svc *Service) faultOf(bad *api.Rollout, byOperator bool) fault {
 	good := svc.goodIn(min(int(bad.StageIndex), svc.lastStage())) // The stages may have been removed since a success.
 	f := fault{origin: bad.Release, olderBuilds: map[string]bool{}}
+	sameAs := sameRelease(bad.Release)
+	if byOperator {
+		sameAs = func(r *api.Release) bool { return codeOf(r) == codeOf(bad.Release) }
+	}
 	f.before = at(good, slices.IndexFunc(good, func(r *api.Release) bool {
 		// To undo a success is to undo the ones that it merely repeated.
-		return r.Sequence < bad.Release.Sequence && (bad.Ending == nil || r.Id != bad.Release.Id)
+		return r.Sequence < bad.Release.Sequence && (bad.Ending == nil || !sameAs(r))
 	}))
 	for _, r := range svc.Good() {
 		if r.Build == bad.Release.Build && r.Id != f.before.GetId() && r.Sequence > f.before.GetSequence() && r.Sequence < f.origin.Sequence {
@@ -179,12 +217,18 @@ func (svc *Service) faultOf(bad *api.Rollout, byOperator bool) fault {
 	case byOperator && f.before != nil:
 		f.changes, f.from, f.to = svc.changesIn(f.origin.Sequence-1, f.origin), cmp.Or(preceding, f.before).Run, f.origin.Run
 	}
+	if byOperator {
+		f.changes = withoutSecrets(f.changes)
+	}
 	return f
 }
 
 // covers reports whether a release has the fault. Every one from the origin on is taken to have it, unless it goes back to an older
 // build and has none of the changes.
 func (f fault) covers(r *api.Release) bool {
+	if f.allSince {
+		return r.Sequence > f.before.Sequence
+	}
 	repeated := r.Id == f.origin.Id && r.Sequence > f.before.GetSequence() // Retention may have taken it off the lists.
 	if repeated || r.Sequence >= f.origin.Sequence && !f.olderBuilds[r.Build] {
 		return true
@@ -212,8 +256,11 @@ type withdrawal struct {
 // withdraw carries out a withdrawal. It takes from no stage a release that is as old as the one that the failing stage returns to, so a
 // verdict leaves the last stage with what it was running.
 func (s *State) withdraw(svc *Service, w withdrawal) {
+	s.withdrawFault(svc, w, svc.faultOf(w.bad, w.cause == api.Cause_CAUSE_OPERATOR))
+}
+
+func (s *State) withdrawFault(svc *Service, w withdrawal, f fault) {
 	byOperator := w.cause == api.Cause_CAUSE_OPERATOR
-	f := svc.faultOf(w.bad, byOperator)
 	origin, before, newBuild, covers := f.origin, f.before, f.newBuild, f.covers
 	if id := w.bad.Release.Id; !byOperator && (id == svc.StableIn(svc.lastStage()).GetId() || id == before.GetId()) {
 		// These hosts, or all, have run this very release, and a verdict never withdraws such a one.
@@ -225,7 +272,7 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 		return
 	}
 
-	releases := slices.DeleteFunc(slices.Clone(svc.Good()), func(r *api.Release) bool { return !covers(r) })
+	releases := slices.DeleteFunc(svc.keptReleases(), func(r *api.Release) bool { return !covers(r) })
 	anySuccess := len(releases) > 0
 	if r := svc.Running(); r != nil && covers(r.Release) && (newBuild || r.Release.Build == origin.Build) {
 		releases = append(releases, r.Release)
@@ -233,11 +280,12 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 	} else if r != nil {
 		s.endRolledBack(svc, w.decided, api.Cause_CAUSE_OVERTAKEN, fmt.Sprintf("rollout %s was %s", w.bad.Id, w.reason))
 	}
-	s.removeFromStages(svc, covers, w.decided)
+	s.removeFromStages(svc, f, w.decided)
 	if anySuccess {
 		svc.StopFirstThrough = 0
 		s.markSuccessesWithdrawn(svc, w, covers)
 		svc.markWithdrawn(func(r *api.Release) bool { return covers(r) || r.Sequence > svc.Stable().GetSequence() })
+		svc.markKeptSecretsShipped()
 	}
 	svc.rejectChanges(f.changes, w.bad, byOperator)
 	if newBuild {
@@ -265,27 +313,50 @@ func (s *State) withdraw(svc *Service, w withdrawal) {
 	svc.Next = nil
 }
 
-// removeFromStages returns each stage to its newest release that is not withdrawn, and starts the rollback deadlines.
-func (s *State) removeFromStages(svc *Service, covers func(*api.Release) bool, decided *api.Stamp) {
-	var undone []*api.Rollout
-	hosts := map[*api.Rollout]*roaring.Bitmap{}
+// removeFromStages returns each stage to its newest release that is not withdrawn, with the secrets that it has now.
+func (s *State) removeFromStages(svc *Service, f fault, decided *api.Stamp) {
+	left := svc.stableReleases()
+	svc.dropReleases(f.covers)
+	for i, stage := range svc.Stages {
+		if back := svc.StableIn(i); back != nil && back != left[i] {
+			stage.Good[0] = s.withNewestSecrets(svc, back, left[i], f.changes)
+		}
+	}
+	s.recallReplaced(svc, left, decided)
+	s.refillGates(svc)
+}
+
+// stableReleases returns the stable release of each stage.
+func (svc *Service) stableReleases() (releases []*api.Release) {
 	for i := range svc.Stages {
-		stable := svc.StableIn(i)
-		r := svc.Rollout(stable.GetRollout())
-		if r == nil || !covers(stable) {
+		releases = append(releases, svc.StableIn(i))
+	}
+	return releases
+}
+
+// recallReplaced starts the rollback deadlines for the stages that no longer have these stable releases.
+func (s *State) recallReplaced(svc *Service, left []*api.Release, decided *api.Stamp) {
+	var undone []*api.Release
+	hosts := map[[2]string]*roaring.Bitmap{}
+	for i, r := range left {
+		if r == nil || r == svc.StableIn(i) {
 			continue
 		}
 		// Stages share a rollout if they were made after it.
-		if hosts[r] == nil {
-			undone, hosts[r] = append(undone, r), roaring.New()
+		key := [2]string{r.Rollout, r.Id}
+		if hosts[key] == nil {
+			undone, hosts[key] = append(undone, r), roaring.New()
 		}
-		hosts[r].Or(s.HostsIn(svc, i))
+		hosts[key].Or(s.HostsIn(svc, i))
 	}
-	svc.dropReleases(covers)
 	for _, r := range undone {
-		s.recall(svc, r, fleet.EncodeHosts(hosts[r]), decided)
+		s.recall(svc, r, fleet.EncodeHosts(hosts[[2]string{r.Rollout, r.Id}]), decided)
 	}
-	// A release leaves a gate when a newer one carries it. If that one is gone now, it has to go through by itself after all.
+}
+
+// refillGates follows the removal of releases. One leaves a gate when a newer one carries it. If that is gone now, it has to go through
+// by itself after all.
+func (s *State) refillGates(svc *Service) {
 	for i, gate := range svc.Stages[1:] {
 		newest := cmp.Or(at(gate.Waiting, len(gate.Waiting)-1).GetRelease(), svc.StableIn(i+1))
 		if ahead := svc.StableIn(i); ahead.GetSequence() > newest.GetSequence() {
@@ -309,13 +380,7 @@ func (s *State) markSuccessesWithdrawn(svc *Service, w withdrawal, covers func(*
 
 // markWithdrawn puts back in the queue the commits and the changes that went out with releases which have been taken back.
 func (svc *Service) markWithdrawn(takenBack func(*api.Release) bool) {
-	brought := map[string]bool{}
-	for _, r := range svc.Rollouts {
-		brought[r.Id] = takenBack(r.Release)
-	}
-	for c := svc.Commit(svc.ShippedSeq); c != nil && (c.ShippedIn == "" || brought[c.ShippedIn]); c = svc.Commit(c.Seq - 1) {
-		c.ShippedIn, c.Shipped, svc.ShippedSeq = "", nil, c.Seq-1
-	}
+	svc.unshipCommits(takenBack)
 	for _, change := range svc.Changes {
 		if change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence > svc.Stable().GetSequence() {
 			change.State = api.SettingsChange_STATE_WAITING
@@ -323,14 +388,24 @@ func (svc *Service) markWithdrawn(takenBack func(*api.Release) bool) {
 	}
 }
 
-// recall starts the rollback deadline for the hosts that were told to run a rollout's release.
-func (s *State) recall(svc *Service, r *api.Rollout, hosts []byte, decided *api.Stamp) {
+func (svc *Service) unshipCommits(takenBack func(*api.Release) bool) {
+	brought := map[string]bool{}
+	for _, r := range svc.Rollouts {
+		brought[r.Id] = takenBack(r.Release)
+	}
+	for c := svc.Commit(svc.ShippedSeq); c != nil && (c.ShippedIn == "" || brought[c.ShippedIn]); c = svc.Commit(c.Seq - 1) {
+		c.ShippedIn, c.Shipped, svc.ShippedSeq = "", nil, c.Seq-1
+	}
+}
+
+// recall starts the rollback deadline for the hosts that were told to run a release.
+func (s *State) recall(svc *Service, r *api.Release, hosts []byte, decided *api.Stamp) {
 	recall := &api.Recall{
-		Rollout: r.Id, Release: r.Release.Id, Hosts: hosts,
+		Rollout: r.Rollout, Release: r.Id, Hosts: hosts,
 		DueFleetMs: cmp.Or(decided, s.data.Now).FleetMs + svc.Spec.Policy.RollbackDeadlineMs,
 	}
 	// The last call leaves time to stop one program and start another, but comes no sooner than halfway to the deadline.
-	switchMs := r.Release.Run.GetDrainMs() + svc.Stable().GetRun().GetHealth().GetStartTimeoutMs() + fleet.ExtendedPermitDrain.Milliseconds()
+	switchMs := r.Run.GetDrainMs() + svc.Stable().GetRun().GetHealth().GetStartTimeoutMs() + fleet.ExtendedPermitDrain.Milliseconds()
 	recall.LastCallFleetMs = recall.DueFleetMs - min(switchMs, svc.Spec.Policy.RollbackDeadlineMs/2)
 	svc.Recalls = newest(append(svc.Recalls, recall), keptRecalls)
 	s.beginTurnsBack(svc, recall)

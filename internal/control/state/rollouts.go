@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -102,8 +100,9 @@ func (s *State) startRollout(svc *Service, cmd *api.Command, req *api.StartRollo
 			fmt.Sprintf("overtaken by rollout %s, ordered by %s", r.Id, cmd.By))
 	}
 	s.regroup(svc, nil)
+	r.Reason = fleet.Line(req.Reason, maxSentenceBytes)
 	svc.accept(r, svc.waitingChanges())
-	s.record(cmd.By, "started rollout %s of build %s to %s", r.Id, fleet.Short(build.Id), svc.Name())
+	s.record(cmd.By, "started rollout %s of build %s to %s%s", r.Id, fleet.Short(build.Id), svc.Name(), suffix(": ", req.Reason))
 	return r, nil
 }
 
@@ -146,7 +145,7 @@ func (svc *Service) offTheBranch(build string) bool {
 			asItIs, without = asItIs || r.Build == build && len(r.Without) == 0, without || r.Build == build && len(r.Without) > 0
 		}
 	}
-	return without && !asItIs && !slices.ContainsFunc(svc.Good(), func(r *api.Release) bool { return r.Build == build })
+	return without && !asItIs && !slices.ContainsFunc(svc.keptReleases(), func(r *api.Release) bool { return r.Build == build })
 }
 
 // rolloutOfBuild returns a rollout that brings a build to the first stage, with some changes. The commit may be nil.
@@ -162,6 +161,9 @@ func (s *State) rolloutOfBuild(svc *Service, by string, build *api.Build, commit
 	release := &api.Release{Build: build.Id, SizeBytes: build.SizeBytes, Commit: commit.GetId(), Without: commit.GetWithout()}
 	if e != nil {
 		release.BuiltFrom = e.attempts.settled.GetBuiltFrom()
+	}
+	if commit == nil {
+		svc.nameCommitOf(release)
 	}
 	r, err := s.newRollout(svc, 0, by, svc.withSettings(release, changes))
 	if err == nil {
@@ -180,8 +182,7 @@ func (s *State) newRollout(svc *Service, stage int, by string, release *api.Rele
 		return nil, reject(Conflict, "no host matches %s%s: enrol some, or change `hosts` in its service file",
 			svc.Name(), suffix(" in stage ", stageName))
 	}
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", release.Build, s.data.Serial, s.data.Now.WallUnixMs))
-	release.Rollout = hex.EncodeToString(sum[:6])
+	release.Rollout = s.newRolloutID(release.Build)
 	return &api.Rollout{
 		Id: release.Rollout, Service: svc.Name(), Release: release, Previous: svc.StableIn(stage), Policy: svc.Spec.Policy,
 		OrderedBy: by, Accepted: s.data.Now, Stage: stageName, StageIndex: uint32(stage), SettingsRevision: release.SettingsRevision,
@@ -189,6 +190,12 @@ func (s *State) newRollout(svc *Service, stage int, by string, release *api.Rele
 		CanaryHosts:  encodeIfAny(roaring.And(s.outOfCountAsCanaries(svc), s.HostsIn(svc, stage))),
 		IgnoredHosts: encodeIfAny(svc.ignoredAmong(s.countableIn(svc, stage))),
 	}, nil
+}
+
+// newRolloutID differs for each command and subject.
+func (s *State) newRolloutID(subject string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", subject, s.data.Serial, s.data.Now.WallUnixMs))
+	return hex.EncodeToString(sum[:6])
 }
 
 // accept starts a rollout in the first stage, which carries these changes to the settings.
@@ -404,7 +411,7 @@ func (s *State) fail(svc *Service, cmd *api.Command, failure *api.Fail) error {
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
 		r.Ending.FailedOnlyUnderTraffic, r.Ending.WorseWithoutControl = failure.FailedOnlyUnderTraffic, failure.WorseWithoutControl
 		if failure.Repeatable && cause == api.Cause_CAUSE_DEADLINE {
-			svc.giveWay(r)
+			s.giveWay(svc, r)
 		}
 	case cause == api.Cause_CAUSE_OVERTAKEN && svc.BuildLost(r):
 		s.endRolledBack(svc, cmd.Decided, cause, failure.Reason)
@@ -423,7 +430,7 @@ func (s *State) endRolledBack(svc *Service, decided *api.Stamp, cause api.Cause,
 		if InLastWave(r) {
 			hosts = fleet.EncodeHosts(s.HostsIn(svc, stage))
 		}
-		s.recall(svc, r, hosts, decided)
+		s.recall(svc, r.Release, hosts, decided)
 	}
 	s.end(svc, &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: cause, Reason: reason, Decided: decided})
 	svc.ProvisionalEndings, svc.Next = append(svc.ProvisionalEndings, r.Id), nil
@@ -444,20 +451,6 @@ func (s *State) end(svc *Service, ending *api.Ending) {
 		svc.notify(r, "rollout.succeeded")
 	} else {
 		svc.notify(r, "rollout.rolled_back")
-	}
-}
-
-// notify queues an event's webhooks in the same command as the event, so that a change of leader cannot lose them.
-func (svc *Service) notify(r *api.Rollout, event string) {
-	svc.announce(r.Id+"-"+strings.TrimPrefix(event, "rollout."), &api.Notice{Type: event, Rollout: r.Id})
-}
-
-// announce queues one webhook for each receiver, in the same command as the event.
-func (svc *Service) announce(id string, event *api.Notice) {
-	for i, url := range svc.Spec.Notify {
-		notice := proto.CloneOf(event)
-		notice.Id, notice.Url = fmt.Sprintf("%s-%d", id, i), url
-		svc.Outbox = newest(append(svc.Outbox, notice), keptNotices)
 	}
 }
 
@@ -492,7 +485,11 @@ func (s *State) steer(svc *Service, cmd *api.Command, req *api.SteerRequest) (*a
 		reason := "aborted by " + cmd.By + suffix(": ", req.Reason)
 		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, reason)
 		if r.StageIndex == 0 && r.Previous != nil {
-			svc.rejectChanges(svc.changesIn(r.Release.Sequence-1, r.Release), r, true)
+			changes := svc.changesIn(r.Release.Sequence-1, r.Release)
+			if !changesOnlySecrets(r) {
+				changes = withoutSecrets(changes)
+			}
+			svc.rejectChanges(changes, r, true)
 		}
 		if r.ChosenBecause != "" {
 			svc.stopTrain(r, reason)

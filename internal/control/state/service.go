@@ -138,12 +138,17 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 		return nil, err
 	}
 
+	if err := s.checkRoomInState(spec); err != nil {
+		return nil, err
+	}
+
 	svc := s.services[spec.Name]
 	if err := svc.checkSiteSecrets(spec); err != nil {
 		return nil, err
 	}
+	wasAbsent := svc == nil || svc.Deleted
 	switch {
-	case (svc == nil || svc.Deleted) && len(slices.DeleteFunc(s.Services(), (*Service).GetDeleted)) >= maxServices:
+	case wasAbsent && len(slices.DeleteFunc(s.Services(), (*Service).GetDeleted)) >= maxServices:
 		return nil, reject(Conflict, "the fleet has %d services, which is the limit", maxServices)
 	case svc == nil:
 		svc = newService(&api.ServiceRecord{Spec: spec, Stages: []*api.StageRecord{{}}})
@@ -182,6 +187,10 @@ func (s *State) applyService(cmd *api.Command, spec *api.Service) (*Service, err
 	svc.forgetMembers()
 	s.regroup(svc, svc.Running())
 	svc.Outbox = slices.DeleteFunc(svc.Outbox, func(n *api.Notice) bool { return !slices.Contains(spec.Notify, n.Url) })
+	if wasAbsent && cmd.Forgotten && !s.hasEveryDurableEntry() {
+		svc.noteLoss(true)
+		svc.Loss.KnownRevision = 0
+	}
 	s.record(cmd.By, "applied service %s", spec.Name)
 	for _, build := range cmd.LiftBars {
 		s.liftBar(svc, cmd.By, build, "the settings that it ran under have been replaced")
@@ -209,7 +218,7 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_ABORTED, cmd.By+" deleted the service")
 	}
 	svc.dropReleases(func(*api.Release) bool { return true })
-	svc.Deleted, svc.Builds, svc.FrozenBecause = true, nil, ""
+	svc.Deleted, svc.Builds, svc.FrozenBecause, svc.Loss = true, nil, "", nil
 	svc.Commits, svc.Head, svc.Next, svc.Forge = nil, "", nil, nil
 	svc.ShippedSeq, svc.ThawedSeq, svc.FloorSeq, svc.FloorSettlesMs, svc.UnreadSinceMs = 0, 0, 0, 0, 0
 	svc.CanaryGroups, svc.CanaryRounds, svc.DoubtedHosts, svc.Incidents = nil, nil, nil, nil
@@ -217,22 +226,4 @@ func (s *State) deleteService(svc *Service, cmd *api.Command) {
 	svc.Outbox, svc.Changes, svc.Recalls = nil, nil, nil
 	s.dropSecrets(func(secret *api.Secret) bool { return secret.Service == svc.Name() })
 	s.record(cmd.By, "deleted service %s%s", svc.Name(), suffix(": ", cmd.GetDeleteService().GetReason()))
-}
-
-func (s *State) freeze(svc *Service, by, reason string) error {
-	if reason == "" {
-		return reject(Invalid, "freezing a service needs a reason, for whoever wonders why nothing ships")
-	}
-	svc.FrozenBecause, svc.Next = by+": "+reason, nil
-	s.record(by, "froze %s: %s", svc.Name(), reason)
-	return nil
-}
-
-func (s *State) thaw(svc *Service, by, reason string) {
-	if svc.FrozenBecause != "" {
-		svc.ThawedSeq = at(svc.Commits, len(svc.Commits)-1).GetSeq()
-		s.settleFloor(svc)
-	}
-	svc.FrozenBecause = ""
-	s.record(by, "thawed %s%s", svc.Name(), suffix(": ", reason))
 }

@@ -81,7 +81,7 @@ func (svc *Service) DueChanges() []*api.SettingsChange {
 	if i := slices.IndexFunc(due, func(change *api.SettingsChange) bool { return change.Alone && svc.alters(change) }); i >= 0 {
 		return due[i : i+1]
 	}
-	if !svc.alters(due...) {
+	if !svc.alters(due...) && !slices.ContainsFunc(due, svc.lastStageLacks) {
 		return nil
 	}
 	return due

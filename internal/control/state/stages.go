@@ -431,6 +431,7 @@ func (svc *Service) madeToShip(release *api.Release, c *api.Commit) bool {
 
 // dropReleases takes some releases out of every stage, and away from every gate.
 func (svc *Service) dropReleases(drop func(*api.Release) bool) {
+	svc.Aged = slices.DeleteFunc(svc.Aged, func(a *api.AgedRelease) bool { return drop(a.Release) })
 	for _, stage := range svc.Stages {
 		stage.Good = slices.DeleteFunc(stage.Good, drop)
 		stage.Waiting = slices.DeleteFunc(stage.Waiting, func(w *api.WaitingRelease) bool { return drop(w.Release) })
@@ -444,10 +445,16 @@ func (svc *Service) trimGoodReleases() {
 	neededLater := map[uint64]bool{}
 	for _, stage := range slices.Backward(svc.Stages) {
 		var kept []*api.Release
-		ids := map[string]bool{}
+		ids, codes := map[string]bool{}, map[string]bool{}
 		for _, r := range stage.Good {
-			if neededLater[r.Sequence] || !ids[r.Id] && len(ids) < keptGoodReleases {
-				kept, ids[r.Id], neededLater[r.Sequence] = append(kept, r), true, true
+			code := r.Id
+			if len(stage.Good) > keptGoodReleases {
+				code = codeOf(r) // That takes time.
+			}
+			recent := !ids[r.Id] && len(ids) < keptGoodReleases
+			recentCode := !codes[code] && len(codes) < keptGoodReleases // New secrets must not push the way back out.
+			if neededLater[r.Sequence] || recent || recentCode {
+				kept, ids[r.Id], codes[code], neededLater[r.Sequence] = append(kept, r), true, true, true
 			}
 		}
 		stage.Good = kept

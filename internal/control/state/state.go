@@ -245,6 +245,9 @@ func (s *State) changeService(cmd *api.Command) Result {
 }
 
 func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
+	if err := svc.checkNoLoss(cmd); err != nil {
+		return nil, err
+	}
 	switch kind := cmd.Kind.(type) {
 	case *api.Command_DeleteService:
 		s.deleteService(svc, cmd)
@@ -252,8 +255,9 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_Freeze:
 		return nil, s.freeze(svc, cmd.By, kind.Freeze.GetReason())
 	case *api.Command_Thaw:
-		s.thaw(svc, cmd.By, kind.Thaw.GetReason())
-		return nil, nil
+		return nil, s.thaw(svc, cmd.By, kind.Thaw)
+	case *api.Command_Keep:
+		return nil, s.keep(svc, cmd, kind.Keep)
 	case *api.Command_RegisterBuild:
 		return nil, s.registerBuild(svc, cmd.By, kind.RegisterBuild)
 	case *api.Command_BuildStored:
@@ -356,6 +360,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	if !begin.GetLostEntries() {
 		return
 	}
+	byOperator := begin.GetByOperator() || s.data.FromBackup
 	s.data.JumpedOnlyByStores = begin.GetByStores() && s.hasEveryDurableEntry()
 	s.data.Serial = max(s.data.Serial+serialJump, begin.GetMinSerial())
 	s.data.JumpedTo, s.data.JumpedAt = s.data.Serial, s.data.Index
@@ -370,16 +375,24 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 				if r.Ending == nil {
 					s.endRolledBack(svc, s.data.Now, api.Cause_CAUSE_DEADLINE, "")
 				}
-				svc.giveWay(r)
+				s.giveWay(svc, r)
 				svc.EndedIndex = s.data.Index
 			}
 		}
 		for _, b := range svc.Builds {
 			s.setStores(b, b.Stores, b.AbsentStores) // The recovered member list may have shut some out.
 		}
+		switch {
+		case byOperator && svc.Deleted:
+			s.refresh(svc) // It may have been created again since. So its goal keeps the old epoch, which those hosts ignore.
+			continue
+		case byOperator:
+			svc.noteLoss(s.data.FromBackup)
+		}
 		svc.Goal = nil
 		s.refresh(svc)
 	}
+	s.data.FromBackup = false
 }
 
 // chargeLostTime counts the time that was lost with entries against a rollout, and reports whether a lost leader may have given it up.

@@ -37,6 +37,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 	"github.com/fleetwave/fleetwave/internal/support/metrics"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
+	"github.com/fleetwave/fleetwave/internal/transport/goalcall"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 	"github.com/fleetwave/fleetwave/internal/transport/rights"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
@@ -143,6 +144,7 @@ func Run(ctx context.Context, config Config) error {
 	mux := http.NewServeMux()
 	mux.Handle(apiconnect.NewHostHandler(hostAPI{services, lacks}, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes),
 		rights.Enforce(wire.Caller)))
+	mux.Handle(goalcall.Handler((&diskMemory{dir: services, log: slog.New(slog.DiscardHandler)}).goal))
 	server.HTTP(mux)
 
 	payload := newSwarmPayload(transfer.New(transfer.Config{

@@ -73,6 +73,9 @@ func (d *diskMemory) newest(service string, syncsEnd time.Time) *api.HostMemory 
 	return memory
 }
 
+// goal returns the newest goal that has been saved for a service, or nil. It waits for no sync.
+func (d *diskMemory) goal(service string) *api.Signed { return d.newest(service, time.Now()).GetGoal() }
+
 // load returns what the disk has for a service, or nil.
 func (d *diskMemory) load(service string, syncsEnd time.Time) *api.HostMemory {
 	for _, name := range memoryFiles {

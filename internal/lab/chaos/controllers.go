@@ -162,7 +162,7 @@ func (c *maintainer) overrule(ctx context.Context) error {
 				})
 			}
 		}
-		err = errors.Join(err, startMinority(), startStores())
+		err = errors.Join(err, startMinority(), startStores(), c.keepRecorded(ctx))
 		for _, reason := range reasons {
 			err = errors.Join(err, c.awaitAudit(ctx, reason))
 		}
@@ -205,8 +205,8 @@ func (c *maintainer) refound(ctx context.Context) error {
 	})
 }
 
-// restore takes a backup, lets the fleet go on, destroys every controller's disk, and restores the backup. The hosts must
-// then go back to what it names.
+// restore takes a backup, lets the fleet go on, destroys every controller's disk, and restores the backup. The hosts are
+// then sent back to what it names.
 func (c *maintainer) restore(ctx context.Context) error {
 	return c.withoutDataLoss(ctx, func() error {
 		file, began := c.bed.Scratch(c.name("backup-")), clock.Boot()
@@ -281,5 +281,19 @@ func (c *maintainer) restoreAt(ctx context.Context, what string, at *testbed.Nod
 	if err != nil {
 		return err
 	}
-	return c.awaitAudit(ctx, reason)
+	return errors.Join(c.awaitAudit(ctx, reason), c.keepRecorded(ctx))
+}
+
+// keepRecorded sends the hosts of each service that waits for it to what the controllers have on record. It gives no last goal, so all
+// that has been lost stays so.
+func (c *maintainer) keepRecorded(ctx context.Context) error {
+	return testbed.Retry(ctx, recoveryTimeout, "every service to have a goal", func() error {
+		list, err := c.bed.API.ListServices(ctx, &api.ListServicesRequest{})
+		for _, s := range list.GetServices() {
+			if s.AwaitsKeep && err == nil {
+				_, err = c.bed.API.Keep(ctx, &api.KeepRequest{Service: s.Service.Name, Recorded: true, Thaw: true, Reason: "chaos"})
+			}
+		}
+		return err
+	})
 }

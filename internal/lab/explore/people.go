@@ -148,7 +148,9 @@ func (p *people) steer() {
 	p.order(&api.Command{Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: p.service().Running().GetId(), Action: action}}})
 }
 
-func (p *people) thaw() { p.order(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}}) }
+func (p *people) thaw() {
+	p.order(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{ReplaceHotfix: true}}})
+}
 
 // liftBar lifts any bar, rightly or not.
 func (p *people) liftBar() {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -15,6 +17,7 @@ type stageOrder struct {
 	// succeededAt is when a release first succeeded in a stage, and approved has those that people have approved for one.
 	succeededAt map[releaseInStage]time.Duration
 	approved    map[releaseInStage]bool
+	succeeded   []*api.Release
 }
 
 type releaseInStage struct {
@@ -76,7 +79,7 @@ func (c *checker) checkStages(cmd *api.Command, rollout string) {
 		r := svc.Latest()
 		key := releaseInStage{r.Release.Id, int(r.StageIndex)}
 		if _, again := o.succeededAt[key]; !again {
-			o.succeededAt[key] = w.now()
+			o.succeededAt[key], o.succeeded = w.now(), append(o.succeeded, r.Release)
 		}
 	case *api.Command_Approve:
 		_, r, _ := w.Log.Truth.FindRollout(rollout)
@@ -116,18 +119,50 @@ func (c *checker) checkWithdrawnEverywhere(bad *api.Rollout) {
 	}
 }
 
-// checkStageOrder requires that a host activates only what has passed every stage and gate before its own.
+// checkStageOrder requires that a host activates only what has passed every stage and gate before its own. A withdrawal keeps the newest
+// secrets, so after one a release's code and its secrets may have passed in different releases.
 func (c *checker) checkStageOrder(h *host, release *api.Release) {
+	why := c.whyNotPassed(h, release)
+	if why == "" {
+		return
+	}
+	passedWith := func(part func(*api.Release) string) bool {
+		return slices.ContainsFunc(c.order.succeeded, func(r *api.Release) bool { return part(r) == part(release) && c.whyNotPassed(h, r) == "" })
+	}
+	withdrawn := slices.ContainsFunc(c.w.service().Rollouts, func(r *api.Rollout) bool { return r.Withdrawal != nil })
+	if !withdrawn || !passedWith(codeOf) || !passedWith(secretsOf) {
+		c.w.violate("P4", "%s activated build %s%s", h.Name, fleet.Short(release.Build), why)
+	}
+}
+
+func codeOf(r *api.Release) string {
+	run := proto.CloneOf(r.Run)
+	for _, ref := range fleet.SecretRefs(run) {
+		ref.Version, ref.Id = 0, ""
+	}
+	return fleet.ReleaseID(r.Build, run)
+}
+
+func secretsOf(r *api.Release) (ids string) {
+	for _, ref := range fleet.SecretRefs(r.Run) {
+		ids += ref.Id + " "
+	}
+	return ids
+}
+
+// whyNotPassed ends a sentence about a release that a host must not activate, or is empty.
+func (c *checker) whyNotPassed(h *host, release *api.Release) string {
 	id := fleet.ReleaseID(release.Build, release.Run) // A borrowed host runs its stage's release under the id of a canary run.
 	for stage := 1; stage <= h.stage() && !h.isCanary(); stage++ {
-		spec, build := c.order.stages[stage], fleet.Short(release.Build)
+		spec := c.order.stages[stage]
 		switch since, succeeded := c.order.succeededAt[releaseInStage{id, stage - 1}]; {
 		case !succeeded:
-			c.w.violate("P4", "%s activated build %s, which has not succeeded in the stage before %s", h.Name, build, spec.Name)
+			return ", which has not succeeded in the stage before " + spec.Name
 		case c.w.now()-since < fleet.Millis(spec.SoakMs)*9/10:
-			c.w.violate("P4", "%s activated build %s after a soak of %v", h.Name, build, c.w.now()-since)
+			return fmt.Sprintf(" after a soak of %v", c.w.now()-since)
 		case spec.Approval && !c.order.approved[releaseInStage{id, stage}]:
-			c.w.violate("P4", "%s activated build %s, which nobody has approved for stage %s", h.Name, build, spec.Name)
+			return ", which nobody has approved for stage " + spec.Name
 		}
 	}
+	return ""
 }

@@ -154,7 +154,7 @@ func (st *step) watch() {
 	w.record(history.Event{Step: &history.Step{Number: st.number, Ended: true, Outcome: st.outcome()}})
 	w.say("step ended", "number", st.number, "outcome", st.outcome(), "after", (st.ended - st.began).Round(ms))
 	if st.Rollback != nil && st.refusal == nil {
-		w.operator.Order(&api.Command{Service: st.service.Name, Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}},
+		w.operator.Order(&api.Command{Service: st.service.Name, Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{ReplaceHotfix: true}}},
 			func(state.Result) {})
 	}
 	if st.Rollback != nil {

@@ -121,7 +121,8 @@ func (a *app) root() *cobra.Command {
 		[]*cobra.Command{a.rebuildCommand(), a.freezeCommand(), a.thawCommand(), a.unbarCommand(), a.deleteCommand()})...)
 	group("Run a fleet:", a.devCommand(), a.fleetCommand(), a.tokenCommand(), a.accessCommand(), a.loginCommand(), a.whoamiCommand(),
 		a.contextCommand(),
-		a.upgradeCommand(), a.limitsCommand(), a.keysCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand())
+		a.upgradeCommand(), a.limitsCommand(), a.keysCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand(),
+		a.keepCommand())
 	group("Run a node:", a.roleCommands()...)
 	root.AddCommand(a.versionCommand())
 	return root

@@ -91,7 +91,7 @@ func (a *app) restoreCommand() *cobra.Command {
 			}
 			if !accepted {
 				return usageError("a restore loses every decision that is not in the backup or, without one, "+
-					"in the log of %s, and hosts return to the builds that they had then.\n"+
+					"in the log of %s.\n"+
 					"If the controllers that do not answer are gone for good, add --accept-data-loss", args[0])
 			}
 			a.givesOrder = true
@@ -99,8 +99,12 @@ func (a *app) restoreCommand() *cobra.Command {
 			if err != nil {
 				return recoveryError(err, "`fleetwave controllers` shows whether there is a leader")
 			}
+			next := howToKeep
+			if backup == nil {
+				next = mayNeedKeep
+			}
 			return a.showf(restored, "Restored. The voters are now: %s.\nRemove any other with `fleetwave controllers remove`, "+
-				"or start it and `fleetwave controllers promote` it.", strings.Join(restored.Voters, ", "))
+				"or start it and `fleetwave controllers promote` it.\n%s", strings.Join(restored.Voters, ", "), next)
 		}))
 	reasonFlag(c, &reason)
 	c.Flags().StringVar(&file, "backup", "", "a `file` from fleetwave backup; without one, the controller's own log is used")
@@ -154,7 +158,7 @@ func (a *app) overruleCommand() *cobra.Command {
 			if err != nil {
 				return recoveryError(err, "`fleetwave doctor` shows whether it still waits")
 			}
-			return a.showf(done, "%s votes again.", args[0])
+			return a.showf(done, "%s votes again.\n%s", args[0], mayNeedKeep)
 		}))
 	reasonFlag(c, &reason)
 	c.Flags().BoolVar(&accepted, "accept-data-loss", false, "go ahead, although confirmed decisions may be lost")

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func (a *app) historyCommand() *cobra.Command {
@@ -20,10 +21,26 @@ func (a *app) historyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.showf(list, "%s", historyTable(list.Rollouts))
+			return a.show(list, func() {
+				a.printf("%s", historyTable(list.Rollouts))
+				if len(args) > 0 {
+					a.printWaysBack(a.fetchService(ctx, args[0]))
+				}
+			})
 		}))
 	limitFlag(c, &limit, 20)
 	return a.onService(c)
+}
+
+// printWaysBack lists the releases that are kept, if there is more than the one that a plain rollback goes to.
+func (a *app) printWaysBack(service *api.GetServiceResponse) {
+	var rollouts []string
+	for _, r := range service.GetEarlierReleases() {
+		rollouts = append(rollouts, r.Rollout)
+	}
+	if len(rollouts) > 1 {
+		a.notef("`fleetwave rollback %s --to ROLLOUT` can go to %s.", service.Service.Name, strings.Join(rollouts, ", "))
+	}
 }
 
 // historyTable has one line for each rollout. The command show has the rest.
@@ -48,6 +65,8 @@ func outcome(r *api.Rollout) string {
 		return "rolled back" + inStage(r) + ": " + r.Ending.Reason
 	case r.Withdrawal != nil:
 		return "succeeded" + inStage(r) + ", then withdrawn by " + r.Withdrawal.OrderedBy
+	case r.HostCount == 0: // It is known only from the hosts' goal.
+		return "succeeded" + inStage(r) + " before a restore"
 	default:
 		return fmt.Sprintf("succeeded on %d/%d%s", r.Ending.HealthyCount, r.HostCount, inStage(r))
 	}
@@ -80,6 +99,9 @@ func (a *app) printRollout(r *api.Rollout) {
 	}
 	if r.ChosenBecause != "" {
 		t.add("Chosen because", r.ChosenBecause)
+	}
+	if r.Reason != "" {
+		t.add("Reason", r.Reason)
 	}
 	t.addf("Accepted", "%s, from %s", when(r.Accepted), r.OrderedBy)
 	at := func(stamp *api.Stamp, format string, args ...any) {
@@ -129,7 +151,12 @@ func (a *app) rollbackCommand() *cobra.Command {
 				return orderError(err, key)
 			}
 			return a.show(r, func() {
-				a.printUndone(r, a.fetchService(ctx, r.Service))
+				if now := a.fetchService(ctx, r.Service); request.Secret == "" {
+					a.printUndone(r, now)
+				} else {
+					back := versionOf(now.GetGoal().GetStable(), request.Secret)
+					a.printf("Rolled back secret %s. Hosts are returning to %s of it, and keep their builds.", request.Secret, back)
+				}
 				if request.StopFirst {
 					a.printf("Each host stops the bad program first, and serves nothing until the previous one is ready.")
 				}
@@ -140,7 +167,20 @@ func (a *app) rollbackCommand() *cobra.Command {
 	c.Flags().BoolVar(&request.StopFirst, "stop-first", false,
 		"have hosts stop the bad program before they start the previous one; after a rollback, order only that")
 	c.Flags().StringVar(&request.Stage, "stage", "", "undo what this `stage` is rolling out or runs, in every stage that has it")
+	c.Flags().StringVar(&request.To, "to", "", "undo every release after the one with this rollout, build or commit `id`; history lists those that are kept")
+	c.Flags().StringVar(&request.Secret, "secret", "", "only return the secret of this `name` to its previous version; nothing else does that")
+	c.MarkFlagsMutuallyExclusive("to", "secret", "rollout")
+	c.MarkFlagsMutuallyExclusive("to", "secret", "stage")
 	return a.onService(c)
+}
+
+func versionOf(r *api.Release, secret string) string {
+	for _, ref := range fleet.SecretRefs(r.GetRun()) {
+		if ref.Name == secret {
+			return fmt.Sprint("version ", ref.Version)
+		}
+	}
+	return "the previous version"
 }
 
 // fetchService fetches a service's state, for the advice that follows an order. It returns nil if that fails or is slow.

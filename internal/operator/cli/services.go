@@ -61,7 +61,14 @@ func (a *app) freezeCommand() *cobra.Command {
 }
 
 func (a *app) thawCommand() *cobra.Command {
-	return a.serviceOrder("thaw", "Let a service's commits roll out again", "Thawed %s.", (*client.Client).Thaw)
+	var replaceHotfix bool
+	c := a.serviceOrder("thaw", "Let a service's commits roll out again", "Thawed %s.",
+		func(controllers *client.Client, ctx context.Context, order *api.ServiceOrder) (*api.Done, error) {
+			order.ReplaceHotfix = replaceHotfix
+			return controllers.Thaw(ctx, order)
+		})
+	c.Flags().BoolVar(&replaceHotfix, "replace-hotfix", false, "go ahead, although the next commit replaces a build that was shipped by hand")
+	return c
 }
 
 func (a *app) deleteCommand() *cobra.Command {

@@ -38,6 +38,7 @@ func (a *app) shipCommand() *cobra.Command {
 		})
 	a.serviceFlag(c, &request.Service, "the `service` to roll out")
 	program.addTo(c)
+	reasonFlag(c, &request.Reason)
 	c.Flags().StringVar(&request.Build, "build", "", "instead of PATH, a `build` that the stores have")
 	c.Flags().StringVar(&request.Commit, "commit", "", "instead of PATH, a built `commit` to send ahead of the queue")
 	c.Flags().BoolVar(&request.IfIdle, "if-idle", false, "refuse, rather than overtake a rollout that is running")

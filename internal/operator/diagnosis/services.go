@@ -47,11 +47,22 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 // serviceProblems returns the problems that belong to one service alone.
 func serviceProblems(s *api.ServiceStatus) []Problem {
 	problems := slices.Concat(programsFailing(s), departedHosts(s), lateForRollback(s), blockedRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s), lostBuild(s),
-		waitingForOrders(s), rejectedSettings(s), repeatedInVain(s), dataProblems(s))
+		droppedWebhooks(s), waitingForOrders(s), rejectedSettings(s), repeatedInVain(s), dataProblems(s))
 	for i := range problems {
 		problems[i].Subject, problems[i].Services = s.Service, []string{s.Service}
 	}
 	return problems
+}
+
+func droppedWebhooks(s *api.ServiceStatus) []Problem {
+	if s.DroppedWebhooks == 0 {
+		return nil
+	}
+	return []Problem{{
+		Kind: Stuck, Title: fmt.Sprintf("%s has dropped %s", s.Service, count(s.DroppedWebhooks, "webhook")),
+		Detail: sentences("A receiver has taken none for so long that there is no room for more. It will be told how many it has missed"),
+		Next:   "mend the receiver, which the leader's log names, or take it out of `notify`",
+	}}
 }
 
 func lostBuild(s *api.ServiceStatus) []Problem {
@@ -215,7 +226,12 @@ func waitingForOrders(s *api.ServiceStatus) (problems []Problem) {
 			Detail: sentences("It was paused by " + s.Rollout.PausedBy), Next: "`fleetwave resume " + s.Service + "`",
 		})
 	}
-	if s.FrozenBecause != "" {
+	if s.AwaitsKeep {
+		problems = append(problems, Problem{
+			Kind: Stuck, Grave: true, Title: "The hosts of " + s.Service + " get no goal until someone says what they are to run", HoldsUp: []string{s.Service},
+			Detail: sentences("The controllers were restored or overruled, and may name other builds than those that run"), Next: "`fleetwave keep`",
+		})
+	} else if s.FrozenBecause != "" {
 		p := Problem{
 			Kind: Stuck, Order: "thaw", Title: s.Service + " is frozen until someone thaws it", Detail: sentences("The reason: " + s.FrozenBecause),
 			// After a thaw, any new commit would bring the withdrawn commit's fault back.

@@ -48,6 +48,14 @@ func (r *Relay) adoptGoal(signed *api.Signed) error {
 	return nil
 }
 
+// Goal returns the newest goal of a service, or nil.
+func (r *Relay) Goal(service string) *api.Signed {
+	if s := r.serviceNamed[service]; s != nil {
+		return s.signed
+	}
+	return nil
+}
+
 // onlyReassigns reports whether two goals differ in their assignments and in nothing else. A goal that differs in
 // nothing at all has been reissued, for example under new keys, and every host needs it.
 func onlyReassigns(old, next *api.Goal) bool {

@@ -219,7 +219,7 @@ func (s sum) aggregate(goal *api.Goal) *api.Aggregate {
 		return cmp.Or(rank[a.build]-rank[b.build], cmp.Compare(a.build, b.build), cmp.Compare(a.region, b.region))
 	})
 
-	t := &api.Aggregate{Service: goal.Service}
+	t := &api.Aggregate{Service: goal.Service, GoalEpoch: goal.Epoch}
 	for _, f := range facts[:min(len(facts), maxAggregateEntries)] {
 		t.Facts = append(t.Facts, &api.FactSet{
 			Fact: &api.Fact{Kind: f.kind, Subject: f.subject, Count: f.count}, Hosts: fleet.EncodeHosts(s.facts[f]),

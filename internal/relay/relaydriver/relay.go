@@ -68,6 +68,9 @@ func (r *Relay) DirectoryVersion() uint64 { return r.core.DirectoryVersion() }
 // MaxFromHostBytes is the limit on a host's next message.
 func (r *Relay) MaxFromHostBytes() int { return r.core.MaxFromHostBytes() }
 
+// Goal returns the newest goal of a service, or nil.
+func (r *Relay) Goal(service string) *api.Signed { return r.core.Goal(service) }
+
 // Connections counts the hosts and the leaders that are connected.
 func (r *Relay) Connections() (hosts, leaders int) { return len(r.hosts), len(r.leaders) }
 

@@ -16,11 +16,16 @@ export const causes = {
   CAUSE_INCIDENT: 'because of an incident', CAUSE_UNCONFIRMED: 'by a bare majority of controllers, unconfirmed',
 };
 
+// A rollback keeps the newest secrets, so it passes over a success that changed nothing else.
+const withoutVersions = run => JSON.stringify(run, (_, value) => value?.name && value.version ? value.name : value);
+export const onlyRotates = ({release, previous}) => release.build === previous?.build && release.id !== previous.id &&
+  Boolean(release.run) && withoutVersions(release.run) === withoutVersions(previous.run);
+
 // undoable is the rollout that a rollback would undo, if any: the running one, or else the success that is in force.
 // A running rollout that only repeats that success is undone with it.
 const repeats = r => r.release.id && r.release.id === r.previous?.id;
 export const undoable = (status, history) => [status.rollout, ...history].find(r => r && !r.withdrawal &&
-  (r.ending ? succeeded(r) && r.release.build === status.stableBuild : r === status.rollout && !repeats(r)));
+  (r.ending ? succeeded(r) && !onlyRotates(r) && r.release.build === status.stableBuild : r === status.rollout && !repeats(r)));
 
 // toUndo returns a rollout with the release that undoing it leads back to as its previous one. It is null if the history
 // shows none. A release that succeeded twice in a row, as after a revert, is undone as a whole.

@@ -8,7 +8,7 @@ import {mapCard, phases, sizeOf, split} from './map.js';
 import {orderButton} from './orders.js';
 import {commitLink, link, over} from './place.js';
 import {affecting, holdsUp, problemList, serviceState} from './problems.js';
-import {causes, inEarlyBake, rolloutState, succeeded, toUndo, undoable} from './rollouts.js';
+import {causes, inEarlyBake, onlyRotates, rolloutState, succeeded, toUndo, undoable} from './rollouts.js';
 
 export function servicePage({status, problems, rollout, detail, shipped, now}) {
   const live = rollout?.id === status.rollout?.id, {service} = status;
@@ -51,7 +51,7 @@ function buttons(status, history) {
     orderButton('pause', !r?.pausedBy && running), orderButton('promote', running && inEarlyBake(r) && r), orderButton('abort', running),
     orderButton('freeze', !status.frozenBecause && {service: status.service}),
     // Just after a rollback, another would take out a build that has done nothing wrong. It gets neither a colour nor a key.
-    orderButton('rollback', toUndo(target, history), target && target !== r ? {quiet: true} : {id: 'rollback'}));
+    orderButton('rollback', toUndo(target, history), target && target !== r && !onlyRotates(r) ? {quiet: true} : {id: 'rollback'}));
 }
 
 const trafficTones = {good: 'good', bad: 'bad', undecided: 'idle'};
@@ -150,7 +150,7 @@ function bytesCard(status) {
 
 function stagesCard({service, stages, rollout}, history, now) {
   const release = (build, commit) => [h('code', build.slice(0, 8)), commit && [h('span.quiet', ' from '), commitLink(commit)]];
-  const inForce = stage => history.find(r => r.stage === stage.name && succeeded(r) && !r.withdrawal && r.release.build === stage.stableBuild);
+  const inForce = stage => history.find(r => r.stage === stage.name && succeeded(r) && !r.withdrawal && !onlyRotates(r) && r.release.build === stage.stableBuild);
   const atGate = (stage, gate) => h('div.gate',
     h('span', release(gate.build, gate.commit), h('span.why', gate.waitingFor && `Waiting for ${gate.waitingFor}`,
       gate.soakEndsFleetMs > now.fleetMs && ` (${duration(gate.soakEndsFleetMs - now.fleetMs)} of soak left)`,

@@ -1,0 +1,36 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+// Keep believes the goal in the request only by the fleet's signature, since it has come from a host or a relay.
+func (c control) Keep(ctx context.Context, req *api.KeepRequest) (*api.GetServiceResponse, error) {
+	cmd := &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Keep{Keep: req}}
+	if req.LastGoal != nil {
+		cmd.LastGoal = &api.Goal{}
+		if err := c.Identity.Open(req.LastGoal, cmd.LastGoal); err != nil {
+			return nil, wire.Refusal(connect.CodeInvalidArgument, err)
+		}
+		if cmd.LastGoal.Service != req.Service {
+			return nil, wire.Refusal(connect.CodeInvalidArgument, fmt.Errorf("the goal is of %s, and not of %.128s", cmd.LastGoal.Service, req.Service))
+		}
+		for _, a := range cmd.LastGoal.Assignments {
+			a.Hosts = nil // They are large, and say nothing of releases.
+		}
+		req.LastGoal = nil // A repeat of the order may bring a newer one.
+	}
+	return orderThenRead(ctx, cmd, func(t *term, _ string) (*api.GetServiceResponse, uint64, error) {
+		svc, err := t.state.Service(req.Service)
+		if err != nil {
+			return &api.GetServiceResponse{Goal: &api.GoalView{Service: req.Service, Deleted: true}}, 0, nil
+		}
+		return describeService(ctx, t, svc), restsOn(t, svc), nil
+	})
+}

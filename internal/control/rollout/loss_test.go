@@ -1,0 +1,45 @@
+package rollout_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// overruled returns a fleet that runs the commit c1, and whose log an operator has vouched for. Its relay has a goal that is so many epochs
+// ahead of the log's. The member list has that relay, and perhaps others.
+func overruled(t *testing.T, ahead uint64, relays ...string) *rig {
+	r := newRig(t, 3, &api.Policy{WavesPercent: []float64{100}})
+	for _, name := range relays {
+		r.Enrol(api.Role_ROLE_RELAY, &api.Node{Name: name, Region: "a"})
+	}
+	r.land("c1")
+	r.untilShipped("c1")
+	r.runFor(time.Second)
+	epoch := r.goal.Epoch
+	r.lie = func(a *api.Aggregate) { a.GoalEpoch = epoch + ahead }
+	r.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true, ByOperator: true}}})
+	r.elect()
+	return r
+}
+
+func TestAfterAnOverruleThatLostNoGoalTheFleetGoesOnByItself(t *testing.T) {
+	r := overruled(t, 0, "relay")
+	r.land("c2")
+	r.untilShipped("c2")
+}
+
+func TestHostsGetNoGoalAndNoPermitWhileARelayMayHaveANewerGoal(t *testing.T) {
+	for name, r := range map[string]*rig{"it has": overruled(t, 1, "relay"), "it is silent": overruled(t, 0, "relay", "silent")} {
+		before := r.goal
+		r.land("c2")
+		r.runFor(time.Minute)
+		if r.goal != before || r.granted(r.Svc().Stable()) || !strings.Contains(r.waitingFor(), "fleetwave keep") {
+			t.Fatalf("when %s, hosts have %v, and the service waits for %s", name, r.goal, r.waitingFor())
+		}
+		r.order(&api.Command{By: "ann", Kind: &api.Command_Keep{Keep: &api.KeepRequest{Recorded: true, Thaw: true}}})
+		r.untilShipped("c2")
+	}
+}

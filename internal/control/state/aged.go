@@ -1,0 +1,68 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// A busy service goes through its good releases in minutes, and a fault can take a day to show. So a few older successes are kept
+// too. Hosts never go to one of those by themselves, and nor does a rollback that does not name it.
+
+// keptAges divides the fleet's time into periods of each of these lengths. The releases that were stable when the present period and the
+// one before began are kept. So for each length there is one from between once and twice that long ago.
+var keptAges = [...]time.Duration{15 * time.Minute, time.Hour, 6 * time.Hour, 24 * time.Hour}
+
+// maxAged includes the stable release.
+const maxAged = 2*len(keptAges) + 1
+
+// keepAgedReleases notes the last stage's stable release, and forgets those that no age calls for. A service that is younger than an age
+// keeps its first.
+func (s *State) keepAgedReleases(svc *Service) {
+	stable := svc.StableIn(svc.lastStage())
+	if stable.GetSequence() <= at(svc.Aged, len(svc.Aged)-1).GetRelease().GetSequence() {
+		return
+	}
+	all := append(svc.Aged, &api.AgedRelease{Release: stable, SinceMs: s.data.Now.FleetMs})
+	needed := map[int]bool{len(all) - 1: true}
+	for _, age := range keptAges {
+		for _, began := range []time.Duration{s.now().Truncate(age), s.now().Truncate(age) - age} {
+			later := slices.IndexFunc(all, func(a *api.AgedRelease) bool { return a.SinceMs > began.Milliseconds() })
+			needed[max(later-1, 0)] = needed[max(later-1, 0)] || later >= 0
+		}
+	}
+	svc.Aged = nil
+	for i, a := range all {
+		if needed[i] {
+			svc.Aged = append(svc.Aged, a)
+		}
+	}
+}
+
+// keptReleases returns the good releases and the aged ones, newest first.
+func (svc *Service) keptReleases() []*api.Release {
+	kept := slices.Clone(svc.Good())
+	for _, a := range svc.Aged {
+		kept = withRelease(kept, a.Release)
+	}
+	return kept
+}
+
+// EarlierReleases returns what a rollback can go to, newest first.
+func (svc *Service) EarlierReleases() []*api.Release {
+	kept := svc.keptReleases()
+	return kept[min(1, len(kept)):]
+}
+
+// withRelease adds a release to a list that has the newest first, unless that has its success already.
+func withRelease(list []*api.Release, r *api.Release) []*api.Release {
+	place := slices.IndexFunc(list, func(other *api.Release) bool { return other.Sequence <= r.Sequence })
+	switch {
+	case place < 0:
+		return append(list, r)
+	case list[place].Sequence == r.Sequence:
+		return list
+	}
+	return slices.Insert(list, place, r)
+}

@@ -1,0 +1,271 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// After a restore or an overrule, a service's record may be older than what its hosts run, and may name a build that has been barred
+// since. So the service gives out no goal and no permit, and its hosts stay as they are, until an operator says what to keep.
+// The leader says so itself if no backup was restored, and the relays show that the record lacks no goal.
+// What hosts run is taken from the last goal, which they and the relays still have with the fleet's signature on it.
+
+// noteLoss has a service wait for that order. It also freezes it, since a freeze or a bar may be among what was lost.
+func (svc *Service) noteLoss(fromBackup bool) {
+	if svc.Loss == nil {
+		svc.Loss = &api.Loss{KnownEpoch: svc.Goal.GetEpoch(), KnownRevision: svc.SettingsRevision, Froze: svc.FrozenBecause == ""}
+	}
+	svc.Loss.FromBackup = svc.Loss.FromBackup || fromBackup
+	svc.FrozenBecause, svc.Next = cmp.Or(svc.FrozenBecause, "the controllers may have lost decisions, in a restore or an overrule"), nil
+}
+
+// checkNoLoss refuses the orders that would seem to move hosts, while those get no goal.
+func (svc *Service) checkNoLoss(cmd *api.Command) error {
+	switch cmd.Kind.(type) {
+	case *api.Command_StartRollout, *api.Command_Rollback, *api.Command_Steer, *api.Command_Thaw:
+		if svc.Loss != nil {
+			return reject(Conflict, "the controllers may have lost decisions about %s: first say what its hosts are to run, with `fleetwave keep %[1]s`", svc.Name())
+		}
+	}
+	return nil
+}
+
+// keep ends that wait.
+func (s *State) keep(svc *Service, cmd *api.Command, req *api.KeepRequest) error {
+	loss, last := svc.Loss, cmd.LastGoal
+	if loss == nil {
+		return reject(Conflict, "%s has lost no decisions, or its hosts have been told what to keep already", svc.Name())
+	}
+	if last.GetEpoch() <= loss.KnownEpoch {
+		last = nil // The record accounts for it.
+	}
+
+	var err error
+	switch {
+	case req.Recorded && req.Build != "":
+		err = reject(Invalid, "keep either what is on record, or one build")
+	case req.Build != "":
+		err = s.keepBuild(svc, cmd, req.Build, last)
+	case req.Recorded:
+		err = svc.checkNotWithdrawn(last, svc.stableReleases()...)
+	case last.GetDeleted():
+		s.deleteService(svc, cmd)
+		return nil
+	case last != nil:
+		err = s.keepGoal(svc, cmd, last)
+	case cmd.LastGoal == nil && svc.Stable() != nil:
+		err = reject(Conflict, "no relay or host has said what the hosts of %s run: choose with --build or --recorded", svc.Name())
+	}
+	if err != nil {
+		return err
+	}
+
+	barred := s.barWithdrawn(svc, last)
+	s.recallLost(svc, last, cmd.Decided)
+	if last != nil {
+		svc.startFloor() // The commits that shipped meanwhile look new, and the train must not go through them again.
+	}
+	svc.Loss = nil
+	by := cmp.Or(cmd.By, byTrain)
+	s.record(by, "had the hosts of %s keep build %s%s", svc.Name(), cmp.Or(fleet.Short(svc.Stable().GetBuild()), "none"), suffix(": ", req.Reason))
+	switch {
+	case !loss.Froze:
+	case barred != "" && svc.Spec.Source != nil:
+		svc.FrozenBecause = "build " + fleet.Short(barred) + " was rolled back before the restore, and the branch may still have its fault"
+	case req.Thaw && last == nil && !loss.FromBackup:
+		svc.FrozenBecause = "" // Nothing is known to be lost, so it goes on as before.
+	case req.Thaw && svc.hotfix() == nil:
+		return s.thaw(svc, by, nil)
+	}
+	return nil
+}
+
+func (svc *Service) checkNotWithdrawn(last *api.Goal, releases ...*api.Release) error {
+	for _, r := range releases {
+		if r != nil && (svc.Barred(r.Build) != nil || slices.Contains(last.GetWithdrawn(), r.Build)) {
+			return reject(Conflict, "build %s of %s has been rolled back and barred: keep what runs, or another build", fleet.Short(r.Build), svc.Name())
+		}
+	}
+	return nil
+}
+
+// keepBuild makes a build the only good one of every stage, with the newest settings.
+func (s *State) keepBuild(svc *Service, cmd *api.Command, prefix string, last *api.Goal) error {
+	build, err := FindBuild(prefix, svc)
+	if err != nil {
+		return err
+	}
+	release, changes := &api.Release{Build: build.Id, SizeBytes: build.SizeBytes}, svc.waitingChanges()
+	if err := svc.checkNotWithdrawn(last, release); err != nil {
+		return err
+	}
+	if build.Ready == nil {
+		return reject(Conflict, "build %s is not in stores of two regions", fleet.Short(build.Id))
+	}
+	svc.nameCommitOf(release)
+	svc.withSettings(release, changes).Rollout = s.newRolloutID(build.Id)
+	svc.LastSequence = release.Sequence
+	for _, change := range changes {
+		change.State, change.Sequence = api.SettingsChange_STATE_SHIPPED, release.Sequence
+	}
+	s.forgetWhatHostsRun(svc, cmd)
+	for _, stage := range svc.Stages {
+		stage.Good = []*api.Release{release}
+	}
+	return nil
+}
+
+// forgetWhatHostsRun ends whatever the record has under way, and empties the stages.
+func (s *State) forgetWhatHostsRun(svc *Service, cmd *api.Command) {
+	const why = "the controllers have lost what became of it"
+	if svc.Running() != nil {
+		s.endRolledBack(svc, cmd.Decided, api.Cause_CAUSE_OVERTAKEN, why)
+	}
+	for _, round := range slices.Clone(svc.CanaryRounds) {
+		s.cancelRound(svc, round, why)
+	}
+	svc.Turns, svc.Recalls = nil, nil
+	for i, stage := range svc.Stages {
+		svc.Stages[i] = &api.StageRecord{Hosts: stage.Hosts}
+	}
+}
+
+// keepGoal gives each stage the stable release and the fallback that it has in the last goal.
+func (s *State) keepGoal(svc *Service, cmd *api.Command, last *api.Goal) error {
+	byStage, err := svc.goodReleasesIn(last)
+	if err != nil {
+		return err
+	}
+	s.forgetWhatHostsRun(svc, cmd)
+	s.recordLostRollbacks(svc, last, byStage[0].Stable)
+	for i, good := range slices.Backward(byStage) {
+		var previous *api.Release
+		for _, r := range []*api.Release{good.Fallback, good.Stable} {
+			if r != nil {
+				previous = s.recordLostSuccess(svc, i, r, previous)
+				svc.Stages[i].Good = withRelease(svc.Stages[i].Good, previous)
+			}
+		}
+		for _, r := range at(svc.Stages, i+1).GetGood() {
+			svc.Stages[i].Good = withRelease(svc.Stages[i].Good, r)
+		}
+	}
+	s.refillGates(svc)
+	for _, r := range fleet.Releases(last) {
+		svc.LastSequence = max(svc.LastSequence, r.Sequence)
+	}
+	s.keepSettings(svc)
+	return nil
+}
+
+// goodReleasesIn returns what a goal says of each stage. It refuses one that came from a service file with other hosts or stages, since
+// the goal that followed would start and stop programs.
+func (svc *Service) goodReleasesIn(goal *api.Goal) (byStage []*api.GoodReleases, err error) {
+	var groups, wanted []string
+	for _, a := range goal.Assignments {
+		if strings.HasPrefix(a.Group, fleet.StageGroupPrefix) && !slices.Contains(groups, a.Group) {
+			groups, byStage = append(groups, a.Group), append(byStage, cmp.Or(a.Good, &api.GoodReleases{}))
+		}
+	}
+	for i := range svc.lastStage() {
+		wanted = append(wanted, svc.StageGroup(i))
+	}
+	if !proto.Equal(goal.Hosts, svc.Spec.Hosts) || !slices.Equal(groups, wanted) {
+		return nil, reject(Conflict, "the hosts or the stages of %s have changed since its record: apply its present file first", svc.Name())
+	}
+	return append(byStage, &api.GoodReleases{Stable: goal.Stable, Fallback: goal.Fallback}), nil
+}
+
+// recordLostRollbacks withdraws the successes on record that the last goal shows to have been undone. Their settings stay out.
+func (s *State) recordLostRollbacks(svc *Service, last *api.Goal, stable *api.Release) {
+	undone := func(r *api.Release) bool {
+		return r.Sequence > stable.GetSequence() || slices.Contains(last.Withdrawn, r.Build)
+	}
+	svc.dropReleases(undone)
+	s.markSuccessesWithdrawn(svc, withdrawal{by: "unknown", comment: "the hosts' goal says so"}, undone)
+	for _, change := range svc.Changes {
+		if change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence > stable.GetSequence() && change.Run != nil {
+			change.State = api.SettingsChange_STATE_REJECTED
+		}
+	}
+	svc.unshipCommits(undone)
+}
+
+// recordLostSuccess sees to it that a good release has its build and its rollout on record, so that it can be rolled back like any other.
+func (s *State) recordLostSuccess(svc *Service, stage int, r, previous *api.Release) *api.Release {
+	if svc.Build(r.Build) == nil {
+		svc.Builds = append(svc.Builds, &api.Build{Id: r.Build, SizeBytes: r.SizeBytes, Service: svc.Name(), Registered: s.data.Now, Recovered: s.data.Now})
+	}
+	if svc.Barred(r.Build) != nil {
+		s.liftBar(svc, byTrain, r.Build, "it has succeeded since")
+	}
+	svc.Withdrawn = slices.DeleteFunc(svc.Withdrawn, func(build string) bool { return build == r.Build })
+	switch known := svc.Rollout(r.Rollout); {
+	case known.GetEnding().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED:
+		return r
+	case known != nil: // It was still running in the record, and has been given another ending.
+		r = proto.CloneOf(r)
+		r.Rollout = s.newRolloutID(r.Rollout)
+	}
+	rollout := &api.Rollout{
+		Id: r.Rollout, Service: svc.Name(), Release: r, Previous: previous, Policy: fleet.PolicyWithoutLogins(svc.Spec.Policy),
+		OrderedBy: "unknown", Accepted: s.data.Now, Stage: at(svc.Spec.Stages, stage).GetName(), StageIndex: uint32(stage),
+		ToSeq: svc.CommitByID(r.Commit).GetSeq(), SettingsRevision: r.SettingsRevision,
+		Ending: &api.Ending{
+			Outcome: api.Outcome_OUTCOME_SUCCEEDED, Decided: s.data.Now, Ended: s.data.Now,
+			Reason: "the hosts' goal says so, and the controllers have lost the rest of its record",
+		},
+	}
+	rollout.FromSeq = min(svc.ShippedSeq, rollout.ToSeq)
+	svc.Rollouts = append(svc.Rollouts, rollout)
+	svc.markShipped(rollout)
+	return r
+}
+
+// keepSettings follows keepGoal. The changes on record that the stable release has passed must not be made on top of it, and its
+// settings replace those of the service file, unless that has been applied since or they need a secret whose value is lost.
+func (s *State) keepSettings(svc *Service) {
+	stable, known := svc.Stable(), svc.Loss.KnownRevision
+	svc.Changes = slices.DeleteFunc(svc.Changes, func(c *api.SettingsChange) bool {
+		return c.Revision <= min(known, stable.GetSettingsRevision()) && c.State != api.SettingsChange_STATE_REJECTED
+	})
+	if stable.GetSettingsRevision() <= known {
+		return
+	}
+	spec := proto.CloneOf(svc.Spec)
+	spec.Run = proto.CloneOf(stable.Run)
+	appliedSince := svc.latestApplied().GetRevision() > known
+	if !appliedSince && fleet.PinSecrets(proto.CloneOf(spec), s.data.Secrets) == nil {
+		svc.Spec = spec
+	}
+	svc.SettingsRevision = max(svc.SettingsRevision, stable.SettingsRevision)
+}
+
+// barWithdrawn bars the builds that the last goal lists as withdrawn. It returns the newest that was not barred already, or is empty.
+func (s *State) barWithdrawn(svc *Service, last *api.Goal) (newest string) {
+	for _, build := range last.GetWithdrawn() {
+		if !slices.Contains(svc.Withdrawn, build) {
+			newest = build
+			s.bar(svc, &api.Release{Build: build}, &api.Bar{Cause: api.Cause_CAUSE_OPERATOR, Reason: "withdrawn before the controllers lost its record"})
+		}
+	}
+	return newest
+}
+
+// recallLost treats the hosts that are to leave a release of the last goal as a rollback does, so that they take their turns.
+func (s *State) recallLost(svc *Service, last *api.Goal, decided *api.Stamp) {
+	staying := svc.stableReleases()
+	for _, a := range append(slices.Clone(last.GetAssignments()), &api.Assignment{Release: last.GetStable()}) {
+		stays := func(r *api.Release) bool { return r.GetId() == a.Release.Id }
+		if a.Release != nil && !fleet.IsCanaryGroup(a.Group) && svc.Running() == nil && !slices.ContainsFunc(staying, stays) {
+			s.recall(svc, a.Release, fleet.EncodeHosts(s.Members(svc)), decided)
+			staying = append(staying, a.Release)
+		}
+	}
+}

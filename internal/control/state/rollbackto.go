@@ -1,0 +1,118 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// rollBackTo undoes every release after one that an operator names. It returns the newest rollout that it has undone.
+func (s *State) rollBackTo(svc *Service, cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
+	if svc.Stable() == nil {
+		return nil, reject(Conflict, "%s has no release to go back to: ship one", svc.Name())
+	}
+	target, err := svc.findKeptRelease(req.To)
+	if err != nil {
+		return nil, err
+	}
+	bad := svc.Running()
+	if bad.GetRelease().GetSequence() < svc.Stable().Sequence && codeOf(svc.Stable()) != codeOf(target) {
+		bad = svc.broughtCode(svc.Rollout(svc.Stable().Rollout))
+	}
+	if bad.GetRelease().GetSequence() <= target.Sequence {
+		return nil, reject(Conflict, "%s runs that release already, and nothing after it is left to undo", svc.Name())
+	}
+	passedEveryStage := slices.ContainsFunc(svc.Aged, func(a *api.AgedRelease) bool { return a.Release.Sequence == target.Sequence })
+	if err := s.checkWayBack(svc, target, passedEveryStage); err != nil {
+		return nil, err
+	}
+
+	if passedEveryStage {
+		for _, stage := range svc.Stages {
+			stage.Good = withRelease(stage.Good, target)
+		}
+	}
+	s.withdrawFault(svc, orderedWithdrawal(cmd, bad), svc.faultSince(target, bad))
+	s.record(cmd.By, "rolled %s back to build %s, of rollout %s%s", svc.Name(), fleet.Short(target.Build), target.Rollout, suffix(": ", req.Reason))
+	return bad, nil
+}
+
+// findKeptRelease returns the newest kept release whose rollout, build or commit starts with a prefix.
+func (svc *Service) findKeptRelease(prefix string) (*api.Release, error) {
+	search := search[*api.Release]{what: "kept release", prefix: prefix}
+	for _, r := range slices.Backward(svc.keptReleases()) {
+		search.consider(r.Build, r)
+		search.consider(r.Commit, r)
+		for _, rollout := range svc.Rollouts { // Each stage has one.
+			if rollout.Release.Sequence == r.Sequence {
+				search.consider(rollout.Id, r)
+			}
+		}
+	}
+	r, err := search.result()
+	if err != nil {
+		return nil, reject(err.(*Rejection).Kind, "%v: %s can go back to %s", err, svc.Name(), cmp.Or(listBuilds(svc.EarlierReleases()), "none"))
+	}
+	return r, nil
+}
+
+func listBuilds(releases []*api.Release) string {
+	var builds []string
+	for _, r := range releases {
+		builds = append(builds, fleet.Short(r.Build))
+	}
+	return strings.Join(slices.Compact(builds), ", ")
+}
+
+// otherWayBack says what to do when no good release is free of a fault.
+func (svc *Service) otherWayBack(f fault) string {
+	older := slices.DeleteFunc(svc.keptReleases(), func(r *api.Release) bool { return r.Sequence >= f.origin.Sequence || f.covers(r) })
+	if len(older) == 0 {
+		return "ship one"
+	}
+	return fmt.Sprintf("ship one, or go further back with `fleetwave rollback %s --to BUILD`, which can be %s", svc.Name(), listBuilds(older))
+}
+
+// checkWayBack refuses a release that the hosts of some stage could not run.
+func (s *State) checkWayBack(svc *Service, target *api.Release, passedEveryStage bool) error {
+	for i, stage := range svc.Stages {
+		oldest := at(stage.Good, len(stage.Good)-1)
+		if !passedEveryStage && oldest.GetSequence() > target.Sequence {
+			return reject(Conflict, "stage %s has never run that release, and has no earlier one", svc.Spec.Stages[i].Name)
+		}
+	}
+	if b := svc.Build(target.Build); b == nil || !held(b) {
+		return reject(Conflict, "no store has build %s any more: choose another, or ship its files", fleet.Short(target.Build))
+	}
+	for _, ref := range fleet.SecretRefs(s.withNewestSecrets(svc, target, svc.Stable(), nil).Run) {
+		if s.secret(ref.Id) == nil && versionIn(svc.Stable().Run, ref.Name).GetId() != ref.Id {
+			return reject(Conflict, "that release needs the secret %s, of which no usable version is kept: run `fleetwave secret set %s %[1]s` first", ref.Name, svc.Name())
+		}
+	}
+	if size, most := proto.Size(target.Run), fleet.MaxRunBytes(svc.Spec); size > most {
+		return reject(Conflict, "that release's run section has %d bytes, and with the present stages it may have %d: ship its build instead", size, most)
+	}
+	return nil
+}
+
+// faultSince is the fault of all that came after a release, up to a rollout.
+func (svc *Service) faultSince(target *api.Release, bad *api.Rollout) fault {
+	f := fault{before: target, origin: bad.Release, allSince: true, olderBuilds: map[string]bool{}}
+	for _, r := range svc.keptReleases() {
+		switch {
+		case r.Sequence <= target.Sequence:
+			f.olderBuilds[r.Build] = true
+		case r.Build != target.Build:
+			f.origin = r
+		}
+	}
+	f.newBuild = f.origin.Build != target.Build
+	f.changes = withoutSecrets(svc.changesIn(target.Sequence, bad.Release))
+	return f
+}

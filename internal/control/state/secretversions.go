@@ -1,0 +1,224 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// Secrets belong to a release, but do not go back with its code, since the old password may have been revoked. A stage that goes back
+// gets the older build and settings with the secrets that it has now. That release takes the place of the older one, with its sequence
+// and its rollout. A secret goes back only if an operator names it, or if its own rollout fails.
+
+// codeOf names a release's build and settings, whatever the versions of its secrets.
+func codeOf(r *api.Release) string {
+	if len(fleet.SecretRefs(r.GetRun())) == 0 {
+		return r.GetId()
+	}
+	return fleet.ReleaseID(r.Build, unpinned(r.Run))
+}
+
+func changesOnlySecrets(r *api.Rollout) bool {
+	return r.Release.Id != r.Previous.GetId() && codeOf(r.Release) == codeOf(r.Previous)
+}
+
+func withoutSecrets(changes []*api.SettingsChange) []*api.SettingsChange {
+	return slices.DeleteFunc(changes, func(change *api.SettingsChange) bool { return change.Secret != nil })
+}
+
+// versionIn returns the version of a secret that some settings use, or nil.
+func versionIn(run *api.Run, name string) *api.SecretRef {
+	refs := fleet.SecretRefs(run)
+	return at(refs, slices.IndexFunc(refs, func(ref *api.SecretRef) bool { return ref.Name == name }))
+}
+
+// withVersions returns a release with other versions of its secrets. It keeps those for which the function returns nil.
+func withVersions(r *api.Release, version func(*api.SecretRef) *api.Secret) *api.Release {
+	changed := proto.CloneOf(r)
+	for _, ref := range fleet.SecretRefs(changed.Run) {
+		if secret := version(ref); secret != nil && secret.ForgeUrl == "" && (ref.AsFile || !secret.Binary) {
+			ref.Version, ref.Id = secret.Version, secret.Id
+		}
+	}
+	if changed.Id = fleet.ReleaseID(changed.Build, changed.Run); changed.Id == r.Id {
+		return r
+	}
+	return changed
+}
+
+// broughtCode goes back from a rollout, past all that changed only secrets. It takes and returns nil for a rollout that is not known.
+func (svc *Service) broughtCode(r *api.Rollout) *api.Rollout {
+	for later := r; later != nil && codeOf(later.Previous) == codeOf(later.Release); {
+		earlier := svc.Rollout(later.Previous.Rollout)
+		if earlier != nil && changesOnlySecrets(later) {
+			r = earlier
+		}
+		later = earlier
+	}
+	return r
+}
+
+// pastSecrets returns the rollout that a rollback undoes in place of one that may have changed only secrets. It refuses to guess if the
+// operator has named such a rollout, or is watching it.
+func (svc *Service) pastSecrets(r *api.Rollout, named bool) (*api.Rollout, error) {
+	code := svc.broughtCode(r)
+	switch {
+	case r.Ending == nil && !changesOnlySecrets(r):
+		return r, nil
+	case changesOnlySecrets(r) && (named || r.Ending == nil), changesOnlySecrets(code):
+		secret := ""
+		for _, ref := range fleet.SecretRefs(r.Release.Run) {
+			if versionIn(r.Previous.GetRun(), ref.Name).GetId() != ref.Id {
+				secret = ref.Name
+			}
+		}
+		return nil, reject(Conflict, "rollout %s changes only secrets, which go back only by name: run `fleetwave rollback %s --secret %s`. "+
+			"To undo the build or settings before it, run `fleetwave rollback %[2]s --rollout %[4]s`", r.Id, svc.Name(), cmp.Or(secret, "NAME"), code.Id)
+	}
+	return code, nil
+}
+
+// withNewestSecrets returns the release that a stage goes back to, with the secrets of the one that it leaves, but for those at fault.
+// A secret that the latter does not use gets its newest version that has not been rejected.
+func (s *State) withNewestSecrets(svc *Service, back, left *api.Release, atFault []*api.SettingsChange) *api.Release {
+	return withVersions(back, func(ref *api.SecretRef) *api.Secret {
+		secret := fleet.NewestSecret(s.data.Secrets, svc.Name(), ref.Name)
+		if now := versionIn(left.GetRun(), ref.Name); now != nil {
+			secret = &api.Secret{Version: now.Version, Id: now.Id, Binary: s.secret(now.Id).GetBinary()}
+		}
+		ofIt := func(change *api.SettingsChange) bool { return change.Secret.GetId() == secret.GetId() }
+		if secret == nil || slices.ContainsFunc(atFault, ofIt) || svc.changeOf(secret.Id).GetState() == api.SettingsChange_STATE_REJECTED {
+			return nil
+		}
+		return secret
+	})
+}
+
+func (s *State) secret(id string) *api.Secret {
+	return at(s.data.Secrets, slices.IndexFunc(s.data.Secrets, func(secret *api.Secret) bool { return secret.Id == id }))
+}
+
+// changeOf returns the change that brought a version of a secret, or nil if that was long ago.
+func (svc *Service) changeOf(secretID string) *api.SettingsChange {
+	return at(svc.Changes, slices.IndexFunc(svc.Changes, func(change *api.SettingsChange) bool { return change.Secret.GetId() == secretID }))
+}
+
+// markKeptSecretsShipped follows a withdrawal. A secret that some stage lacks goes on waiting, for a release that takes it there.
+func (svc *Service) markKeptSecretsShipped() {
+	for _, change := range svc.Changes {
+		kept := change.Secret != nil && versionIn(svc.Stable().GetRun(), change.Secret.Name).GetId() == change.Secret.Id
+		if kept && change.State == api.SettingsChange_STATE_WAITING && !svc.lastStageLacks(change) {
+			change.State, change.Sequence = api.SettingsChange_STATE_SHIPPED, svc.Stable().Sequence
+		}
+	}
+}
+
+// lastStageLacks reports whether a change is a version of a secret that the first stage has, and the last has another.
+func (svc *Service) lastStageLacks(change *api.SettingsChange) bool {
+	name := change.Secret.GetName()
+	first, last := versionIn(svc.Stable().GetRun(), name), versionIn(svc.StableIn(svc.lastStage()).GetRun(), name)
+	return first != nil && last != nil && first.Id == change.Secret.Id && last.Id != first.Id
+}
+
+// rollBackSecret takes the newest version of a secret that hosts have out of every release, and changes nothing else. It returns the rollout
+// that brought that version, or else the stable release's.
+func (s *State) rollBackSecret(svc *Service, cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
+	bad, previous, err := s.versionsToSwap(svc, req.Secret)
+	if err != nil {
+		return nil, err
+	}
+	hasIt := func(r *api.Release) bool { return versionIn(r.GetRun(), bad.Name).GetId() == bad.Id }
+	broughtOnlyIt := func(r *api.Rollout) bool { return hasIt(r.Release) && !hasIt(r.Previous) && changesOnlySecrets(r) }
+	change := svc.changeOf(bad.Id)
+	if change == nil {
+		change = &api.SettingsChange{Secret: bad, Revision: svc.SettingsRevision, Author: cmd.By, Made: s.data.Now, Rollout: svc.Stable().Rollout}
+		svc.Changes = slices.Insert(svc.Changes, 0, change)
+	}
+	w := orderedWithdrawal(cmd, cmp.Or(svc.Rollout(change.Rollout), svc.Latest()))
+	change.State = api.SettingsChange_STATE_REJECTED
+
+	switch r := svc.Running(); {
+	case r != nil && broughtOnlyIt(r):
+		s.endRolledBack(svc, w.decided, w.cause, w.reason)
+	case r != nil && hasIt(r.Release):
+		s.endRolledBack(svc, w.decided, api.Cause_CAUSE_OVERTAKEN, "its secret "+bad.Name+" was "+w.reason)
+	}
+	for _, round := range slices.Clone(svc.CanaryRounds) {
+		s.cancelRound(svc, round, "secret "+bad.Name+" was "+w.reason)
+	}
+	left := svc.stableReleases()
+	svc.swapVersion(hasIt, previous)
+	s.recallReplaced(svc, left, w.decided)
+	s.refillGates(svc)
+	s.markSuccessesWithdrawn(svc, w, func(r *api.Release) bool {
+		stillGood := slices.ContainsFunc(svc.Good(), func(good *api.Release) bool { return good.Sequence == r.Sequence })
+		return hasIt(r) && !stillGood && broughtOnlyIt(svc.Rollout(r.Rollout))
+	})
+	s.record(cmd.By, "rolled secret %s of %s back from version %d to %d%s", bad.Name, svc.Name(), bad.Version, previous.Version, suffix(": ", req.Reason))
+	return w.bad, nil
+}
+
+// versionsToSwap returns the newest version of a secret that hosts have, and the one that they had before.
+func (s *State) versionsToSwap(svc *Service, name string) (bad *api.SecretRef, previous *api.Secret, err error) {
+	bad = versionIn(svc.Stable().GetRun(), name)
+	if r := svc.Running(); r != nil && r.StageIndex == 0 {
+		bad = cmp.Or(versionIn(r.Release.Run, name), bad)
+	}
+	if bad == nil || svc.Stable() == nil {
+		return nil, nil, reject(NotFound, "%s runs with no secret called %s: see `fleetwave secret list`", svc.Name(), name)
+	}
+	const remedy = ": give it the value that you want with `fleetwave secret set %[1]s %[2]s`"
+	for _, change := range svc.Changes {
+		if change.Secret.GetName() == name && change.Secret.Version > bad.Version && change.State == api.SettingsChange_STATE_REJECTED {
+			return nil, nil, reject(Conflict, "secret %[2]s of %[1]s has been rolled back already"+remedy, svc.Name(), name)
+		}
+	}
+	for _, r := range slices.Backward(svc.Rollouts) {
+		ref := versionIn(r.Previous.GetRun(), name)
+		if secret := s.secret(ref.GetId()); secret != nil && ref.Version < bad.Version {
+			return bad, secret, nil
+		}
+	}
+	return nil, nil, reject(Conflict, "no earlier version of secret %[2]s of %[1]s is kept"+remedy, svc.Name(), name)
+}
+
+// swapVersion gives some releases another version of a secret. A release that was nothing but the old version goes.
+func (svc *Service) swapVersion(hasIt func(*api.Release) bool, version *api.Secret) {
+	swapped := func(r *api.Release) *api.Release {
+		if !hasIt(r) {
+			return r
+		}
+		return withVersions(r, func(ref *api.SecretRef) *api.Secret {
+			if ref.Name != version.Name {
+				return nil
+			}
+			return version
+		})
+	}
+	gone := map[uint64]bool{}
+	for i, r := range svc.Good() {
+		if earlier := at(svc.Good(), i+1); earlier != nil && hasIt(r) && swapped(r).Id == swapped(earlier).Id {
+			gone[r.Sequence] = true
+		}
+	}
+	for _, stage := range svc.Stages {
+		// A later stage may have skipped the earlier release.
+		for i, r := range stage.Good {
+			gone[r.Sequence] = gone[r.Sequence] && i+1 < len(stage.Good) && swapped(stage.Good[i+1]).Id == swapped(r).Id
+		}
+	}
+	svc.dropReleases(func(r *api.Release) bool { return gone[r.Sequence] })
+	for _, stage := range svc.Stages {
+		svc.dropOldReleases(stage, hasIt)
+		for i, r := range stage.Good {
+			stage.Good[i] = swapped(r)
+		}
+		for _, w := range stage.Waiting {
+			w.Release = swapped(w.Release)
+		}
+	}
+}

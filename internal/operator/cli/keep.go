@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+	"github.com/fleetwave/fleetwave/internal/transport/goalcall"
+)
+
+const (
+	// Besides the relays, hostsAskedForGoal hosts are asked, spread over the first hostsListedForGoal.
+	hostsAskedForGoal, hostsListedForGoal = 16, 1000
+
+	howToKeep   = "Hosts stay as they are, and every service is frozen. Run `fleetwave keep` to take over what they run now."
+	mayNeedKeep = "If hosts may have had decisions that it lacks, they stay as they are, and `fleetwave status` asks for `fleetwave keep`."
+)
+
+func (a *app) keepCommand() *cobra.Command {
+	var request api.KeepRequest
+	c := a.order("keep [SERVICE]", "After a restore or an overrule, have hosts keep what they run, in one service or in all",
+		func(ctx context.Context, key string, args []string) error {
+			if request.Build != "" && (len(args) == 0 || request.Recorded) {
+				return usageError("--build needs a SERVICE, and does not go with --recorded")
+			}
+			services, err := a.awaitingKeep(ctx, args)
+			if err != nil {
+				return refusedError(err)
+			}
+			goals := goalcall.NewClient(a.id)
+			defer goals.Close()
+			var refusals []error
+			for _, service := range services {
+				order := proto.CloneOf(&request)
+				order.Key, order.Service = key+"-"+service, service
+				if err := a.keep(ctx, goals, order); client.Refused(err) {
+					refusals = append(refusals, errors.New(client.Message(err)))
+				} else if err != nil {
+					return orderError(err, key)
+				}
+			}
+			if len(refusals) > 0 {
+				return &exitError{ExitRefused, errors.Join(refusals...)}
+			}
+			return nil
+		})
+	reasonFlag(c, &request.Reason)
+	c.Flags().BoolVar(&request.Recorded, "recorded", false, "instead, send hosts back to what the controllers have on record")
+	c.Flags().StringVar(&request.Build, "build", "", "instead, send hosts to this `build` without waves, with the newest settings")
+	c.Flags().BoolVar(&request.Thaw, "thaw", false, "also thaw the services that show no other reason to be frozen")
+	return a.onService(c)
+}
+
+// awaitingKeep returns the service that was named, or else all that wait.
+func (a *app) awaitingKeep(ctx context.Context, named []string) (services []string, err error) {
+	if err := a.client.RefreshMemberList(ctx); err != nil || len(named) > 0 {
+		return named, err
+	}
+	list, err := a.client.ListServices(ctx, &api.ListServicesRequest{})
+	for _, s := range list.GetServices() {
+		if s.AwaitsKeep {
+			services = append(services, s.Service.Name)
+		}
+	}
+	if err == nil && len(services) == 0 {
+		a.notef("No service is waiting for that.")
+	}
+	return services, err
+}
+
+func (a *app) keep(ctx context.Context, goals *goalcall.Client, order *api.KeepRequest) error {
+	list, err := a.client.ListHosts(ctx, &api.ListHostsRequest{Service: order.Service, Limit: hostsListedForGoal})
+	if err != nil {
+		return err
+	}
+	nodes, asked := slices.Clone(a.id.Servers(api.Role_ROLE_RELAY)), min(hostsAskedForGoal, len(list.Hosts))
+	for i := range asked {
+		nodes = append(nodes, list.Hosts[i*len(list.Hosts)/asked].Node)
+	}
+	order.LastGoal = goals.Newest(ctx, order.Service, nodes)
+	now, err := a.client.Keep(ctx, order)
+	if err != nil {
+		return err
+	}
+	return a.show(now, func() { a.printKept(ctx, order.Service, now) })
+}
+
+func (a *app) printKept(ctx context.Context, service string, now *api.GetServiceResponse) {
+	if now.Goal.GetDeleted() {
+		a.printf("%s had been deleted, and is again.", service)
+		return
+	}
+	a.printf("%s has %s.", service, describeRelease(now.Goal.GetStable()))
+	if refs := fleet.SecretRefs(now.Goal.GetStable().GetRun()); len(refs) > 0 {
+		known, err := a.client.ListSecrets(ctx, &api.ListSecretsRequest{Service: service})
+		for _, ref := range refs {
+			if err == nil && !slices.ContainsFunc(known.Secrets, func(s *api.Secret) bool { return s.Id == ref.Id }) {
+				a.printf("  Only its hosts still have secret %s, so no new host can start it: run `fleetwave secret set %s %[1]s`.", ref.Name, service)
+			}
+		}
+	}
+	if now.FrozenBecause != "" {
+		a.printf("  It is frozen until `fleetwave thaw %s`: %s.", service, now.FrozenBecause)
+	}
+}

@@ -1,0 +1,89 @@
+// Package goalcall lets an admin fetch a service's signed goal from relays and hosts, which have it after the controllers have lost it.
+package goalcall
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/transport/identity"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
+)
+
+const timeout = 5 * time.Second
+
+// Handler serves the goals that a function finds. That returns nil for a service that it does not know.
+func Handler(find func(service string) *api.Signed) (string, http.Handler) {
+	return apiconnect.NewGoalsHandler(handler(find), connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes))
+}
+
+type handler func(service string) *api.Signed
+
+func (find handler) GetGoal(ctx context.Context, req *api.GoalRequest) (*api.Signed, error) {
+	if wire.Caller(ctx).GetRole() != api.Role_ROLE_ADMIN {
+		return nil, wire.Refusal(connect.CodePermissionDenied, errors.New("only an admin may fetch a goal"))
+	}
+	if err := fleet.CheckName("service", req.Service); err != nil {
+		return nil, wire.Refusal(connect.CodeInvalidArgument, err)
+	}
+	if goal := find(req.Service); goal != nil {
+		return goal, nil
+	}
+	return nil, wire.Refusal(connect.CodeNotFound, fmt.Errorf("this node has no goal of %s", req.Service))
+}
+
+// A Client asks relays and hosts. It does not ask one again that has failed to answer. It is not safe for concurrent use.
+type Client struct {
+	id     *identity.Identity
+	http   map[api.Role]*http.Client
+	silent map[string]bool
+}
+
+// NewClient returns a client, which must be closed.
+func NewClient(id *identity.Identity) *Client {
+	c := &Client{id: id, http: map[api.Role]*http.Client{}, silent: map[string]bool{}}
+	for _, role := range []api.Role{api.Role_ROLE_RELAY, api.Role_ROLE_HOST} {
+		c.http[role] = wire.HTTPClient(id, role)
+	}
+	return c
+}
+
+// Close hangs up.
+func (c *Client) Close() {
+	for _, client := range c.http {
+		client.CloseIdleConnections()
+	}
+}
+
+// Newest returns the goal with the highest epoch that any of the nodes has, or nil. So a node that lies can only fail to help.
+func (c *Client) Newest(ctx context.Context, service string, nodes []*api.Node) (newest *api.Signed) {
+	asking, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	answers, errs := make([]*api.Signed, len(nodes)), make([]error, len(nodes))
+	var calls sync.WaitGroup
+	for i, n := range nodes {
+		if !c.silent[n.Name] {
+			client := apiconnect.NewGoalsClient(c.http[n.Role], "https://"+n.Address, connect.WithReadMaxBytes(fleet.MaxRequestBytes))
+			calls.Go(func() { answers[i], errs[i] = client.GetGoal(asking, &api.GoalRequest{Service: service}) })
+		}
+	}
+	calls.Wait()
+	var epoch uint64
+	for i, signed := range answers {
+		if connect.CodeOf(errs[i]) == connect.CodeDeadlineExceeded {
+			c.silent[nodes[i].Name] = true
+		}
+		if goal := new(api.Goal); signed != nil && c.id.Open(signed, goal) == nil && goal.Service == service && goal.Epoch > epoch {
+			newest, epoch = signed, goal.Epoch
+		}
+	}
+	return newest
+}
