@@ -46,13 +46,14 @@ func (a *abandonment) observe(t *term, svc *state.Service) {
 	counted := t.state.CountedIn(svc, 0)
 	failing = roaring.AndNot(roaring.And(failing, counted), reporting(api.Fact_KIND_KEEPS_FAILING, r.Previous.Rollout))
 	most := func(hosts *roaring.Bitmap) bool { return 2*int(hosts.AndCardinality(failing)) > count(counted) }
-	healthyOn := func(release *api.Release) bool { return most(reporting(api.Fact_KIND_HEALTHY, release.Id)) }
+	onStable := reporting(api.Fact_KIND_HEALTHY, svc.Stable().Id)
+	onAnother := roaring.AndNot(t.reports.hostsWithAny(svc.Name(), api.Fact_KIND_HEALTHY), onStable)
 	switch known := a.rollout == r.Id; {
-	case !known && most(reporting(api.Fact_KIND_GAVE_UP, r.Id)) && healthyOn(r.Previous):
+	case !known && most(reporting(api.Fact_KIND_GAVE_UP, r.Id)) && most(onAnother):
 		*a = abandonment{rollout: r.Id, lasted: t.now() - fleet.Millis(state.OpenWave(r).Opened.FleetMs), lastSeenOff: t.now()}
 	case !known || !most(failing):
 		*a = abandonment{}
-	case !healthyOn(r.Release):
+	case !most(onStable):
 		a.lastSeenOff = t.now()
 	case t.now() > a.lastSeenOff+a.lasted/2 || a.lasted/2 > maxWatch:
 		// Hosts try the release again now and then. This time it has outlived its fault, which an outage may have caused, or else

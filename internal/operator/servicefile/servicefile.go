@@ -82,7 +82,9 @@ func readService(v value) *api.Service {
 	}
 	fleet.FillWaves(s.Policy, v.lines["rollout.bake"] > 0)
 	fleet.FillDefaults(s)
-	if s.Name == fleet.AgentService {
+	if v.lines["name"] == 0 {
+		v.note(v.line, "name is missing: give the service one")
+	} else if s.Name == fleet.AgentService {
 		v.note(v.lines["name"], "name %s is reserved for `fleetwave upgrade`: choose another", s.Name)
 	} else if err := fleet.CheckService(s); err != nil {
 		for message := range strings.SplitSeq(err.Error(), "\n") {

@@ -91,16 +91,22 @@ func (r *reader) noteSyntaxError(err error, lines []string) {
 	if syntax.ContextMark.Line > 0 {
 		first = min(syntax.ContextMark.Line, last)
 	}
-	for line := last; line >= max(1, min(first, last-1)); line-- {
-		if found := falseSpace.FindString(lines[line-1]); found != "" && !strings.HasPrefix(strings.TrimLeft(lines[line-1], " "), "#") {
+	for line := last; line > 0; line-- {
+		if text := strings.TrimLeft(lines[line-1], " "); text == "" || text[0] == '#' {
+			continue
+		} else if found := falseSpace.FindString(text); found != "" {
 			r.note(line, "this line has %s: replace it with a plain space", describeSpace(found))
 			return
+		} else if line < last && line <= first {
+			break
 		}
 	}
 	why := syntax.Message
 	switch {
 	case strings.HasPrefix(strings.TrimLeft(lines[last-1], " "), "\t"):
 		why = "indent with spaces, not tabs"
+	case strings.Contains(why, "cannot start any token"):
+		why = fmt.Sprintf("%.40q has something that starts with `, @ or %%: remove it, or put the value in quotes", strings.TrimSpace(lines[last-1]))
 	case strings.Contains(why, "unknown anchor"):
 		why += ": an anchor does not reach past ---, so write services that share one as a list; or put a value that starts with * in quotes"
 	case strings.Contains(why, "incompatible YAML"):

@@ -25,14 +25,24 @@ type company struct {
 	t        *testing.T
 	provider *oidctest.Provider
 	url      string // the dashboard's
+	address  string // the fleet's, for signing in
 	access   string // the text of the access file
 }
 
 // newCompany serves the dashboard at a site such as http://127.0.0.1, on a free port.
 func newCompany(t *testing.T, site string) *company {
+	c, port := newCompanyWithoutDashboard(t, site)
+	if strings.HasPrefix(site, "https") {
+		c.serve(port, c.certificateFlags()...)
+	} else {
+		c.serve(port)
+	}
+	return c
+}
+
+func newCompanyWithoutDashboard(t *testing.T, site string) (c *company, port string) {
 	t.Parallel()
-	c := &company{t: t, Fleet: devtest.Start(t)}
-	port := supervisortest.Port(t)
+	c, port = &company{t: t, Fleet: devtest.Start(t)}, supervisortest.Port(t)
 	c.url = site + ":" + port
 	c.provider = oidctest.Start(t, c.url+"/callback")
 	example, err := os.ReadFile("../../../examples/sign-in/access.yaml")
@@ -40,22 +50,28 @@ func newCompany(t *testing.T, site string) *company {
 		t.Fatal(err)
 	}
 	c.access = strings.Replace(string(example), "http://127.0.0.1:9400", c.provider.Issuer, 1)
-	address := regexp.MustCompile(`--fleet (\S+)`).FindStringSubmatch(c.Do(t, "access", "apply", c.file(c.access)))[1]
+	c.address = regexp.MustCompile(`--fleet (\S+)`).FindStringSubmatch(c.Do(t, "access", "apply", c.file(c.access)))[1]
+	return c, port
+}
 
-	server := exec.Command(c.Program, "dashboard", "serve", "--fleet", address, "--url", c.url, "--listen", "127.0.0.1:"+port)
-	if strings.HasPrefix(site, "https") {
-		server.Args = append(server.Args, c.certificateFlags()...)
-	}
-	server.Stderr = t.Output()
+// serve starts an instance of the dashboard.
+func (c *company) serve(port string, flags ...string) *exec.Cmd {
+	server := exec.Command(c.Program, append([]string{"dashboard", "serve", "--fleet", c.address, "--url", c.url, "--listen", "127.0.0.1:" + port}, flags...)...)
+	c.start(server, port)
+	return server
+}
+
+// start runs a server until the test ends, and waits for it to listen.
+func (c *company) start(server *exec.Cmd, port string) {
+	server.Stderr = c.t.Output()
 	if err := server.Start(); err != nil {
-		t.Fatal(err)
+		c.t.Fatal(err)
 	}
-	t.Cleanup(func() { server.Process.Kill(); server.Wait() })
-	waittest.Poller(50*time.Millisecond, patience)(t, "the dashboard to listen", func() bool {
+	c.t.Cleanup(func() { server.Process.Kill(); server.Wait() })
+	waittest.Poller(50*time.Millisecond, patience)(c.t, server.Path+" to listen", func() bool {
 		response, err := http.Get("http://127.0.0.1:" + port + "/healthz")
 		return err == nil && response.Body.Close() == nil
 	})
-	return c
 }
 
 // certificateFlags borrows the certificate of Go's test servers.

@@ -1,6 +1,7 @@
 // The dashboard's state, and what changes it: the status stream, slower reads beside it, and the operator.
 
 import {call, signOut, watch} from './api.js';
+import {maxCommits} from './commits.js';
 import {$, h, show} from './dom.js';
 import {duration, sentence} from './format.js';
 import {drawMap, listenToMap} from './map.js';
@@ -14,7 +15,7 @@ const staleAfterMs = 3000;
 // Details come from the leader and not from a relay, so they are read sparingly: every detailEveryMs or, when the status
 // changes, at most every detailGapMs. The day's commits are many, and are read every shippedEveryMs.
 const detailEveryMs = 5000, detailGapMs = 1500, shippedEveryMs = 60_000, panelEveryMs = 2000, sessionCheckMs = 5000;
-const maxCommits = 50, maxRollouts = 30, maxHosts = 100, maxShipped = 2000;
+const maxRollouts = 30, maxHosts = 100, maxShipped = 2000;
 
 const noDetail = {history: [], commits: [], times: [], barred: [], unread: true};
 const state = {

@@ -4,6 +4,8 @@ import {h, badge, card, table} from './dom.js';
 import {clock, count, duration, elapsed, number, sentence, timeOfDay} from './format.js';
 import {commitLink, over} from './place.js';
 
+export const maxCommits = 50;
+
 export const canaryResults = {
   RESULT_UNSPECIFIED: ['busy', 'Running'], RESULT_PASSED: ['good', 'Passed'], RESULT_FAILED: ['bad', 'Failed'],
   RESULT_CANCELLED: ['idle', 'Cancelled'],
@@ -62,7 +64,8 @@ export function commitsCard(status, rollout, {commits, times, barred, ageMs}, no
   const queued = rollout?.id === status.rollout?.id ? status.queuedCommits - (rollout?.ending ? 0 : carried) : 0;
   return h('div.commits', {id: 'commits'},
     card(`Commits, from merge to ${status.stages[0]?.name ?? 'fleet'}`,
-      `${number(carried)} in this rollout` + (queued > 0 ? `, ${number(queued)} waiting` : ''),
+      `${number(carried)} in this rollout` + (queued > 0 ? `, ${number(queued)} waiting` : '') +
+        (commits.length >= maxCommits ? `; only the newest ${maxCommits} are listed` : ''),
       table(['Commit', 'Subject', 'Merged', 'Build', 'Queue', '(Canary)', 'Rollout', 'In all', 'State'], commits.map((c, i) => [
         commitLink(c.id), [c.subject, h('span.quiet', ` · ${c.author}`), h('span.why.clipped', remark(c))], c.seen && clock(c.seen),
         ...steps(c, times[i], rollout, ageMs, now),

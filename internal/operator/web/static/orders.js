@@ -48,7 +48,7 @@ const orders = {
         r.settingsOnly || r.release.build === r.previous?.build ? ' with its new settings.' : ', and bars it from running again.'],
       [r.previous
         ? [`All ${count(r.hostCount, 'host')}${r.stage && ` of ${r.stage}`} go back to `, build(r.previous.build),
-          r.previous.settingsRevision !== r.release.settingsRevision && ', with the earlier settings and secrets,', ' at once, with no waves.']
+          r.previous.settingsRevision !== r.release.settingsRevision && ', with the earlier settings and the newest secrets,', ' at once, with no waves.']
         : h('b', 'There is no earlier build, so the hosts will run nothing.'),
       r.stage && ' So does any other stage that has this release, or a later one.',
       r.ending ? freezes : ' If the rollout succeeds first, it is withdrawn, and the service is frozen.'],

@@ -132,7 +132,8 @@ async function difference({service, from, to}) {
     h('h3', 'Settings'),
     changed.length ? table(['Key', 'From', 'To'], changed.map(key => [h('code', key), value(before.get(key)), value(after.get(key))]))
       : h('p.quiet', 'They are the same.'),
-    h('h3', between ? `${count(between, 'commit')} ${high > low ? 'added' : 'taken away'}` : 'Commits'),
+    h('h3', between ? `${count(between, 'commit')} ${high > low ? 'added' : 'taken away'}` : 'Commits',
+      commits.length < between && h('small', ` (only ${number(commits.length)} are listed)`)),
     between ? table(['Commit', 'Subject', 'Author'], commits.toReversed().map(c => [commitLink(c.id), c.subject, c.author]))
       : h('p.quiet', low ? 'They are built from the same commit.' : 'The fleet does not know the commits of both.'));
 }
