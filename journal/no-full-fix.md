@@ -45,4 +45,4 @@ So [the promises](../docs/GUARANTEES.md) now say, in figures, when a controller 
 
 One case of X20 had no known cause: a bare majority with one empty disk elects nobody if writes take 2 s. Its log shows a chain of limits. A fence is
 answered only after a synced write, and a probe waits for 2 s. With 7 s for a fence both controllers were vouched for, but the empty one then gave up
-waiting for a leader after 4 s, in the middle of the other's election, and fenced again. That was not kept, since it elected no leader either.
+waiting for a leader after 4 s, in the middle of the other's election, and fenced again. That was not kept, since it elected no leader either. With writes of 1 s and no change, 10 runs of 10 had a leader.

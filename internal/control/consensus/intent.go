@@ -15,7 +15,7 @@ import (
 // back once another has been committed in its place. The witnesses can promise neither, so they do not vouch while the newest
 // log that answers has an open intent. Every entry says whether one is open, so the end of a log tells without the FSM.
 
-// intentFlag follows the tag of an entry that is proposed while an intent is open. Version 0.1.0 ignores it.
+// intentFlag follows the tag of an entry that is proposed while an intent is open.
 const intentFlag = 1
 
 // intent is a term's record of whether an intent is open.
