@@ -739,7 +739,9 @@ type Node struct {
 	Session *Session `protobuf:"bytes,22,opt,name=session,proto3" json:"session,omitempty"`
 	// Stands for the node's key in MemberList.revoked_serials, and is never given to another key. A host's first key has
 	// none, and goes by the host's number. Other keys without one are revoked by value.
-	KeySerial     uint64 `protobuf:"varint,23,opt,name=key_serial,json=keySerial,proto3" json:"key_serial,omitempty"`
+	KeySerial uint64 `protobuf:"varint,23,opt,name=key_serial,json=keySerial,proto3" json:"key_serial,omitempty"`
+	// The version of this record with which an operator last changed a host's labels, or zero. Certificates have it too.
+	LabelsVersion uint64 `protobuf:"varint,580,opt,name=labels_version,json=labelsVersion,proto3" json:"labels_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,13 @@ func (x *Node) GetSession() *Session {
 func (x *Node) GetKeySerial() uint64 {
 	if x != nil {
 		return x.KeySerial
+	}
+	return 0
+}
+
+func (x *Node) GetLabelsVersion() uint64 {
+	if x != nil {
+		return x.LabelsVersion
 	}
 	return 0
 }
@@ -5752,7 +5761,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfleet_ms\x18\x01 \x01(\x03R\afleetMs\x12 \n" +
 	"\fwall_unix_ms\x18\x02 \x01(\x03R\n" +
 	"wallUnixMs\x12\x1c\n" +
-	"\tclock_run\x18\xa8\x05 \x01(\aR\bclockRun\"\xdf\x04\n" +
+	"\tclock_run\x18\xa8\x05 \x01(\aR\bclockRun\"\x87\x05\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x16\n" +
@@ -5775,7 +5784,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05scope\x18\x15 \x01(\v2\x13.fleetwave.v1.ScopeR\x05scope\x12/\n" +
 	"\asession\x18\x16 \x01(\v2\x15.fleetwave.v1.SessionR\asession\x12\x1d\n" +
 	"\n" +
-	"key_serial\x18\x17 \x01(\x04R\tkeySerial\x1a9\n" +
+	"key_serial\x18\x17 \x01(\x04R\tkeySerial\x12&\n" +
+	"\x0elabels_version\x18\xc4\x04 \x01(\x04R\rlabelsVersion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x01\n" +

@@ -24,7 +24,10 @@ itself if the log is no backup, every relay has connected, and none has a newer 
 **A service that the backup lacks** was stopped by the first `apply`, since its new goal had no release. The stores' forgotten builds name their service, so that `apply` now
 waits for `keep` too. A service that the backup has as deleted keeps its old epoch, which hosts of a later incarnation ignore.
 
-**What is left.** Labels are part of the directory and not of a goal, so they go back at once, and a host that was relabelled after the backup changes services. A secret that
+**Labels** are part of the directory and not of a goal, so at first they still went back, and moved a host between services. Believing any certificate would let a thief get back a label, and with it
+secrets. Its time of issue would have needed clocks, and a list of the hosts that have been relabelled since. So a certificate now has the version of the record that gave it its labels. Only a lost order leaves that above the record's own.
+
+**What is left.** A host that version 0.2.0 relabelled after the backup has no such version, and goes back. A secret that
 was set after the backup exists only on the hosts, and `keep` names it.
 
 ## Builds by age

@@ -34,3 +34,18 @@ func (c control) Keep(ctx context.Context, req *api.KeepRequest) (*api.GetServic
 		return describeService(ctx, t, svc), restsOn(t, svc), nil
 	})
 }
+
+// keepLabels comes before a host's certificate is renewed. If a restore has lost a change of its labels, it makes that change again, so
+// that the host stays in its services.
+func (t *term) keepLabels(host *api.Node) error {
+	t.machine.Lock()
+	change := t.state.LostLabels(host)
+	t.machine.Unlock()
+	if change == nil {
+		return nil
+	}
+	if out := t.submit(&api.Command{By: t.Identity.Node().Name, Kind: &api.Command_ChangeNode{ChangeNode: change}}); out.Err != nil {
+		return connect.NewError(connect.CodeUnavailable, out.Err)
+	}
+	return nil
+}

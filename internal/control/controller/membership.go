@@ -124,6 +124,9 @@ func (m membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Cred
 	// Take the authority before the check below. Otherwise the first rotation could come between the two, and an admin
 	// who is not on record would get a certificate under the new keys.
 	authority := t.Identity.Authority()
+	if err := t.keepLabels(who); err != nil {
+		return nil, err
+	}
 	n, err := read(ctx, func(t *term) (*api.Node, uint64, error) {
 		switch n := t.state.Node(who.Name); {
 		case n == nil && who.Role == api.Role_ROLE_ADMIN && t.state.MemberList().Keys == nil:

@@ -57,6 +57,7 @@ func (s *State) relabel(by string, n *api.Node, change *api.ChangeNodeRequest) e
 	if err := fleet.CheckNode(n); err != nil {
 		return reject(Invalid, "%v", err)
 	}
+	n.LabelsVersion = s.data.Serial + 1
 	s.putNode(n)
 	for _, svc := range s.Services() {
 		if svc.Running() != nil && !s.Countable(svc).Contains(n.Number) {

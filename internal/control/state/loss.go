@@ -1,7 +1,9 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -268,4 +270,22 @@ func (s *State) recallLost(svc *Service, last *api.Goal, decided *api.Stamp) {
 			staying = append(staying, a.Release)
 		}
 	}
+}
+
+// LostLabels returns the change that gives a host the labels in its certificate, if those were given after its record was last written.
+// That is so only if the order has been lost. Otherwise it returns nil.
+func (s *State) LostLabels(certified *api.Node) *api.ChangeNodeRequest {
+	n := s.Node(certified.Name)
+	if n == nil || !bytes.Equal(n.PublicKey, certified.PublicKey) || certified.LabelsVersion <= n.Version {
+		return nil
+	}
+	change := &api.ChangeNodeRequest{
+		Name: n.Name, Action: api.ChangeNodeRequest_ACTION_LABEL, SetLabels: certified.Labels, Reason: "its certificate has them, from an order that has been lost",
+	}
+	for _, key := range slices.Sorted(maps.Keys(n.Labels)) {
+		if _, kept := certified.Labels[key]; !kept {
+			change.RemoveLabels = append(change.RemoveLabels, key)
+		}
+	}
+	return change
 }

@@ -170,3 +170,22 @@ func TestARollbackThatARestoreHasLostIsOnRecordAgain(t *testing.T) {
 		t.Error("the settings that were rolled back have shipped again")
 	}
 }
+
+func TestOnlyLabelsThatAreNewerThanItsRecordAreTakenFromAHostsCertificate(t *testing.T) {
+	l := New(t, 1, nil)
+	labelled := func(tier string) *api.Node {
+		order := change("h1", api.ChangeNodeRequest_ACTION_LABEL)
+		order.GetChangeNode().SetLabels = map[string]string{"tier": tier}
+		l.Must(order)
+		return l.Node("h1")
+	}
+	beforeBackup, atBackup := labelled("secret"), labelled("web")
+	var afterBackup *api.Node
+	restoredAfter(l, func() { afterBackup = labelled("db") })
+	if l.LostLabels(beforeBackup) != nil || l.LostLabels(atBackup) != nil || l.LostLabels(afterBackup).GetSetLabels()["tier"] != "db" {
+		t.Errorf("the three certificates lead to %v, %v and %v", l.LostLabels(beforeBackup), l.LostLabels(atBackup), l.LostLabels(afterBackup))
+	}
+	if labelled("spare"); l.LostLabels(afterBackup) != nil {
+		t.Error("an old certificate undoes an order from after the restore")
+	}
+}

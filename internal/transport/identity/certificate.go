@@ -24,6 +24,7 @@ const (
 	// sessionField marks a certificate that comes from a sign-in, and holds Session.SignOuts.
 	sessionField   = "session"
 	keySerialField = "key"
+	labelsField    = "labelled"
 )
 
 func describe(n *api.Node) *url.URL {
@@ -38,6 +39,9 @@ func describe(n *api.Node) *url.URL {
 	}
 	if n.KeySerial != 0 {
 		query.Set(keySerialField, strconv.FormatUint(n.KeySerial, 10))
+	}
+	if n.LabelsVersion != 0 {
+		query.Set(labelsField, strconv.FormatUint(n.LabelsVersion, 10))
 	}
 	for key, value := range n.Labels {
 		query.Set(labelPrefix+key, value)
@@ -84,6 +88,11 @@ func PeerOf(cert *x509.Certificate) (*api.Node, error) {
 	}
 	if query.Has(keySerialField) {
 		if n.KeySerial, err = strconv.ParseUint(query.Get(keySerialField), 10, 64); err != nil {
+			return nil, fmt.Errorf("in the certificate: %w", err)
+		}
+	}
+	if query.Has(labelsField) {
+		if n.LabelsVersion, err = strconv.ParseUint(query.Get(labelsField), 10, 64); err != nil {
 			return nil, fmt.Errorf("in the certificate: %w", err)
 		}
 	}
