@@ -102,3 +102,20 @@ In both fixtures, every controller's translation agrees with the others' after e
 - I ran the tests of `rollout` through the whole path, writer and replica. Dozens failed, all for one reason as far as I looked: they keep a pointer to a rollout and wait for its ending to appear there,
   and a replica replaces messages. The leader itself reads its pointers again after each change. So those tests mirror the state into records, and only `explore`, `sim` and real fleets read a decoded one.
 - The first migration copies the state. That broke a test which kept such a pointer across its first election, and I had landed the change before I saw it. Tests now start at the present version.
+- Only controllers got a new mark for their folders. An agent that was given such a folder by mistake then advised emptying it, and a controller would have marked a store's as its own. Each now says whose it is.
+
+## At 120,000 hosts
+
+`fleetwave-lab swell --hosts 120000 --phases leader` on 32 idle cores (AMD EPYC), in turn, three times each. The second column is `bab80a7b`, which also has other changes since 0.2.0.
+Every answer was right. Both end with `ok: false`, which stands for a missed target. Which one was not kept; 0.2.0 is known to miss the second in which a goal should spread.
+
+| | 0.2.0 | Records | Ratio of medians |
+|---|---|---|--:|
+| A rollout, s | 16.7, 16.2, 15.6 | 16.4, 16.0, 16.2 | 1.00 |
+| A dead leader makes it longer by, s | 4.0, 4.0, 3.4 | 3.9, 3.5, 3.4 | 0.88 |
+| The next wave is late by, s | 3.5, 3.4, 3.2 | 3.6, 3.5, 3.2 | 1.03 |
+| Enrolling all hosts, s | 70, 60, 54 | 61, 58, 60 | 0.99 |
+| Rolling out all 26 services at once, s | 32.2, 32.1, 25.5 | 37.3, 34.2, 35.0 | 1.09 |
+| The busiest controller's memory in a rollout, MB | 398, 406, 400 | 816, 812, 821 | 2.0 |
+
+The memory is the price: a leader has two tables and two directories of 120,000 nodes. Rolling out all services was slower in every pair, and the cause has not been looked for.

@@ -26,6 +26,9 @@ const (
 // formatOneFolders has a folder that each role made in format 1, which had no mark.
 var formatOneFolders = []string{"raft", "witness", "services", "builds"}
 
+// otherRolesFiles has a file that an agent, a builder and a store each make.
+var otherRolesFiles = []string{"agent.lock", "builder.lock", "fleetwave-store"}
+
 func formatMark(dataDir string, format int) string {
 	return filepath.Join(dataDir, fmt.Sprint("format-", format))
 }
@@ -34,6 +37,9 @@ func formatMark(dataDir string, format int) string {
 // would otherwise take the files there for damaged ones, and replace them.
 func claimFormat(dataDir string, role api.Role) error {
 	wanted, perm := dataFormat, os.FileMode(0o755) // Programs and builds that run as other users must be able to reach their files.
+	if err := checkNotShared(dataDir, role); err != nil {
+		return err
+	}
 	if role == api.Role_ROLE_CONTROLLER {
 		if err := migrateCommandLog(dataDir); err != nil {
 			return err
@@ -63,6 +69,23 @@ func claimFormat(dataDir string, role api.Role) error {
 		return err
 	}
 	return atomicfile.WriteFile(formatMark(dataDir, wanted), nil, 0o644)
+}
+
+// checkNotShared keeps a controller and a node of another role out of each other's folders. Their formats differ, so each would take
+// the other's mark for that of another version.
+func checkNotShared(dataDir string, role api.Role) error {
+	has := func(name string) bool {
+		_, err := os.Lstat(filepath.Join(dataDir, name))
+		return err == nil
+	}
+	isControllers := has("raft")
+	switch {
+	case role != api.Role_ROLE_CONTROLLER && isControllers:
+		return fmt.Errorf("%s is a controller's data folder: give this node a --data of its own", dataDir)
+	case role == api.Role_ROLE_CONTROLLER && !isControllers && slices.ContainsFunc(otherRolesFiles, has):
+		return fmt.Errorf("%s is another node's data folder: give this controller a --data of its own", dataDir)
+	}
+	return nil
 }
 
 // migrateCommandLog converts a controller's folder, or finishes doing so, if it has the mark of commandLogFormat.
