@@ -1,10 +1,7 @@
 package fleet
 
 import (
-	"fmt"
-	"hash/crc32"
 	"maps"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -18,11 +15,6 @@ import (
 // logins in URLs nor the versions of secrets.
 func DescribeService(s *api.Service) map[string]string {
 	s = SpecWithoutLogins(s)
-	for i, receiver := range s.Notify { // A webhook's path is often its password.
-		if u, err := url.Parse(receiver); err == nil {
-			s.Notify[i] = fmt.Sprintf("%s (%04x)", u.Host, uint16(crc32.ChecksumIEEE([]byte(receiver))))
-		}
-	}
 	for _, ref := range SecretRefs(s.Run) {
 		ref.Version, ref.Id = 0, ""
 	}

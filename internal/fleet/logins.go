@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"net/url"
 	"regexp"
 	"slices"
@@ -21,13 +23,20 @@ func hideLogin(address string) string { return loginInURL.ReplaceAllString(addre
 func HasLogin(address string) bool { return hideLogin(address) != address }
 
 // HostOfWebhook hides all of a webhook's address but its host. Most receivers take the path or the query as their password.
+// A short checksum takes their place, so that a change shows. An address that has been hidden already stays as it is.
 func HostOfWebhook(address string) string {
-	u, err := url.Parse(hideLogin(address))
-	if err != nil || u.Host == "" {
-		return "***"
+	address = hideLogin(address)
+	if hiddenWebhook.MatchString(address) {
+		return address
 	}
-	return u.Scheme + "://" + u.Host + "/***"
+	host := "***"
+	if u, err := url.Parse(address); err == nil && u.Host != "" {
+		host = u.Host
+	}
+	return fmt.Sprintf("%s (%04x)", host, uint16(crc32.ChecksumIEEE([]byte(address))))
 }
+
+var hiddenWebhook = regexp.MustCompile(`^[^/ ]+ \([0-9a-f]{4}\)$`)
 
 // SpecWithoutLogins returns a copy of a service's file in which the login of every address is hidden, and the path of every webhook.
 func SpecWithoutLogins(spec *api.Service) *api.Service {

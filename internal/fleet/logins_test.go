@@ -28,15 +28,23 @@ func TestAFailedRequestIsDescribedWithoutItsAddress(t *testing.T) {
 	}
 }
 
-func TestOnlyTheHostOfAWebhookIsShown(t *testing.T) {
-	for address, want := range map[string]string{
-		"https://hooks.example.com/services/T1/hunter2": "https://hooks.example.com/***",
-		"https://hooks.example.com:8443?key=hunter2":    "https://hooks.example.com:8443/***",
-		"https://hunter2:12/34@hooks.example.com/":      "https://hooks.example.com/***",
+func TestOnlyTheHostOfAWebhookIsShownAndYetAChangeShows(t *testing.T) {
+	for address, host := range map[string]string{
+		"https://hooks.example.com/services/T1/hunter2": "hooks.example.com",
+		"https://hooks.example.com:8443?key=hunter2":    "hooks.example.com:8443",
+		"https://hunter2:12/34@hooks.example.com/":      "hooks.example.com",
 		"hunter2": "***",
 	} {
-		if got := SpecWithoutLogins(&api.Service{Notify: []string{address}}).Notify[0]; got != want {
+		file := &api.Service{Notify: []string{address}}
+		shown := SpecWithoutLogins(file)
+		if got := shown.Notify[0]; !strings.HasPrefix(got, host+" (") || strings.Contains(got, "hunter2") {
 			t.Errorf("%s is shown as %s", address, got)
+		}
+		if keys := DifferingKeys(DescribeService(shown), DescribeService(file)); len(keys) > 0 {
+			t.Errorf("to a viewer, the file with %s differs from itself in %s", address, keys)
+		}
+		if changed := (&api.Service{Notify: []string{address + "x"}}); len(DifferingKeys(DescribeService(shown), DescribeService(changed))) == 0 {
+			t.Errorf("a change to %s does not show", address)
 		}
 	}
 }
