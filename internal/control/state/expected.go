@@ -94,18 +94,13 @@ func (s *State) noteFileChanges(svc *Service, by string, spec *api.Service) {
 		}
 	}
 	before := fleet.DescribeService(svc.Spec)
-	keys := fleet.DifferingKeys(before, fleet.DescribeService(spec))
-	for _, key := range keys {
+	for _, key := range fleet.DifferingKeys(before, fleet.DescribeService(spec)) {
 		svc.FileChanges = append(svc.FileChanges, &api.FileChange{
 			Key: checksum(key), FormerValue: checksum(before[key]), MadeFleetMs: s.data.Now.GetFleetMs(), KnownTo: []string{by},
 		})
 	}
 	svc.FileChanges = svc.FileChanges[max(0, len(svc.FileChanges)-maxGuardedChanges):]
-	// Descriptions leave out passwords, which are in these.
-	withLogins := func(s *api.Service) *api.Service {
-		return &api.Service{Source: s.Source, Policy: s.Policy, Notify: s.Notify}
-	}
-	if len(keys) > 0 || !proto.Equal(withLogins(svc.Spec), withLogins(spec)) {
+	if !proto.Equal(svc.Spec, spec) {
 		svc.FileVersion++
 	}
 }

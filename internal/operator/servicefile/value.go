@@ -29,11 +29,11 @@ type reader struct {
 	problems []problem
 }
 
-// maxProblems is the most that are reported. One mistake under an anchor could otherwise fill many screens.
+// maxProblems is the most that are reported, and each is cut short too. One mistake under an anchor could otherwise fill many screens.
 const maxProblems = 50
 
 func (r *reader) note(line int, format string, args ...any) {
-	if p := (problem{line, fmt.Sprintf(format, args...)}); len(r.problems) < maxProblems && !slices.Contains(r.problems, p) {
+	if p := (problem{line, fmt.Sprintf("%.1000s", fmt.Sprintf(format, args...))}); len(r.problems) < maxProblems && !slices.Contains(r.problems, p) {
 		r.problems = append(r.problems, p)
 	}
 }
@@ -74,7 +74,7 @@ type value struct {
 
 func (v value) complain(format string, args ...any) {
 	// Record only the first problem with a value, since later ones follow from it.
-	subject := v.path + " "
+	subject := fmt.Sprintf("%.200s ", v.path)
 	if v.path == "" {
 		subject = "the file "
 	}

@@ -109,3 +109,10 @@ func TestTextStaysText(t *testing.T) {
 		t.Errorf("got {%v}, %v", s, err)
 	}
 }
+
+func TestAHugeMistakeGetsAShortMessage(t *testing.T) {
+	long := strings.Repeat("k", 100_000)
+	if _, err := Parse("f", []byte(web+"  ? "+long+"\n  : x\n  drain: "+long)); err == nil || len(err.Error()) > 2000 {
+		t.Errorf("%.300v", err)
+	}
+}

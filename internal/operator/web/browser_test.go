@@ -154,6 +154,7 @@ func TestWatchingARollout(t *testing.T) {
 	b.sees("#main", "Wave 2 of 3", "Waiting for wave 2 to bake", "at most", "of 119,880 hosts healthy", "Wave 3 · 100%",
 		"Same rack", "26.0 TB", "saved 873 TB (97%)", hostileTrouble)
 	b.sees("#commits tbody tr", "41 s", "0.8 s", "2 min")
+	b.sees("#commits tbody tr:last-child", "Shipped with its fix")
 	b.photograph("watching")
 	if !evaluate[bool](b, `document.querySelector('#rollback').disabled`) {
 		t.Error("a viewer is offered a rollback")

@@ -177,7 +177,8 @@ func (f *scriptedFleet) GetBuild(context.Context, *api.GetBuildRequest) (*api.Bu
 }
 
 func (f *scriptedFleet) ListCommits(context.Context, *api.ListCommitsRequest) (*api.ListCommitsResponse, error) {
-	return &api.ListCommitsResponse{Commits: []*api.Commit{commit}, Times: []*api.CommitTimes{{QueueMs: 800, BuildMs: 41_000, BakeMs: 95_000}}}, nil
+	mended := &api.Commit{Id: oldBuild, Seq: 40, Seen: stamp(-90), Shipped: stamp(-1), CulpritBecause: "it crashed"}
+	return &api.ListCommitsResponse{Commits: []*api.Commit{mended, commit}, Times: []*api.CommitTimes{{}, {QueueMs: 800, BuildMs: 41_000, BakeMs: 95_000}}}, nil
 }
 
 func (f *scriptedFleet) GetCommit(_ context.Context, req *api.GetCommitRequest) (*api.GetCommitResponse, error) {

@@ -174,11 +174,13 @@ func TestAnOutageOfAllControllersIsCountedAndRaisesNoFalseAlarm(t *testing.T) {
 	merge("Take cards", "echo two")
 	b.sees("#commits tbody tr", "Take cards", "Built")
 
-	evaluate[any](b, `window.alarms = [], setInterval(() => alarms.push(...document.body.innerText.match(/.*(may be down|is silent|are silent).*/g) ?? []), 20)`)
 	for _, n := range c.Of(api.Role_ROLE_CONTROLLER) {
 		c.Halt(n)
 	}
 	b.sees("#stale", "No update from the fleet's leader")
+	b.do(chromedp.Reload())
+	b.sees("#main", "The tables of commits, rollouts and hosts are missing")
+	evaluate[any](b, `window.alarms = [], setInterval(() => alarms.push(...document.body.innerText.match(/.*(may be down|is silent|are silent).*/g) ?? []), 20)`)
 	for _, n := range c.Of(api.Role_ROLE_CONTROLLER) {
 		if err := c.Restart(n); err != nil {
 			t.Fatal(err)
