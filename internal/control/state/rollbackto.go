@@ -22,11 +22,12 @@ func (s *State) rollBackTo(svc *Service, cmd *api.Command, req *api.RollbackRequ
 		return nil, err
 	}
 	bad := svc.Running()
-	if bad.GetRelease().GetSequence() < svc.Stable().Sequence && codeOf(svc.Stable()) != codeOf(target) {
+	undoesRunning := bad != nil && bad.Release.Sequence >= svc.Stable().Sequence && codeOf(bad.Release) != codeOf(target)
+	if !undoesRunning {
 		bad = svc.broughtCode(svc.Rollout(svc.Stable().Rollout))
 	}
-	if bad.GetRelease().GetSequence() <= target.Sequence {
-		return nil, reject(Conflict, "%s runs that release already, and nothing after it is left to undo", svc.Name())
+	if !undoesRunning && (bad == nil || codeOf(svc.Stable()) == codeOf(target)) {
+		return nil, reject(Conflict, "%s runs that build with those settings already: a secret goes back only with --secret", svc.Name())
 	}
 	passedEveryStage := slices.ContainsFunc(svc.Aged, func(a *api.AgedRelease) bool { return a.Release.Sequence == target.Sequence })
 	if err := s.checkWayBack(svc, target, passedEveryStage); err != nil {

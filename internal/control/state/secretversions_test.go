@@ -63,6 +63,11 @@ func TestARollbackToAnOldReleaseKeepsTheNewestSecrets(t *testing.T) {
 	}
 	l.Must(rollbackBy(&api.RollbackRequest{To: BuildID("v1")}))
 	wantRunning(l, "v1/main-9")
+
+	l.Must(thawOf(true))
+	l.Must(setSecret("main", "main-10"))
+	settingsOpened(l)
+	rejected(l, rollbackBy(&api.RollbackRequest{To: BuildID("v1")}), "--secret")
 }
 
 func TestASecretGoesBackByNameAndTakesNothingWithIt(t *testing.T) {

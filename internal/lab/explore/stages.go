@@ -122,17 +122,19 @@ func (c *checker) checkWithdrawnEverywhere(bad *api.Rollout) {
 // checkStageOrder requires that a host activates only what has passed every stage and gate before its own. A withdrawal keeps the newest
 // secrets, so after one a release's code and its secrets may have passed in different releases.
 func (c *checker) checkStageOrder(h *host, release *api.Release) {
-	why := c.whyNotPassed(h, release)
-	if why == "" {
-		return
+	for stage := 1; stage <= h.stage() && !h.isCanary(); stage++ {
+		if why := c.whyNotPassed(stage, release); why != "" && !c.passedInParts(stage, release) {
+			c.w.violate("P4", "%s activated build %s%s", h.Name, fleet.Short(release.Build), why)
+		}
 	}
+}
+
+func (c *checker) passedInParts(stage int, release *api.Release) bool {
 	passedWith := func(part func(*api.Release) string) bool {
-		return slices.ContainsFunc(c.order.succeeded, func(r *api.Release) bool { return part(r) == part(release) && c.whyNotPassed(h, r) == "" })
+		return slices.ContainsFunc(c.order.succeeded, func(r *api.Release) bool { return part(r) == part(release) && c.whyNotPassed(stage, r) == "" })
 	}
 	withdrawn := slices.ContainsFunc(c.w.service().Rollouts, func(r *api.Rollout) bool { return r.Withdrawal != nil })
-	if !withdrawn || !passedWith(codeOf) || !passedWith(secretsOf) {
-		c.w.violate("P4", "%s activated build %s%s", h.Name, fleet.Short(release.Build), why)
-	}
+	return withdrawn && passedWith(codeOf) && passedWith(secretsOf)
 }
 
 func codeOf(r *api.Release) string {
@@ -150,19 +152,17 @@ func secretsOf(r *api.Release) (ids string) {
 	return ids
 }
 
-// whyNotPassed ends a sentence about a release that a host must not activate, or is empty.
-func (c *checker) whyNotPassed(h *host, release *api.Release) string {
+// whyNotPassed ends a sentence about a release that has not passed a stage's gate, or is empty.
+func (c *checker) whyNotPassed(stage int, release *api.Release) string {
 	id := fleet.ReleaseID(release.Build, release.Run) // A borrowed host runs its stage's release under the id of a canary run.
-	for stage := 1; stage <= h.stage() && !h.isCanary(); stage++ {
-		spec := c.order.stages[stage]
-		switch since, succeeded := c.order.succeededAt[releaseInStage{id, stage - 1}]; {
-		case !succeeded:
-			return ", which has not succeeded in the stage before " + spec.Name
-		case c.w.now()-since < fleet.Millis(spec.SoakMs)*9/10:
-			return fmt.Sprintf(" after a soak of %v", c.w.now()-since)
-		case spec.Approval && !c.order.approved[releaseInStage{id, stage}]:
-			return ", which nobody has approved for stage " + spec.Name
-		}
+	spec := c.order.stages[stage]
+	switch since, succeeded := c.order.succeededAt[releaseInStage{id, stage - 1}]; {
+	case !succeeded:
+		return ", which has not succeeded in the stage before " + spec.Name
+	case c.w.now()-since < fleet.Millis(spec.SoakMs)*9/10:
+		return fmt.Sprintf(" after a soak of %v", c.w.now()-since)
+	case spec.Approval && !c.order.approved[releaseInStage{id, stage}]:
+		return ", which nobody has approved for stage " + spec.Name
 	}
 	return ""
 }
