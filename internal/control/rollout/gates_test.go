@@ -12,7 +12,7 @@ import (
 )
 
 func thawOrder() *api.Command {
-	return &api.Command{By: "ann", Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{}}}
+	return &api.Command{By: "ann", Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{ReplaceHotfix: true}}}
 }
 
 func (r *rig) observe(seen *api.ObserveCommitsRequest) {

@@ -113,6 +113,7 @@ func TestNoServiceFileIsAcceptedThatCouldMakeTheStateTooLarge(t *testing.T) {
 	apply := func(name string) error {
 		l.OtherService = name
 		spec := &api.Service{Name: name, Run: &api.Run{Command: []string{"./server"}, Env: map[string]string{"V": strings.Repeat("v", 10_000)}}}
+		spec.Policy = &api.Policy{WavesPercent: []float64{100}}
 		return l.Do(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}}).Err
 	}
 	accepted := 0

@@ -72,7 +72,7 @@ func TestAnOrderThatNamesAnEarlierStateIsRefused(t *testing.T) {
 		return l.Do(&api.Command{By: "ann", Kind: &api.Command_Steer{Steer: req}}).Err
 	}
 	thaw := func(seen string) error {
-		return l.Do(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{FrozenBecause: seen}}}).Err
+		return l.Do(&api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{FrozenBecause: seen, ReplaceHotfix: true}}}).Err
 	}
 	if err := steer(&api.SteerRequest{Action: api.SteerRequest_ACTION_PROMOTE, Wave: 1}); err == nil || !strings.Contains(err.Error(), "given in wave 1") {
 		t.Errorf("a promotion of another wave gives %v", err)
