@@ -148,7 +148,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45, 0}
+	return file_control_proto_rawDescGZIP(), []int{46, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -204,7 +204,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56, 0}
+	return file_control_proto_rawDescGZIP(), []int{57, 0}
 }
 
 type Done struct {
@@ -2552,7 +2552,9 @@ type GetCommitResponse struct {
 	// For a service that is built elsewhere: who ran `publish` for the commit.
 	PublishedBy string `protobuf:"bytes,15,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
 	// Silent hosts that may still run it, from a release that has been rolled back. They are not among live_hosts.
-	Unreturned    *SomeHosts `protobuf:"bytes,680,opt,name=unreturned,proto3" json:"unreturned,omitempty"`
+	Unreturned *SomeHosts `protobuf:"bytes,680,opt,name=unreturned,proto3" json:"unreturned,omitempty"`
+	// For a commit that is live or rolling out: the earlier commits of the branch that its release lacks.
+	Lacks         []string `protobuf:"bytes,520,rep,name=lacks,proto3" json:"lacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2727,6 +2729,13 @@ func (x *GetCommitResponse) GetUnreturned() *SomeHosts {
 	return nil
 }
 
+func (x *GetCommitResponse) GetLacks() []string {
+	if x != nil {
+		return x.Lacks
+	}
+	return nil
+}
+
 type CommitInStage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2883,6 +2892,74 @@ func (x *PublishRequest) GetFailure() string {
 	return ""
 }
 
+type CommitOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Service       string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Commit        string                 `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitOrder) Reset() {
+	*x = CommitOrder{}
+	mi := &file_control_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitOrder) ProtoMessage() {}
+
+func (x *CommitOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitOrder.ProtoReflect.Descriptor instead.
+func (*CommitOrder) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *CommitOrder) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *CommitOrder) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *CommitOrder) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *CommitOrder) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type RebuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2894,7 +2971,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +2983,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +2996,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RebuildRequest) GetKey() string {
@@ -2957,7 +3034,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3046,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3059,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -3034,7 +3111,7 @@ type CommitTimes struct {
 
 func (x *CommitTimes) Reset() {
 	*x = CommitTimes{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3123,7 @@ func (x *CommitTimes) String() string {
 func (*CommitTimes) ProtoMessage() {}
 
 func (x *CommitTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3136,7 @@ func (x *CommitTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTimes.ProtoReflect.Descriptor instead.
 func (*CommitTimes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CommitTimes) GetQueueMs() int64 {
@@ -3109,7 +3186,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3198,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3211,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -3162,7 +3239,7 @@ type ListCanaryRunsRequest struct {
 
 func (x *ListCanaryRunsRequest) Reset() {
 	*x = ListCanaryRunsRequest{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3251,7 @@ func (x *ListCanaryRunsRequest) String() string {
 func (*ListCanaryRunsRequest) ProtoMessage() {}
 
 func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3264,7 @@ func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListCanaryRunsRequest) GetService() string {
@@ -3214,7 +3291,7 @@ type ListCanaryRunsResponse struct {
 
 func (x *ListCanaryRunsResponse) Reset() {
 	*x = ListCanaryRunsResponse{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3303,7 @@ func (x *ListCanaryRunsResponse) String() string {
 func (*ListCanaryRunsResponse) ProtoMessage() {}
 
 func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3316,7 @@ func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListCanaryRunsResponse) GetRuns() []*CanaryRun {
@@ -3269,7 +3346,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3358,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3371,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -3364,7 +3441,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3453,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3466,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -3421,7 +3498,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3510,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3523,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -3511,7 +3588,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3600,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3613,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HostService) GetService() string {
@@ -3617,7 +3694,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3706,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3719,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -3696,7 +3773,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3785,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3798,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -3755,7 +3832,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3844,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3857,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -3856,7 +3933,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3945,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3958,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -3908,7 +3985,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3920,7 +3997,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3933,7 +4010,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -3959,7 +4036,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3971,7 +4048,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3984,7 +4061,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -4004,7 +4081,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4093,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4106,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -4052,7 +4129,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4141,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4154,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -4116,7 +4193,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4128,7 +4205,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4141,7 +4218,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 type DescribeResponse struct {
@@ -4192,7 +4269,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4281,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4217,7 +4294,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -4404,7 +4481,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4416,7 +4493,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4429,7 +4506,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -4451,7 +4528,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4463,7 +4540,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4476,7 +4553,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -4509,7 +4586,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4521,7 +4598,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4534,7 +4611,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -4552,7 +4629,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4564,7 +4641,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4577,7 +4654,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 type BackupPart struct {
@@ -4591,7 +4668,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4603,7 +4680,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,7 +4693,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -4653,7 +4730,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4665,7 +4742,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4678,7 +4755,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *KeepRequest) GetKey() string {
@@ -4740,7 +4817,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4752,7 +4829,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4765,7 +4842,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -4786,7 +4863,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +4875,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +4888,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -4846,7 +4923,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4858,7 +4935,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4871,7 +4948,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -4901,7 +4978,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4913,7 +4990,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4926,7 +5003,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -5017,13 +5094,16 @@ type ServiceStatus struct {
 	AwaitsKeep bool `protobuf:"varint,580,opt,name=awaits_keep,json=awaitsKeep,proto3" json:"awaits_keep,omitempty"`
 	// How many webhooks have been dropped for receivers that have yet to be told so.
 	DroppedWebhooks uint32 `protobuf:"varint,581,opt,name=dropped_webhooks,json=droppedWebhooks,proto3" json:"dropped_webhooks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The commits that are left out of trains or that trains wait for, other than suspects, oldest first. There are 10 at most.
+	Held          []*Commit `protobuf:"bytes,520,rep,name=held,proto3" json:"held,omitempty"`
+	HeldCommits   uint32    `protobuf:"varint,521,opt,name=held_commits,json=heldCommits,proto3" json:"held_commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5035,7 +5115,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5048,7 +5128,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -5324,6 +5404,20 @@ func (x *ServiceStatus) GetDroppedWebhooks() uint32 {
 	return 0
 }
 
+func (x *ServiceStatus) GetHeld() []*Commit {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetHeldCommits() uint32 {
+	if x != nil {
+		return x.HeldCommits
+	}
+	return 0
+}
+
 // Whether a service is up, whichever releases its hosts run. It is about the hosts that count, in every stage.
 type ServiceHealth struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -5345,7 +5439,7 @@ type ServiceHealth struct {
 
 func (x *ServiceHealth) Reset() {
 	*x = ServiceHealth{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5357,7 +5451,7 @@ func (x *ServiceHealth) String() string {
 func (*ServiceHealth) ProtoMessage() {}
 
 func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5370,7 +5464,7 @@ func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
 func (*ServiceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ServiceHealth) GetHosts() uint32 {
@@ -5443,7 +5537,7 @@ type KeptPrograms struct {
 
 func (x *KeptPrograms) Reset() {
 	*x = KeptPrograms{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5455,7 +5549,7 @@ func (x *KeptPrograms) String() string {
 func (*KeptPrograms) ProtoMessage() {}
 
 func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5468,7 +5562,7 @@ func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPrograms.ProtoReflect.Descriptor instead.
 func (*KeptPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *KeptPrograms) GetHosts() *SomeHosts {
@@ -5510,7 +5604,7 @@ type OldPrograms struct {
 
 func (x *OldPrograms) Reset() {
 	*x = OldPrograms{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5522,7 +5616,7 @@ func (x *OldPrograms) String() string {
 func (*OldPrograms) ProtoMessage() {}
 
 func (x *OldPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5535,7 +5629,7 @@ func (x *OldPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
 func (*OldPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *OldPrograms) GetKilled() *SomeHosts {
@@ -5584,7 +5678,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5596,7 +5690,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5609,7 +5703,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -5644,7 +5738,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5656,7 +5750,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5669,7 +5763,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StageStatus) GetName() string {
@@ -5741,7 +5835,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5753,7 +5847,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5766,7 +5860,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -5845,7 +5939,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5857,7 +5951,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5870,7 +5964,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -5916,7 +6010,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5928,7 +6022,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5941,7 +6035,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -5988,7 +6082,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6000,7 +6094,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6013,7 +6107,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -6077,7 +6171,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6089,7 +6183,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6102,7 +6196,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -6143,7 +6237,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6155,7 +6249,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6168,7 +6262,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -6203,7 +6297,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6215,7 +6309,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6228,7 +6322,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Flow) GetBuild() string {
@@ -6293,7 +6387,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6305,7 +6399,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6318,7 +6412,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -6352,7 +6446,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6364,7 +6458,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6377,7 +6471,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -6400,7 +6494,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6412,7 +6506,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6425,7 +6519,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -6457,7 +6551,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6469,7 +6563,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6482,7 +6576,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 type GetRosterRequest struct {
@@ -6493,7 +6587,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6505,7 +6599,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6518,7 +6612,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 type ObserveCommitsRequest struct {
@@ -6536,7 +6630,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6548,7 +6642,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6561,7 +6655,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -6617,7 +6711,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6629,7 +6723,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6642,7 +6736,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -6695,7 +6789,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6707,7 +6801,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6720,7 +6814,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Setback) GetCommit() string {
@@ -6756,23 +6850,26 @@ type ClaimCommitResponse struct {
 	// Absent if there was nothing to do.
 	Service *Service `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Commit  *Commit  `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	// Always set. Without it, a builder of version 0.1.0 would use what earlier builds have left in a checkout.
+	// Deprecated: Marked as deprecated in control.proto.
 	CleanCheckout bool `protobuf:"varint,3,opt,name=clean_checkout,json=cleanCheckout,proto3" json:"clean_checkout,omitempty"`
-	// The changes that the commit is to be built without, oldest first.
+	// The changes that the tree lacks, oldest first.
 	LeaveOut []*Change `protobuf:"bytes,20,rep,name=leave_out,json=leaveOut,proto3" json:"leave_out,omitempty"`
-	// Set for a round of a trial: the commit before this one, which is built at the same time, without the same changes. Both
-	// get clean checkouts. The control's output is thrown away, unless publish_control is set.
+	// Set for a round of a trial: the position of the control, which is built at the same time, without control_leave_out.
 	Control string `protobuf:"bytes,21,opt,name=control,proto3" json:"control,omitempty"`
-	// The two builds are for a trial on hosts, so the control is published too. It is then built without these changes instead.
+	// The two builds are for a trial on hosts, so the control is published too.
 	PublishControl  bool      `protobuf:"varint,22,opt,name=publish_control,json=publishControl,proto3" json:"publish_control,omitempty"`
 	ControlLeaveOut []*Change `protobuf:"bytes,23,rep,name=control_leave_out,json=controlLeaveOut,proto3" json:"control_leave_out,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What is to be built. For a round it is a later position than the commit's own.
+	Tree *Tree `protobuf:"bytes,520,opt,name=tree,proto3" json:"tree,omitempty"`
+	// Names the claim: the commit, and its tree or its round.
+	Job           string `protobuf:"bytes,521,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6784,7 +6881,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6797,7 +6894,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -6814,6 +6911,7 @@ func (x *ClaimCommitResponse) GetCommit() *Commit {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in control.proto.
 func (x *ClaimCommitResponse) GetCleanCheckout() bool {
 	if x != nil {
 		return x.CleanCheckout
@@ -6849,6 +6947,20 @@ func (x *ClaimCommitResponse) GetControlLeaveOut() []*Change {
 	return nil
 }
 
+func (x *ClaimCommitResponse) GetTree() *Tree {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+func (x *ClaimCommitResponse) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
 // What one commit did to a branch.
 type Change struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -6861,7 +6973,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6873,7 +6985,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6886,7 +6998,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Change) GetCommit() string {
@@ -6913,7 +7025,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6925,7 +7037,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6938,7 +7050,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -6958,13 +7070,18 @@ type RevertJob struct {
 	// The commits that have followed the culprit on the branch, oldest first. Git alone cannot tell which side of a merge was
 	// the branch.
 	Later []string `protobuf:"bytes,5,rep,name=later,proto3" json:"later,omitempty"`
-	// The builder is to look for possible fixes among those commits, up to this one, and to report them instead of reverting unless
+	// Deprecated: Marked as deprecated in control.proto.
+	LastChance string `protobuf:"bytes,6,opt,name=last_chance,json=lastChance,proto3" json:"last_chance,omitempty"`
+	// The builder is to look for possible fixes among those commits, after this one, and to report them instead of reverting unless
 	// they are known already.
-	LastChance    string   `protobuf:"bytes,6,opt,name=last_chance,json=lastChance,proto3" json:"last_chance,omitempty"`
+	FixesAfter    string   `protobuf:"bytes,520,opt,name=fixes_after,json=fixesAfter,proto3" json:"fixes_after,omitempty"`
 	PossibleFixes []string `protobuf:"bytes,7,rep,name=possible_fixes,json=possibleFixes,proto3" json:"possible_fixes,omitempty"`
-	// It is to do the same for the commits after that one. Older controllers do not ask for that, and would refuse the report.
-	WantsLateFixes bool     `protobuf:"varint,8,opt,name=wants_late_fixes,json=wantsLateFixes,proto3" json:"wants_late_fixes,omitempty"`
-	LateFixes      []string `protobuf:"bytes,9,rep,name=late_fixes,json=lateFixes,proto3" json:"late_fixes,omitempty"`
+	// The commits that are to be reverted with the culprit even if git sees no conflict.
+	Dependants []string `protobuf:"bytes,521,rep,name=dependants,proto3" json:"dependants,omitempty"`
+	// Deprecated: Marked as deprecated in control.proto.
+	WantsLateFixes bool `protobuf:"varint,8,opt,name=wants_late_fixes,json=wantsLateFixes,proto3" json:"wants_late_fixes,omitempty"`
+	// Deprecated: Marked as deprecated in control.proto.
+	LateFixes []string `protobuf:"bytes,9,rep,name=late_fixes,json=lateFixes,proto3" json:"late_fixes,omitempty"`
 	// Set if the revert is to be proposed: the branch for it, and what has been pushed there so far.
 	Proposal      *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6973,7 +7090,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6985,7 +7102,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6998,7 +7115,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -7036,9 +7153,17 @@ func (x *RevertJob) GetLater() []string {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in control.proto.
 func (x *RevertJob) GetLastChance() string {
 	if x != nil {
 		return x.LastChance
+	}
+	return ""
+}
+
+func (x *RevertJob) GetFixesAfter() string {
+	if x != nil {
+		return x.FixesAfter
 	}
 	return ""
 }
@@ -7050,6 +7175,14 @@ func (x *RevertJob) GetPossibleFixes() []string {
 	return nil
 }
 
+func (x *RevertJob) GetDependants() []string {
+	if x != nil {
+		return x.Dependants
+	}
+	return nil
+}
+
+// Deprecated: Marked as deprecated in control.proto.
 func (x *RevertJob) GetWantsLateFixes() bool {
 	if x != nil {
 		return x.WantsLateFixes
@@ -7057,6 +7190,7 @@ func (x *RevertJob) GetWantsLateFixes() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in control.proto.
 func (x *RevertJob) GetLateFixes() []string {
 	if x != nil {
 		return x.LateFixes
@@ -7078,11 +7212,11 @@ type FinishRevertRequest struct {
 	// Either the commit on the branch that reverts the culprit, or why this builder cannot push one.
 	Commit  string `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// In place of either: the newest few commits, up to the job's last chance, that touch a file of the culprit or name it.
+	// In place of either: the first few commits after the job's fixes_after that touch a file of the culprit or name it.
 	PossibleFixes []string `protobuf:"bytes,5,rep,name=possible_fixes,json=possibleFixes,proto3" json:"possible_fixes,omitempty"`
-	// With those or by themselves: the oldest few such commits after the last chance.
+	// Deprecated: Marked as deprecated in control.proto.
 	LateFixes []string `protobuf:"bytes,6,rep,name=late_fixes,json=lateFixes,proto3" json:"late_fixes,omitempty"`
-	// In place of all those, from the leader: the search for what may hide a fix is to go on past the second culprit.
+	// Deprecated: Marked as deprecated in control.proto.
 	SearchOn bool `protobuf:"varint,7,opt,name=search_on,json=searchOn,proto3" json:"search_on,omitempty"`
 	// In place of either: the revert that is on the proposal's branch.
 	Proposal      *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
@@ -7092,7 +7226,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7104,7 +7238,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7117,7 +7251,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -7155,6 +7289,7 @@ func (x *FinishRevertRequest) GetPossibleFixes() []string {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in control.proto.
 func (x *FinishRevertRequest) GetLateFixes() []string {
 	if x != nil {
 		return x.LateFixes
@@ -7162,6 +7297,7 @@ func (x *FinishRevertRequest) GetLateFixes() []string {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in control.proto.
 func (x *FinishRevertRequest) GetSearchOn() bool {
 	if x != nil {
 		return x.SearchOn
@@ -7182,17 +7318,19 @@ type ExtendClaimRequest struct {
 	Commit  string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The builder is not building the commit, but is about to push its revert.
 	Revert bool `protobuf:"varint,20,opt,name=revert,proto3" json:"revert,omitempty"`
-	// With revert: the later commits that it takes out together with the culprit.
+	// Deprecated: Marked as deprecated in control.proto.
 	Conflicting []string `protobuf:"bytes,21,rep,name=conflicting,proto3" json:"conflicting,omitempty"`
 	// The builder has built the commit, and is about to upload it.
-	Upload        bool `protobuf:"varint,100,opt,name=upload,proto3" json:"upload,omitempty"`
+	Upload bool `protobuf:"varint,100,opt,name=upload,proto3" json:"upload,omitempty"`
+	// As in the claim. It is empty for a revert.
+	Job           string `protobuf:"bytes,520,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7204,7 +7342,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7217,7 +7355,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -7241,6 +7379,7 @@ func (x *ExtendClaimRequest) GetRevert() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in control.proto.
 func (x *ExtendClaimRequest) GetConflicting() []string {
 	if x != nil {
 		return x.Conflicting
@@ -7253,6 +7392,13 @@ func (x *ExtendClaimRequest) GetUpload() bool {
 		return x.Upload
 	}
 	return false
+}
+
+func (x *ExtendClaimRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
 }
 
 type ExtendClaimResponse struct {
@@ -7268,7 +7414,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7280,7 +7426,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7293,7 +7439,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -7327,18 +7473,23 @@ type FinishCommitRequest struct {
 	Without []string `protobuf:"bytes,21,rep,name=without,proto3" json:"without,omitempty"`
 	// If some were: the commit that was built instead, provided that it has been pushed to a ref under refs/fleetwave/.
 	BuiltFrom string `protobuf:"bytes,22,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
-	// For a round of a trial: the control, and why it failed to build, if it did.
-	Control        string `protobuf:"bytes,23,opt,name=control,proto3" json:"control,omitempty"`
+	// Deprecated: Marked as deprecated in control.proto.
+	Control string `protobuf:"bytes,23,opt,name=control,proto3" json:"control,omitempty"`
+	// For a round of a trial: why the control failed to build, if it did.
 	ControlFailure string `protobuf:"bytes,24,opt,name=control_failure,json=controlFailure,proto3" json:"control_failure,omitempty"`
 	// The control's build, if the claim asked for it.
-	ControlBuild  string `protobuf:"bytes,25,opt,name=control_build,json=controlBuild,proto3" json:"control_build,omitempty"`
+	ControlBuild string `protobuf:"bytes,25,opt,name=control_build,json=controlBuild,proto3" json:"control_build,omitempty"`
+	// As in the claim.
+	Job string `protobuf:"bytes,520,opt,name=job,proto3" json:"job,omitempty"`
+	// With conflicts: the commits that could not be taken out.
+	ConflictsWith []string `protobuf:"bytes,521,rep,name=conflicts_with,json=conflictsWith,proto3" json:"conflicts_with,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7350,7 +7501,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7363,7 +7514,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{93}
+	return file_control_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -7429,6 +7580,7 @@ func (x *FinishCommitRequest) GetBuiltFrom() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in control.proto.
 func (x *FinishCommitRequest) GetControl() string {
 	if x != nil {
 		return x.Control
@@ -7448,6 +7600,20 @@ func (x *FinishCommitRequest) GetControlBuild() string {
 		return x.ControlBuild
 	}
 	return ""
+}
+
+func (x *FinishCommitRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *FinishCommitRequest) GetConflictsWith() []string {
+	if x != nil {
+		return x.ConflictsWith
+	}
+	return nil
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -7646,7 +7812,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xee\x05\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\x85\x06\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
@@ -7674,7 +7840,8 @@ const file_control_proto_rawDesc = "" +
 	"\fpublished_by\x18\x0f \x01(\tR\vpublishedBy\x128\n" +
 	"\n" +
 	"unreturned\x18\xa8\x05 \x01(\v2\x17.fleetwave.v1.SomeHostsR\n" +
-	"unreturned\"\x97\x01\n" +
+	"unreturned\x12\x15\n" +
+	"\x05lacks\x18\x88\x04 \x03(\tR\x05lacks\"\x97\x01\n" +
 	"\rCommitInStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +
@@ -7687,7 +7854,12 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05build\x18\x04 \x01(\tR\x05build\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure\"T\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure\"i\n" +
+	"\vCommitOrder\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
+	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"T\n" +
 	"\x0eRebuildRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -7880,7 +8052,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x9e\r\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xed\r\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -7927,7 +8099,9 @@ const file_control_proto_rawDesc = "" +
 	"\rleader_is_new\x18\xad\x05 \x01(\bR\vleaderIsNew\x12 \n" +
 	"\vawaits_keep\x18\xc4\x04 \x01(\bR\n" +
 	"awaitsKeep\x12*\n" +
-	"\x10dropped_webhooks\x18\xc5\x04 \x01(\rR\x0fdroppedWebhooks\"\xdd\x02\n" +
+	"\x10dropped_webhooks\x18\xc5\x04 \x01(\rR\x0fdroppedWebhooks\x12)\n" +
+	"\x04held\x18\x88\x04 \x03(\v2\x14.fleetwave.v1.CommitR\x04held\x12\"\n" +
+	"\fheld_commits\x18\x89\x04 \x01(\rR\vheldCommits\"\xdd\x02\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -8055,52 +8229,60 @@ const file_control_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
-	"backoff_ms\x18\x04 \x01(\x03R\tbackoffMs\"\xd3\x02\n" +
+	"backoff_ms\x18\x04 \x01(\x03R\tbackoffMs\"\x93\x03\n" +
 	"\x13ClaimCommitResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12,\n" +
-	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12%\n" +
-	"\x0eclean_checkout\x18\x03 \x01(\bR\rcleanCheckout\x121\n" +
+	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12)\n" +
+	"\x0eclean_checkout\x18\x03 \x01(\bB\x02\x18\x01R\rcleanCheckout\x121\n" +
 	"\tleave_out\x18\x14 \x03(\v2\x14.fleetwave.v1.ChangeR\bleaveOut\x12\x18\n" +
 	"\acontrol\x18\x15 \x01(\tR\acontrol\x12'\n" +
 	"\x0fpublish_control\x18\x16 \x01(\bR\x0epublishControl\x12@\n" +
-	"\x11control_leave_out\x18\x17 \x03(\v2\x14.fleetwave.v1.ChangeR\x0fcontrolLeaveOut\"8\n" +
+	"\x11control_leave_out\x18\x17 \x03(\v2\x14.fleetwave.v1.ChangeR\x0fcontrolLeaveOut\x12'\n" +
+	"\x04tree\x18\x88\x04 \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\x12\x11\n" +
+	"\x03job\x18\x89\x04 \x01(\tR\x03job\"8\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"R\n" +
 	"\x12ClaimRevertRequest\x12<\n" +
-	"\bbranches\x18\x01 \x01(\v2 .fleetwave.v1.ClaimCommitRequestR\bbranches\"\xff\x02\n" +
+	"\bbranches\x18\x01 \x01(\v2 .fleetwave.v1.ClaimCommitRequestR\bbranches\"\xce\x03\n" +
 	"\tRevertJob\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12.\n" +
 	"\aculprit\x18\x02 \x01(\v2\x14.fleetwave.v1.ChangeR\aculprit\x12\x18\n" +
 	"\abecause\x18\x03 \x01(\tR\abecause\x12\x1b\n" +
 	"\tproved_by\x18\x04 \x03(\tR\bprovedBy\x12\x14\n" +
-	"\x05later\x18\x05 \x03(\tR\x05later\x12\x1f\n" +
-	"\vlast_chance\x18\x06 \x01(\tR\n" +
-	"lastChance\x12%\n" +
-	"\x0epossible_fixes\x18\a \x03(\tR\rpossibleFixes\x12(\n" +
-	"\x10wants_late_fixes\x18\b \x01(\bR\x0ewantsLateFixes\x12\x1d\n" +
+	"\x05later\x18\x05 \x03(\tR\x05later\x12#\n" +
+	"\vlast_chance\x18\x06 \x01(\tB\x02\x18\x01R\n" +
+	"lastChance\x12 \n" +
+	"\vfixes_after\x18\x88\x04 \x01(\tR\n" +
+	"fixesAfter\x12%\n" +
+	"\x0epossible_fixes\x18\a \x03(\tR\rpossibleFixes\x12\x1f\n" +
 	"\n" +
-	"late_fixes\x18\t \x03(\tR\tlateFixes\x123\n" +
-	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\x93\x02\n" +
+	"dependants\x18\x89\x04 \x03(\tR\n" +
+	"dependants\x12,\n" +
+	"\x10wants_late_fixes\x18\b \x01(\bB\x02\x18\x01R\x0ewantsLateFixes\x12!\n" +
+	"\n" +
+	"late_fixes\x18\t \x03(\tB\x02\x18\x01R\tlateFixes\x123\n" +
+	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\x9b\x02\n" +
 	"\x13FinishRevertRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\aculprit\x18\x02 \x01(\tR\aculprit\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12%\n" +
-	"\x0epossible_fixes\x18\x05 \x03(\tR\rpossibleFixes\x12\x1d\n" +
+	"\x0epossible_fixes\x18\x05 \x03(\tR\rpossibleFixes\x12!\n" +
 	"\n" +
-	"late_fixes\x18\x06 \x03(\tR\tlateFixes\x12\x1b\n" +
-	"\tsearch_on\x18\a \x01(\bR\bsearchOn\x123\n" +
-	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\x98\x01\n" +
+	"late_fixes\x18\x06 \x03(\tB\x02\x18\x01R\tlateFixes\x12\x1f\n" +
+	"\tsearch_on\x18\a \x01(\bB\x02\x18\x01R\bsearchOn\x123\n" +
+	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\xaf\x01\n" +
 	"\x12ExtendClaimRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x16\n" +
-	"\x06revert\x18\x14 \x01(\bR\x06revert\x12 \n" +
-	"\vconflicting\x18\x15 \x03(\tR\vconflicting\x12\x16\n" +
-	"\x06upload\x18d \x01(\bR\x06upload\"=\n" +
+	"\x06revert\x18\x14 \x01(\bR\x06revert\x12$\n" +
+	"\vconflicting\x18\x15 \x03(\tB\x02\x18\x01R\vconflicting\x12\x16\n" +
+	"\x06upload\x18d \x01(\bR\x06upload\x12\x11\n" +
+	"\x03job\x18\x88\x04 \x01(\tR\x03job\"=\n" +
 	"\x13ExtendClaimResponse\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12\x12\n" +
-	"\x04wait\x18d \x01(\bR\x04wait\"\xe9\x02\n" +
+	"\x04wait\x18d \x01(\bR\x04wait\"\xa8\x03\n" +
 	"\x13FinishCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -8111,10 +8293,12 @@ const file_control_proto_rawDesc = "" +
 	"\tconflicts\x18\x14 \x01(\bR\tconflicts\x12\x18\n" +
 	"\awithout\x18\x15 \x03(\tR\awithout\x12\x1d\n" +
 	"\n" +
-	"built_from\x18\x16 \x01(\tR\tbuiltFrom\x12\x18\n" +
-	"\acontrol\x18\x17 \x01(\tR\acontrol\x12'\n" +
+	"built_from\x18\x16 \x01(\tR\tbuiltFrom\x12\x1c\n" +
+	"\acontrol\x18\x17 \x01(\tB\x02\x18\x01R\acontrol\x12'\n" +
 	"\x0fcontrol_failure\x18\x18 \x01(\tR\x0econtrolFailure\x12#\n" +
-	"\rcontrol_build\x18\x19 \x01(\tR\fcontrolBuild2\xbf\x16\n" +
+	"\rcontrol_build\x18\x19 \x01(\tR\fcontrolBuild\x12\x11\n" +
+	"\x03job\x18\x88\x04 \x01(\tR\x03job\x12&\n" +
+	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith2\xb9\x17\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -8140,6 +8324,10 @@ const file_control_proto_rawDesc = "" +
 	"\vListCommits\x12 .fleetwave.v1.ListCommitsRequest\x1a!.fleetwave.v1.ListCommitsResponse\x12[\n" +
 	"\x0eListCanaryRuns\x12#.fleetwave.v1.ListCanaryRunsRequest\x1a$.fleetwave.v1.ListCanaryRunsResponse\x12;\n" +
 	"\aRebuild\x12\x1c.fleetwave.v1.RebuildRequest\x1a\x12.fleetwave.v1.Done\x12;\n" +
+	"\n" +
+	"HoldCommit\x12\x19.fleetwave.v1.CommitOrder\x1a\x12.fleetwave.v1.Done\x12;\n" +
+	"\n" +
+	"FreeCommit\x12\x19.fleetwave.v1.CommitOrder\x1a\x12.fleetwave.v1.Done\x12;\n" +
 	"\aPublish\x12\x1c.fleetwave.v1.PublishRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListHosts\x12\x1e.fleetwave.v1.ListHostsRequest\x1a\x1f.fleetwave.v1.ListHostsResponse\x12A\n" +
 	"\n" +
@@ -8194,7 +8382,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 106)
 var file_control_proto_goTypes = []any{
 	(SteerRequest_Action)(0),            // 0: fleetwave.v1.SteerRequest.Action
 	(ChangeNodeRequest_Action)(0),       // 1: fleetwave.v1.ChangeNodeRequest.Action
@@ -8234,316 +8422,324 @@ var file_control_proto_goTypes = []any{
 	(*GetCommitResponse)(nil),           // 35: fleetwave.v1.GetCommitResponse
 	(*CommitInStage)(nil),               // 36: fleetwave.v1.CommitInStage
 	(*PublishRequest)(nil),              // 37: fleetwave.v1.PublishRequest
-	(*RebuildRequest)(nil),              // 38: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 39: fleetwave.v1.ListCommitsRequest
-	(*CommitTimes)(nil),                 // 40: fleetwave.v1.CommitTimes
-	(*ListCommitsResponse)(nil),         // 41: fleetwave.v1.ListCommitsResponse
-	(*ListCanaryRunsRequest)(nil),       // 42: fleetwave.v1.ListCanaryRunsRequest
-	(*ListCanaryRunsResponse)(nil),      // 43: fleetwave.v1.ListCanaryRunsResponse
-	(*ListHostsRequest)(nil),            // 44: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 45: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 46: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 47: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 48: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 49: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 50: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 51: fleetwave.v1.CreateTokenResponse
-	(*SetLimitsRequest)(nil),            // 52: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 53: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 54: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 55: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 56: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 57: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 58: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 59: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 60: fleetwave.v1.KeysRequest
-	(*BackupRequest)(nil),               // 61: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 62: fleetwave.v1.BackupPart
-	(*KeepRequest)(nil),                 // 63: fleetwave.v1.KeepRequest
-	(*RestoreResponse)(nil),             // 64: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 65: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 66: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 67: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 68: fleetwave.v1.ServiceStatus
-	(*ServiceHealth)(nil),               // 69: fleetwave.v1.ServiceHealth
-	(*KeptPrograms)(nil),                // 70: fleetwave.v1.KeptPrograms
-	(*OldPrograms)(nil),                 // 71: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 72: fleetwave.v1.SomeHosts
-	(*StageStatus)(nil),                 // 73: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 74: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 75: fleetwave.v1.CanaryStatus
-	(*OverdueHosts)(nil),                // 76: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 77: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 78: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 79: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 80: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 81: fleetwave.v1.EnrolRequest
-	(*RenewRequest)(nil),                // 82: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 83: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 84: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 85: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 86: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 87: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 88: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 89: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 90: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 91: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 92: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 93: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 94: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 95: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 96: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 97: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 98: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 99: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 100: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 101: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 102: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 103: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 104: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 105: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 106: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 107: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 108: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 109: fleetwave.v1.Stamp
-	(*Release)(nil),                     // 110: fleetwave.v1.Release
-	(*Selector)(nil),                    // 111: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 112: fleetwave.v1.Stage
-	(*Signed)(nil),                      // 113: fleetwave.v1.Signed
-	(*Node)(nil),                        // 114: fleetwave.v1.Node
-	(*Rollout)(nil),                     // 115: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 116: fleetwave.v1.Commit
-	(*CanaryRun)(nil),                   // 117: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 118: fleetwave.v1.Role
-	(*Limits)(nil),                      // 119: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 120: fleetwave.v1.Incident
-	(*Proposal)(nil),                    // 121: fleetwave.v1.Proposal
-	(*SetAccessRequest)(nil),            // 122: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 123: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 124: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 125: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 126: fleetwave.v1.Build
-	(*GetAccessResponse)(nil),           // 127: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 128: fleetwave.v1.ListProvidersResponse
+	(*CommitOrder)(nil),                 // 38: fleetwave.v1.CommitOrder
+	(*RebuildRequest)(nil),              // 39: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 40: fleetwave.v1.ListCommitsRequest
+	(*CommitTimes)(nil),                 // 41: fleetwave.v1.CommitTimes
+	(*ListCommitsResponse)(nil),         // 42: fleetwave.v1.ListCommitsResponse
+	(*ListCanaryRunsRequest)(nil),       // 43: fleetwave.v1.ListCanaryRunsRequest
+	(*ListCanaryRunsResponse)(nil),      // 44: fleetwave.v1.ListCanaryRunsResponse
+	(*ListHostsRequest)(nil),            // 45: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 46: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 47: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 48: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 49: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 50: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 51: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 52: fleetwave.v1.CreateTokenResponse
+	(*SetLimitsRequest)(nil),            // 53: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 54: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 55: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 56: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 57: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 58: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 59: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 60: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 61: fleetwave.v1.KeysRequest
+	(*BackupRequest)(nil),               // 62: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 63: fleetwave.v1.BackupPart
+	(*KeepRequest)(nil),                 // 64: fleetwave.v1.KeepRequest
+	(*RestoreResponse)(nil),             // 65: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 66: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 67: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 68: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 69: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 70: fleetwave.v1.ServiceHealth
+	(*KeptPrograms)(nil),                // 71: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 72: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 73: fleetwave.v1.SomeHosts
+	(*StageStatus)(nil),                 // 74: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 75: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 76: fleetwave.v1.CanaryStatus
+	(*OverdueHosts)(nil),                // 77: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 78: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 79: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 80: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 81: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 82: fleetwave.v1.EnrolRequest
+	(*RenewRequest)(nil),                // 83: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 84: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 85: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 86: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 87: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 88: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 89: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 90: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 91: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 92: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 93: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 94: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 95: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 96: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 97: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 98: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 99: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 100: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 101: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 102: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 103: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 104: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 105: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 106: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 107: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 108: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 109: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 110: fleetwave.v1.Stamp
+	(*Release)(nil),                     // 111: fleetwave.v1.Release
+	(*Selector)(nil),                    // 112: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 113: fleetwave.v1.Stage
+	(*Signed)(nil),                      // 114: fleetwave.v1.Signed
+	(*Node)(nil),                        // 115: fleetwave.v1.Node
+	(*Rollout)(nil),                     // 116: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 117: fleetwave.v1.Commit
+	(*CanaryRun)(nil),                   // 118: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 119: fleetwave.v1.Role
+	(*Limits)(nil),                      // 120: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 121: fleetwave.v1.Incident
+	(*Tree)(nil),                        // 122: fleetwave.v1.Tree
+	(*Proposal)(nil),                    // 123: fleetwave.v1.Proposal
+	(*SetAccessRequest)(nil),            // 124: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 125: fleetwave.v1.GetAccessRequest
+	(*ListProvidersRequest)(nil),        // 126: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 127: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 128: fleetwave.v1.Build
+	(*GetAccessResponse)(nil),           // 129: fleetwave.v1.GetAccessResponse
+	(*ListProvidersResponse)(nil),       // 130: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	108, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	109, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	19,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	19,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	109, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	110, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	8,   // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	97,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	108, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	98,  // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	109, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	18,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
 	19,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	73,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	74,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	17,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	110, // 11: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	111, // 12: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	110, // 13: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	110, // 14: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	110, // 15: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	112, // 16: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	111, // 11: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	112, // 12: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	111, // 13: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	111, // 14: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	111, // 15: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	113, // 16: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
 	16,  // 17: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	113, // 18: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	114, // 19: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	115, // 20: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	114, // 18: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	115, // 19: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	116, // 20: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
 	0,   // 21: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	116, // 22: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	117, // 22: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
 	35,  // 23: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	116, // 24: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	117, // 24: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
 	36,  // 25: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	72,  // 26: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	116, // 27: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	40,  // 28: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	117, // 29: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	111, // 30: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	46,  // 31: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	114, // 32: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	47,  // 33: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	73,  // 26: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	117, // 27: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	41,  // 28: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	118, // 29: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	112, // 30: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	47,  // 31: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	115, // 32: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	48,  // 33: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
 	1,   // 34: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	98,  // 35: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	118, // 36: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	111, // 37: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	119, // 38: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	55,  // 39: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	109, // 40: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	114, // 41: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	99,  // 42: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	100, // 43: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	101, // 44: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	102, // 45: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	103, // 46: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	99,  // 35: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	119, // 36: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	112, // 37: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	120, // 38: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	56,  // 39: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	110, // 40: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	115, // 41: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	100, // 42: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	101, // 43: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	102, // 44: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	103, // 45: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	104, // 46: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
 	2,   // 47: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	114, // 48: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	113, // 49: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	68,  // 50: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	109, // 51: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	115, // 52: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	77,  // 53: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	78,  // 54: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	80,  // 55: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	115, // 48: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	114, // 49: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	69,  // 50: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	110, // 51: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	116, // 52: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	78,  // 53: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	79,  // 54: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	81,  // 55: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
 	19,  // 56: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	76,  // 57: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	75,  // 58: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	116, // 59: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	116, // 60: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	120, // 61: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	73,  // 62: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	69,  // 63: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	72,  // 64: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	72,  // 65: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	72,  // 66: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	72,  // 67: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	72,  // 68: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	72,  // 69: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	72,  // 70: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	71,  // 71: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	70,  // 72: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	72,  // 73: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	72,  // 74: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	72,  // 75: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	72,  // 76: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	74,  // 77: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	109, // 78: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	117, // 79: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	77,  // 80: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	80,  // 81: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	79,  // 82: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	77,  // 83: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	114, // 84: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	113, // 85: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	116, // 86: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	104, // 87: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	105, // 88: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	106, // 89: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	107, // 90: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	108, // 91: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	116, // 92: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	90,  // 93: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	90,  // 94: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	87,  // 95: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	108, // 96: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	90,  // 97: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	121, // 98: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	121, // 99: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	88,  // 100: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	88,  // 101: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	4,   // 102: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	14,  // 103: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	15,  // 104: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	20,  // 105: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	14,  // 106: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	14,  // 107: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	6,   // 108: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	9,   // 109: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	11,  // 110: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	22,  // 111: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	25,  // 112: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	26,  // 113: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	27,  // 114: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	28,  // 115: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	30,  // 116: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	32,  // 117: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	33,  // 118: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	31,  // 119: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	34,  // 120: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	39,  // 121: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	42,  // 122: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	38,  // 123: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	37,  // 124: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	44,  // 125: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	48,  // 126: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	50,  // 127: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	49,  // 128: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	122, // 129: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	123, // 130: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	52,  // 131: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	53,  // 132: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	59,  // 133: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	61,  // 134: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	60,  // 135: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	60,  // 136: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	56,  // 137: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	58,  // 138: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	62,  // 139: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	63,  // 140: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	65,  // 141: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	66,  // 142: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	66,  // 143: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	81,  // 144: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	124, // 145: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	125, // 146: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	82,  // 147: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	85,  // 148: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	12,  // 149: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	84,  // 150: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	86,  // 151: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	87,  // 152: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	94,  // 153: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	96,  // 154: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	91,  // 155: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	93,  // 156: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	5,   // 157: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	3,   // 158: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	16,  // 159: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	21,  // 160: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	3,   // 161: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	3,   // 162: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	7,   // 163: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	10,  // 164: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	3,   // 165: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	23,  // 166: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	126, // 167: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	115, // 168: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	115, // 169: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	29,  // 170: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	115, // 171: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	3,   // 172: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	115, // 173: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	115, // 174: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	35,  // 175: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	41,  // 176: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	43,  // 177: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	3,   // 178: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	3,   // 179: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	45,  // 180: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	114, // 181: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	51,  // 182: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	3,   // 183: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	3,   // 184: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	127, // 185: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	3,   // 186: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	54,  // 187: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	3,   // 188: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	62,  // 189: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	3,   // 190: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	3,   // 191: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	57,  // 192: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	3,   // 193: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	64,  // 194: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	16,  // 195: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	3,   // 196: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	67,  // 197: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	67,  // 198: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	83,  // 199: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	128, // 200: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	83,  // 201: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	83,  // 202: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	113, // 203: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	13,  // 204: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	3,   // 205: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	3,   // 206: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	89,  // 207: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	95,  // 208: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	3,   // 209: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	92,  // 210: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	3,   // 211: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	157, // [157:212] is the sub-list for method output_type
-	102, // [102:157] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	77,  // 57: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	76,  // 58: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	117, // 59: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	117, // 60: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	121, // 61: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	74,  // 62: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	70,  // 63: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	73,  // 64: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	73,  // 65: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	73,  // 66: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	73,  // 67: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	117, // 68: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	73,  // 69: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	73,  // 70: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	73,  // 71: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	72,  // 72: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	71,  // 73: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	73,  // 74: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	73,  // 75: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	73,  // 76: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	73,  // 77: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	75,  // 78: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	110, // 79: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	118, // 80: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	78,  // 81: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	81,  // 82: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	80,  // 83: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	78,  // 84: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	115, // 85: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	114, // 86: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	117, // 87: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	105, // 88: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	106, // 89: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	107, // 90: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	108, // 91: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	109, // 92: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	117, // 93: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	91,  // 94: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	91,  // 95: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	122, // 96: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	88,  // 97: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	109, // 98: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	91,  // 99: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	123, // 100: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	123, // 101: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	89,  // 102: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	89,  // 103: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	4,   // 104: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	14,  // 105: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	15,  // 106: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	20,  // 107: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	14,  // 108: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	14,  // 109: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	6,   // 110: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	9,   // 111: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	11,  // 112: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	22,  // 113: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	25,  // 114: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	26,  // 115: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	27,  // 116: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	28,  // 117: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	30,  // 118: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	32,  // 119: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	33,  // 120: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	31,  // 121: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	34,  // 122: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	40,  // 123: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	43,  // 124: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	39,  // 125: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	38,  // 126: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	38,  // 127: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	37,  // 128: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	45,  // 129: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	49,  // 130: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	51,  // 131: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	50,  // 132: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	124, // 133: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	125, // 134: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	53,  // 135: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	54,  // 136: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	60,  // 137: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	62,  // 138: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	61,  // 139: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	61,  // 140: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	57,  // 141: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	59,  // 142: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	63,  // 143: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	64,  // 144: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	66,  // 145: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	67,  // 146: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	67,  // 147: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	82,  // 148: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	126, // 149: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	127, // 150: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	83,  // 151: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	86,  // 152: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	12,  // 153: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	85,  // 154: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	87,  // 155: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	88,  // 156: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	95,  // 157: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	97,  // 158: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	92,  // 159: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	94,  // 160: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	5,   // 161: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	3,   // 162: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	16,  // 163: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	21,  // 164: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	3,   // 165: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	3,   // 166: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	7,   // 167: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	10,  // 168: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	3,   // 169: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	23,  // 170: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	128, // 171: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	116, // 172: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	116, // 173: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	29,  // 174: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	116, // 175: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	3,   // 176: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	116, // 177: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	116, // 178: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	35,  // 179: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	42,  // 180: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	44,  // 181: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	3,   // 182: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	3,   // 183: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	3,   // 184: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	3,   // 185: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	46,  // 186: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	115, // 187: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	52,  // 188: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	3,   // 189: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	3,   // 190: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	129, // 191: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	3,   // 192: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	55,  // 193: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	3,   // 194: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	63,  // 195: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	3,   // 196: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	3,   // 197: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	58,  // 198: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	3,   // 199: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	65,  // 200: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	16,  // 201: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	3,   // 202: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	68,  // 203: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	68,  // 204: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	84,  // 205: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	130, // 206: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	84,  // 207: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	84,  // 208: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	114, // 209: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	13,  // 210: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	3,   // 211: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	3,   // 212: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	90,  // 213: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	96,  // 214: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	3,   // 215: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	93,  // 216: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	3,   // 217: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	161, // [161:218] is the sub-list for method output_type
+	104, // [104:161] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -8561,7 +8757,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   105,
+			NumMessages:   106,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -428,7 +428,7 @@ const (
 	// The run has not ended.
 	CanaryRun_RESULT_UNSPECIFIED CanaryRun_Result = 0
 	CanaryRun_RESULT_PASSED      CanaryRun_Result = 1
-	// The build is held back from the train. Only a trial can bar it.
+	// The build is held back from the train, until it passes a run.
 	CanaryRun_RESULT_FAILED CanaryRun_Result = 2
 	// The run showed nothing either way.
 	CanaryRun_RESULT_CANCELLED CanaryRun_Result = 3
@@ -583,6 +583,188 @@ func (x Proposal_State) Number() protoreflect.EnumNumber {
 // Deprecated: Use Proposal_State.Descriptor instead.
 func (Proposal_State) EnumDescriptor() ([]byte, []int) {
 	return file_fleet_proto_rawDescGZIP(), []int{47, 0}
+}
+
+type Round_Outcome int32
+
+const (
+	// The round has not ended.
+	Round_OUTCOME_UNSPECIFIED Round_Outcome = 0
+	// Only the side with the commit failed.
+	Round_OUTCOME_LOST   Round_Outcome = 1
+	Round_OUTCOME_PASSED Round_Outcome = 2
+	// The control failed too, or a side had no result.
+	Round_OUTCOME_VOID Round_Outcome = 3
+)
+
+// Enum value maps for Round_Outcome.
+var (
+	Round_Outcome_name = map[int32]string{
+		0: "OUTCOME_UNSPECIFIED",
+		1: "OUTCOME_LOST",
+		2: "OUTCOME_PASSED",
+		3: "OUTCOME_VOID",
+	}
+	Round_Outcome_value = map[string]int32{
+		"OUTCOME_UNSPECIFIED": 0,
+		"OUTCOME_LOST":        1,
+		"OUTCOME_PASSED":      2,
+		"OUTCOME_VOID":        3,
+	}
+)
+
+func (x Round_Outcome) Enum() *Round_Outcome {
+	p := new(Round_Outcome)
+	*p = x
+	return p
+}
+
+func (x Round_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Round_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[10].Descriptor()
+}
+
+func (Round_Outcome) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[10]
+}
+
+func (x Round_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Round_Outcome.Descriptor instead.
+func (Round_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{52, 0}
+}
+
+type Hold_Reason int32
+
+const (
+	Hold_REASON_UNSPECIFIED Hold_Reason = 0
+	// It has failed where the tree without it did not, and has yet to lose a round. Nothing ships without it.
+	Hold_REASON_SUSPECT Hold_Reason = 1
+	Hold_REASON_LOST    Hold_Reason = 2
+	Hold_REASON_ORDER   Hold_Reason = 3
+	// It needs commits that are left out.
+	Hold_REASON_NEEDS Hold_Reason = 4
+	// It has been freed, and ships with a later commit.
+	Hold_REASON_RETURNING Hold_Reason = 5
+)
+
+// Enum value maps for Hold_Reason.
+var (
+	Hold_Reason_name = map[int32]string{
+		0: "REASON_UNSPECIFIED",
+		1: "REASON_SUSPECT",
+		2: "REASON_LOST",
+		3: "REASON_ORDER",
+		4: "REASON_NEEDS",
+		5: "REASON_RETURNING",
+	}
+	Hold_Reason_value = map[string]int32{
+		"REASON_UNSPECIFIED": 0,
+		"REASON_SUSPECT":     1,
+		"REASON_LOST":        2,
+		"REASON_ORDER":       3,
+		"REASON_NEEDS":       4,
+		"REASON_RETURNING":   5,
+	}
+)
+
+func (x Hold_Reason) Enum() *Hold_Reason {
+	p := new(Hold_Reason)
+	*p = x
+	return p
+}
+
+func (x Hold_Reason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Hold_Reason) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[11].Descriptor()
+}
+
+func (Hold_Reason) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[11]
+}
+
+func (x Hold_Reason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Hold_Reason.Descriptor instead.
+func (Hold_Reason) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{53, 0}
+}
+
+// Why a commit is not left out, so that the train waits for it.
+type Hold_Guard int32
+
+const (
+	Hold_GUARD_UNSPECIFIED Hold_Guard = 0
+	// The service does not let Fleetwave hold commits, or its own CI builds them.
+	Hold_GUARD_POLICY   Hold_Guard = 1
+	Hold_GUARD_IN_ORDER Hold_Guard = 2
+	// It may be the fix for a build that was rolled back.
+	Hold_GUARD_MAY_FIX_ROLLBACK Hold_Guard = 3
+	Hold_GUARD_REVERTS_SHIPPED  Hold_Guard = 4
+	// The stable or the rolling release has it.
+	Hold_GUARD_LIVE Hold_Guard = 5
+	// A commit that cannot be left out needs it.
+	Hold_GUARD_NEEDED Hold_Guard = 6
+)
+
+// Enum value maps for Hold_Guard.
+var (
+	Hold_Guard_name = map[int32]string{
+		0: "GUARD_UNSPECIFIED",
+		1: "GUARD_POLICY",
+		2: "GUARD_IN_ORDER",
+		3: "GUARD_MAY_FIX_ROLLBACK",
+		4: "GUARD_REVERTS_SHIPPED",
+		5: "GUARD_LIVE",
+		6: "GUARD_NEEDED",
+	}
+	Hold_Guard_value = map[string]int32{
+		"GUARD_UNSPECIFIED":      0,
+		"GUARD_POLICY":           1,
+		"GUARD_IN_ORDER":         2,
+		"GUARD_MAY_FIX_ROLLBACK": 3,
+		"GUARD_REVERTS_SHIPPED":  4,
+		"GUARD_LIVE":             5,
+		"GUARD_NEEDED":           6,
+	}
+)
+
+func (x Hold_Guard) Enum() *Hold_Guard {
+	p := new(Hold_Guard)
+	*p = x
+	return p
+}
+
+func (x Hold_Guard) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Hold_Guard) Descriptor() protoreflect.EnumDescriptor {
+	return file_fleet_proto_enumTypes[12].Descriptor()
+}
+
+func (Hold_Guard) Type() protoreflect.EnumType {
+	return &file_fleet_proto_enumTypes[12]
+}
+
+func (x Hold_Guard) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Hold_Guard.Descriptor instead.
+func (Hold_Guard) EnumDescriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{53, 1}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -1729,7 +1911,13 @@ type Source struct {
 	// Builders fetch no tags, and checkouts have none.
 	WithoutTags bool `protobuf:"varint,661,opt,name=without_tags,json=withoutTags,proto3" json:"without_tags,omitempty"`
 	// Absent unless commits are to get statuses.
-	Forge         *Forge `protobuf:"bytes,250,opt,name=forge,proto3" json:"forge,omitempty"`
+	Forge *Forge `protobuf:"bytes,250,opt,name=forge,proto3" json:"forge,omitempty"`
+	// Trains may leave out a commit that has lost a round, although on_culprit is not revert, which always allows that.
+	Hold bool `protobuf:"varint,520,opt,name=hold,proto3" json:"hold,omitempty"`
+	// How long a commit must have been failing before it is reverted. See fleet.RevertAfter for the default.
+	RevertAfterMs *int64 `protobuf:"varint,521,opt,name=revert_after_ms,json=revertAfterMs,proto3,oneof" json:"revert_after_ms,omitempty"`
+	// Git pathspecs. A commit that changes a matching file, such as a migration, is never left out or reverted.
+	InOrder       []string `protobuf:"bytes,522,rep,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1858,6 +2046,27 @@ func (x *Source) GetWithoutTags() bool {
 func (x *Source) GetForge() *Forge {
 	if x != nil {
 		return x.Forge
+	}
+	return nil
+}
+
+func (x *Source) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
+}
+
+func (x *Source) GetRevertAfterMs() int64 {
+	if x != nil && x.RevertAfterMs != nil {
+		return *x.RevertAfterMs
+	}
+	return 0
+}
+
+func (x *Source) GetInOrder() []string {
+	if x != nil {
+		return x.InOrder
 	}
 	return nil
 }
@@ -2943,20 +3152,24 @@ type CanaryRun struct {
 	// Always empty. It is kept so that the JSON has the key.
 	StartedIn []string `protobuf:"bytes,14,rep,name=started_in,json=startedIn,proto3" json:"started_in,omitempty"`
 	Hosts     []string `protobuf:"bytes,15,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	// For both runs of a trial's round: 1 or 2.
+	// For the runs of a trial's round: the number of that round, from 1.
 	Round uint32 `protobuf:"varint,16,opt,name=round,proto3" json:"round,omitempty"`
-	// In a trial, this is the run of the suspect's parent.
+	// In a trial, this is the run of the tree without the commit that is on trial.
 	Control bool `protobuf:"varint,17,opt,name=control,proto3" json:"control,omitempty"`
-	// For the suspect's failed run in a trial: its parent ran beside it for longer, and did not fail.
+	// Deprecated: Marked as deprecated in fleet.proto.
 	Outlasted bool `protobuf:"varint,18,opt,name=outlasted,proto3" json:"outlasted,omitempty"`
 	// For a failed run: the release had passed in those regions before, so the failure is not held against it.
 	HadPassed bool `protobuf:"varint,19,opt,name=had_passed,json=hadPassed,proto3" json:"had_passed,omitempty"`
-	// For the suspect's run in a trial: the commit that ran beside it.
+	// Deprecated: Marked as deprecated in fleet.proto.
 	Beside string `protobuf:"bytes,20,opt,name=beside,proto3" json:"beside,omitempty"`
-	// For the run that has convicted a suspect: the hosts on which that failed in the two rounds.
+	// Deprecated: Marked as deprecated in fleet.proto.
 	ConvictedBy []string `protobuf:"bytes,21,rep,name=convicted_by,json=convictedBy,proto3" json:"convicted_by,omitempty"`
 	// For a cancelled run: its requests failed, but so did those of the hosts on the stable build. It is repeated after the incident.
-	ControlFails  bool `protobuf:"varint,22,opt,name=control_fails,json=controlFails,proto3" json:"control_fails,omitempty"`
+	ControlFails bool `protobuf:"varint,22,opt,name=control_fails,json=controlFails,proto3" json:"control_fails,omitempty"`
+	// The commit on whose trial the run is.
+	Trial string `protobuf:"bytes,520,opt,name=trial,proto3" json:"trial,omitempty"`
+	// For a cancelled run: it was no longer wanted, which says nothing about the build or the hosts.
+	Superseded    bool `protobuf:"varint,521,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3110,6 +3323,7 @@ func (x *CanaryRun) GetControl() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *CanaryRun) GetOutlasted() bool {
 	if x != nil {
 		return x.Outlasted
@@ -3124,6 +3338,7 @@ func (x *CanaryRun) GetHadPassed() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *CanaryRun) GetBeside() string {
 	if x != nil {
 		return x.Beside
@@ -3131,6 +3346,7 @@ func (x *CanaryRun) GetBeside() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *CanaryRun) GetConvictedBy() []string {
 	if x != nil {
 		return x.ConvictedBy
@@ -3141,6 +3357,20 @@ func (x *CanaryRun) GetConvictedBy() []string {
 func (x *CanaryRun) GetControlFails() bool {
 	if x != nil {
 		return x.ControlFails
+	}
+	return false
+}
+
+func (x *CanaryRun) GetTrial() string {
+	if x != nil {
+		return x.Trial
+	}
+	return ""
+}
+
+func (x *CanaryRun) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
 	}
 	return false
 }
@@ -4815,7 +5045,7 @@ type Notification struct {
 	Rollout *Rollout `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	// For canary.passed, canary.failed and canary.cancelled, which also set service.
 	Canary *CanaryRun `protobuf:"bytes,102,opt,name=canary,proto3" json:"canary,omitempty"`
-	// For commit.reverted and commit.revert_refused: the service, and the culprit.
+	// For the events about a commit: the service, and that commit.
 	Service string  `protobuf:"bytes,20,opt,name=service,proto3" json:"service,omitempty"`
 	Culprit *Commit `protobuf:"bytes,21,opt,name=culprit,proto3" json:"culprit,omitempty"`
 	// For commit.reverted: the commits that their authors must land again, oldest first. The first is the culprit.
@@ -5262,14 +5492,18 @@ type BuildResult struct {
 	Conflicts bool `protobuf:"varint,7,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// The commit under refs/fleetwave/ that was built. Without one, a build that leaves out commits never ships.
 	BuiltFrom string `protobuf:"bytes,8,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
-	// For a round of a trial: the commit that was built beside it, and whether that failed.
-	Control       string `protobuf:"bytes,9,opt,name=control,proto3" json:"control,omitempty"`
-	ControlFailed bool   `protobuf:"varint,10,opt,name=control_failed,json=controlFailed,proto3" json:"control_failed,omitempty"`
-	// The commit had been built, and was built again beside its control for a trial on hosts. This is then the control's build, if one was published.
-	Pair         bool   `protobuf:"varint,11,opt,name=pair,proto3" json:"pair,omitempty"`
+	// Deprecated: Marked as deprecated in fleet.proto.
+	Control string `protobuf:"bytes,9,opt,name=control,proto3" json:"control,omitempty"`
+	// Deprecated: Marked as deprecated in fleet.proto.
+	ControlFailed bool `protobuf:"varint,10,opt,name=control_failed,json=controlFailed,proto3" json:"control_failed,omitempty"`
+	// Deprecated: Marked as deprecated in fleet.proto.
+	Pair bool `protobuf:"varint,11,opt,name=pair,proto3" json:"pair,omitempty"`
+	// Deprecated: Marked as deprecated in fleet.proto.
 	ControlBuild string `protobuf:"bytes,12,opt,name=control_build,json=controlBuild,proto3" json:"control_build,omitempty"`
-	// The commit was built once more, by itself, after that pair had been made. The control's fields are copied from the pair.
-	AfterControl  bool `protobuf:"varint,13,opt,name=after_control,json=afterControl,proto3" json:"after_control,omitempty"`
+	// Deprecated: Marked as deprecated in fleet.proto.
+	AfterControl bool `protobuf:"varint,13,opt,name=after_control,json=afterControl,proto3" json:"after_control,omitempty"`
+	// With conflicts: those of the commits that could not be taken out.
+	ConflictsWith []string `protobuf:"bytes,520,rep,name=conflicts_with,json=conflictsWith,proto3" json:"conflicts_with,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5360,6 +5594,7 @@ func (x *BuildResult) GetBuiltFrom() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *BuildResult) GetControl() string {
 	if x != nil {
 		return x.Control
@@ -5367,6 +5602,7 @@ func (x *BuildResult) GetControl() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *BuildResult) GetControlFailed() bool {
 	if x != nil {
 		return x.ControlFailed
@@ -5374,6 +5610,7 @@ func (x *BuildResult) GetControlFailed() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *BuildResult) GetPair() bool {
 	if x != nil {
 		return x.Pair
@@ -5381,6 +5618,7 @@ func (x *BuildResult) GetPair() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *BuildResult) GetControlBuild() string {
 	if x != nil {
 		return x.ControlBuild
@@ -5388,11 +5626,19 @@ func (x *BuildResult) GetControlBuild() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *BuildResult) GetAfterControl() bool {
 	if x != nil {
 		return x.AfterControl
 	}
 	return false
+}
+
+func (x *BuildResult) GetConflictsWith() []string {
+	if x != nil {
+		return x.ConflictsWith
+	}
+	return nil
 }
 
 // One commit on the first-parent line of a service's branch. The fields about its build, its canary run and its blame are
@@ -5428,18 +5674,18 @@ type Commit struct {
 	RevertedWith string `protobuf:"bytes,63,opt,name=reverted_with,json=revertedWith,proto3" json:"reverted_with,omitempty"`
 	// Set on a culprit once Fleetwave has decided whether to revert it.
 	Revert *Revert `protobuf:"bytes,64,opt,name=revert,proto3" json:"revert,omitempty"`
-	// Set if it is built without some earlier commits, oldest first: those that a later commit reverts, and suspects. Such a
-	// build ships only once all of them have been reverted.
+	// The earlier commits that it is built without, oldest first: those that are held or need one that is, suspects, and those that a
+	// later commit reverts.
 	Without []string `protobuf:"bytes,65,rep,name=without,proto3" json:"without,omitempty"`
 	// Always zero. It is kept so that the JSON has the key.
 	FirstValidAttempt uint32 `protobuf:"varint,66,opt,name=first_valid_attempt,json=firstValidAttempt,proto3" json:"first_valid_attempt,omitempty"`
 	// The latest attempts to build it, oldest first.
 	Results []*BuildResult `protobuf:"bytes,67,rep,name=results,proto3" json:"results,omitempty"`
-	// For a culprit: the newest few later commits that touch one of its files or name it, oldest first. Its revert waits for them.
+	// For a culprit whose revert is due: the first few commits since then that touch one of its files or name it. The revert waits for them.
 	PossibleFixes []string `protobuf:"bytes,68,rep,name=possible_fixes,json=possibleFixes,proto3" json:"possible_fixes,omitempty"`
-	// The same for the commits that were merged after its conviction: the oldest few that touch one of its files, and that name it.
+	// Deprecated: Marked as deprecated in fleet.proto.
 	LateFixes []string `protobuf:"bytes,69,rep,name=late_fixes,json=lateFixes,proto3" json:"late_fixes,omitempty"`
-	// For a culprit: a second one has been found before a possible fix, and the search has gone on for a third.
+	// Deprecated: Marked as deprecated in fleet.proto.
 	SearchOn bool `protobuf:"varint,70,opt,name=search_on,json=searchOn,proto3" json:"search_on,omitempty"`
 	// The commits that a merge commit brought in.
 	Merged []string `protobuf:"bytes,15,rep,name=merged,proto3" json:"merged,omitempty"`
@@ -5456,12 +5702,22 @@ type Commit struct {
 	Rebuilds uint32 `protobuf:"varint,19,opt,name=rebuilds,proto3" json:"rebuilds,omitempty"`
 	// The latest canary run of its build.
 	Canary *CanaryRun `protobuf:"bytes,100,opt,name=canary,proto3" json:"canary,omitempty"`
-	// For a culprit that a trial has convicted: the hosts or builders on which it failed there.
+	// For a culprit: the hosts or builders on which it has lost its rounds.
 	CulpritProvedBy []string `protobuf:"bytes,101,rep,name=culprit_proved_by,json=culpritProvedBy,proto3" json:"culprit_proved_by,omitempty"`
 	// For a culprit: the commits just before it that have no build, oldest first. The fault may have begun in any of them instead.
 	OtherCandidates []string `protobuf:"bytes,102,rep,name=other_candidates,json=otherCandidates,proto3" json:"other_candidates,omitempty"`
 	// A checksum of the final status that the forge is known to show for it, or zero.
 	ForgeChecksum uint32 `protobuf:"fixed32,250,opt,name=forge_checksum,json=forgeChecksum,proto3" json:"forge_checksum,omitempty"`
+	// Set once it has been a suspect, or an operator has freed it.
+	Trial *Trial `protobuf:"bytes,520,opt,name=trial,proto3" json:"trial,omitempty"`
+	// Set while later commits are built without it, or wait for it.
+	Hold *Hold `protobuf:"bytes,521,opt,name=hold,proto3" json:"hold,omitempty"`
+	// An operator's order to keep it out of every release.
+	HoldOrder *HoldOrder `protobuf:"bytes,522,opt,name=hold_order,json=holdOrder,proto3" json:"hold_order,omitempty"`
+	// The ids, or their beginnings, that the Depends-On trailers of its message give.
+	DependsOn []string `protobuf:"bytes,523,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
+	// It changes a file under source.in_order.
+	InOrder       bool `protobuf:"varint,524,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5657,6 +5913,7 @@ func (x *Commit) GetPossibleFixes() []string {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *Commit) GetLateFixes() []string {
 	if x != nil {
 		return x.LateFixes
@@ -5664,6 +5921,7 @@ func (x *Commit) GetLateFixes() []string {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in fleet.proto.
 func (x *Commit) GetSearchOn() bool {
 	if x != nil {
 		return x.SearchOn
@@ -5746,6 +6004,686 @@ func (x *Commit) GetForgeChecksum() uint32 {
 		return x.ForgeChecksum
 	}
 	return 0
+}
+
+func (x *Commit) GetTrial() *Trial {
+	if x != nil {
+		return x.Trial
+	}
+	return nil
+}
+
+func (x *Commit) GetHold() *Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *Commit) GetHoldOrder() *HoldOrder {
+	if x != nil {
+		return x.HoldOrder
+	}
+	return nil
+}
+
+func (x *Commit) GetDependsOn() []string {
+	if x != nil {
+		return x.DependsOn
+	}
+	return nil
+}
+
+func (x *Commit) GetInOrder() bool {
+	if x != nil {
+		return x.InOrder
+	}
+	return false
+}
+
+// A Tree is a position on a branch, less some commits.
+type Tree struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Commit string                 `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Oldest first.
+	Without       []string `protobuf:"bytes,2,rep,name=without,proto3" json:"without,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tree) Reset() {
+	*x = Tree{}
+	mi := &file_fleet_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tree) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tree) ProtoMessage() {}
+
+func (x *Tree) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tree.ProtoReflect.Descriptor instead.
+func (*Tree) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *Tree) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *Tree) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+// A Trial is what rounds have shown about one commit. Its counts are never reset.
+type Trial struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the failure that made it a suspect ended.
+	Began *Stamp `protobuf:"bytes,1,opt,name=began,proto3" json:"began,omitempty"`
+	// It has failed on canaries, in these regions and last on these hosts. Otherwise it has failed to build.
+	OnHosts      bool     `protobuf:"varint,2,opt,name=on_hosts,json=onHosts,proto3" json:"on_hosts,omitempty"`
+	Regions      []string `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
+	LastFailedOn []string `protobuf:"bytes,4,rep,name=last_failed_on,json=lastFailedOn,proto3" json:"last_failed_on,omitempty"`
+	Losses       uint32   `protobuf:"varint,5,opt,name=losses,proto3" json:"losses,omitempty"`
+	Passes       uint32   `protobuf:"varint,6,opt,name=passes,proto3" json:"passes,omitempty"`
+	LostInARow   uint32   `protobuf:"varint,7,opt,name=lost_in_a_row,json=lostInARow,proto3" json:"lost_in_a_row,omitempty"`
+	PassedInARow uint32   `protobuf:"varint,8,opt,name=passed_in_a_row,json=passedInARow,proto3" json:"passed_in_a_row,omitempty"`
+	// The hosts or builders on which it has lost. There are 20 at most.
+	LostOn []string `protobuf:"bytes,9,rep,name=lost_on,json=lostOn,proto3" json:"lost_on,omitempty"`
+	// When it first lost a round since it was last freed, or absent.
+	Held *Stamp `protobuf:"bytes,10,opt,name=held,proto3" json:"held,omitempty"`
+	// When it was last freed, by passing or by an operator.
+	Freed   *Stamp `protobuf:"bytes,11,opt,name=freed,proto3" json:"freed,omitempty"`
+	FreedBy string `protobuf:"bytes,12,opt,name=freed_by,json=freedBy,proto3" json:"freed_by,omitempty"`
+	// After it has been freed: the seq of the first commit whose tree has it again. Zero stands for its own.
+	ReturnsAt uint64 `protobuf:"varint,13,opt,name=returns_at,json=returnsAt,proto3" json:"returns_at,omitempty"`
+	// The later held commits that it has been tried with, since each may be its fix.
+	TriedWith []string `protobuf:"bytes,14,rep,name=tried_with,json=triedWith,proto3" json:"tried_with,omitempty"`
+	// A digest of the tree of the last whole round that it has lost.
+	TriedWhole string `protobuf:"bytes,18,opt,name=tried_whole,json=triedWhole,proto3" json:"tried_whole,omitempty"`
+	// The round that has not ended, the last that has, and the last that it has lost.
+	Open          *Round `protobuf:"bytes,15,opt,name=open,proto3" json:"open,omitempty"`
+	Last          *Round `protobuf:"bytes,16,opt,name=last,proto3" json:"last,omitempty"`
+	LastLost      *Round `protobuf:"bytes,17,opt,name=last_lost,json=lastLost,proto3" json:"last_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trial) Reset() {
+	*x = Trial{}
+	mi := &file_fleet_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trial) ProtoMessage() {}
+
+func (x *Trial) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trial.ProtoReflect.Descriptor instead.
+func (*Trial) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *Trial) GetBegan() *Stamp {
+	if x != nil {
+		return x.Began
+	}
+	return nil
+}
+
+func (x *Trial) GetOnHosts() bool {
+	if x != nil {
+		return x.OnHosts
+	}
+	return false
+}
+
+func (x *Trial) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *Trial) GetLastFailedOn() []string {
+	if x != nil {
+		return x.LastFailedOn
+	}
+	return nil
+}
+
+func (x *Trial) GetLosses() uint32 {
+	if x != nil {
+		return x.Losses
+	}
+	return 0
+}
+
+func (x *Trial) GetPasses() uint32 {
+	if x != nil {
+		return x.Passes
+	}
+	return 0
+}
+
+func (x *Trial) GetLostInARow() uint32 {
+	if x != nil {
+		return x.LostInARow
+	}
+	return 0
+}
+
+func (x *Trial) GetPassedInARow() uint32 {
+	if x != nil {
+		return x.PassedInARow
+	}
+	return 0
+}
+
+func (x *Trial) GetLostOn() []string {
+	if x != nil {
+		return x.LostOn
+	}
+	return nil
+}
+
+func (x *Trial) GetHeld() *Stamp {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Trial) GetFreed() *Stamp {
+	if x != nil {
+		return x.Freed
+	}
+	return nil
+}
+
+func (x *Trial) GetFreedBy() string {
+	if x != nil {
+		return x.FreedBy
+	}
+	return ""
+}
+
+func (x *Trial) GetReturnsAt() uint64 {
+	if x != nil {
+		return x.ReturnsAt
+	}
+	return 0
+}
+
+func (x *Trial) GetTriedWith() []string {
+	if x != nil {
+		return x.TriedWith
+	}
+	return nil
+}
+
+func (x *Trial) GetTriedWhole() string {
+	if x != nil {
+		return x.TriedWhole
+	}
+	return ""
+}
+
+func (x *Trial) GetOpen() *Round {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
+func (x *Trial) GetLast() *Round {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Trial) GetLastLost() *Round {
+	if x != nil {
+		return x.LastLost
+	}
+	return nil
+}
+
+// A Round compares two trees that are both built anew: one with the commit that is on trial, and a control without it.
+type Round struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1.
+	Number  uint32      `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Suspect *Round_Side `protobuf:"bytes,2,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	Control *Round_Side `protobuf:"bytes,3,opt,name=control,proto3" json:"control,omitempty"`
+	// The commits that need the one on trial, and join it.
+	Dependants []string `protobuf:"bytes,4,rep,name=dependants,proto3" json:"dependants,omitempty"`
+	// Another held commit that joins it. To lose such a round counts against neither.
+	Companion string `protobuf:"bytes,5,opt,name=companion,proto3" json:"companion,omitempty"`
+	// The suspect's side has a dependant or an earlier commit that it lacked in the last lost round, and that may be the fix.
+	MayBeFixed bool `protobuf:"varint,6,opt,name=may_be_fixed,json=mayBeFixed,proto3" json:"may_be_fixed,omitempty"`
+	// Deals the hosts, and on a single host says which side goes first.
+	Coin uint64 `protobuf:"fixed64,7,opt,name=coin,proto3" json:"coin,omitempty"`
+	// A digest of the settings that both sides run under.
+	Settings string `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Empty if the builds are a team's own CI's, which cannot be made anew.
+	Builder string        `protobuf:"bytes,9,opt,name=builder,proto3" json:"builder,omitempty"`
+	Began   *Stamp        `protobuf:"bytes,10,opt,name=began,proto3" json:"began,omitempty"`
+	Built   *Stamp        `protobuf:"bytes,11,opt,name=built,proto3" json:"built,omitempty"`
+	Ended   *Stamp        `protobuf:"bytes,12,opt,name=ended,proto3" json:"ended,omitempty"`
+	Outcome Round_Outcome `protobuf:"varint,13,opt,name=outcome,proto3,enum=fleetwave.v1.Round_Outcome" json:"outcome,omitempty"`
+	// The seq of the newest commit that the round says something about: every commit up to there is on its side, or left out itself.
+	Reach uint64 `protobuf:"varint,14,opt,name=reach,proto3" json:"reach,omitempty"`
+	// The suspect's side is the whole branch, with every commit that is on trial. If it passes, all of those are freed. To lose such
+	// a round counts against nobody.
+	Whole bool `protobuf:"varint,15,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The builds are to be run on canaries. Otherwise it is enough that they can be made.
+	OnHosts       bool `protobuf:"varint,16,opt,name=on_hosts,json=onHosts,proto3" json:"on_hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Round) Reset() {
+	*x = Round{}
+	mi := &file_fleet_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Round) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Round) ProtoMessage() {}
+
+func (x *Round) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Round.ProtoReflect.Descriptor instead.
+func (*Round) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Round) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Round) GetSuspect() *Round_Side {
+	if x != nil {
+		return x.Suspect
+	}
+	return nil
+}
+
+func (x *Round) GetControl() *Round_Side {
+	if x != nil {
+		return x.Control
+	}
+	return nil
+}
+
+func (x *Round) GetDependants() []string {
+	if x != nil {
+		return x.Dependants
+	}
+	return nil
+}
+
+func (x *Round) GetCompanion() string {
+	if x != nil {
+		return x.Companion
+	}
+	return ""
+}
+
+func (x *Round) GetMayBeFixed() bool {
+	if x != nil {
+		return x.MayBeFixed
+	}
+	return false
+}
+
+func (x *Round) GetCoin() uint64 {
+	if x != nil {
+		return x.Coin
+	}
+	return 0
+}
+
+func (x *Round) GetSettings() string {
+	if x != nil {
+		return x.Settings
+	}
+	return ""
+}
+
+func (x *Round) GetBuilder() string {
+	if x != nil {
+		return x.Builder
+	}
+	return ""
+}
+
+func (x *Round) GetBegan() *Stamp {
+	if x != nil {
+		return x.Began
+	}
+	return nil
+}
+
+func (x *Round) GetBuilt() *Stamp {
+	if x != nil {
+		return x.Built
+	}
+	return nil
+}
+
+func (x *Round) GetEnded() *Stamp {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *Round) GetOutcome() Round_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Round_OUTCOME_UNSPECIFIED
+}
+
+func (x *Round) GetReach() uint64 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
+}
+
+func (x *Round) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *Round) GetOnHosts() bool {
+	if x != nil {
+		return x.OnHosts
+	}
+	return false
+}
+
+// A Hold says why a commit is not shipping.
+type Hold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        Hold_Reason            `protobuf:"varint,1,opt,name=reason,proto3,enum=fleetwave.v1.Hold_Reason" json:"reason,omitempty"`
+	Guard         Hold_Guard             `protobuf:"varint,2,opt,name=guard,proto3,enum=fleetwave.v1.Hold_Guard" json:"guard,omitempty"`
+	Needs         []string               `protobuf:"bytes,3,rep,name=needs,proto3" json:"needs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_fleet_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *Hold) GetReason() Hold_Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Hold_REASON_UNSPECIFIED
+}
+
+func (x *Hold) GetGuard() Hold_Guard {
+	if x != nil {
+		return x.Guard
+	}
+	return Hold_GUARD_UNSPECIFIED
+}
+
+func (x *Hold) GetNeeds() []string {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+type HoldOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	At            *Stamp                 `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldOrder) Reset() {
+	*x = HoldOrder{}
+	mi := &file_fleet_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldOrder) ProtoMessage() {}
+
+func (x *HoldOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldOrder.ProtoReflect.Descriptor instead.
+func (*HoldOrder) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *HoldOrder) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *HoldOrder) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *HoldOrder) GetAt() *Stamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+type Round_Side struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tree  *Tree                  `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`
+	Build string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
+	// As in BuildResult.
+	BuiltFrom string `protobuf:"bytes,3,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
+	// The result of its canary run, or failed if it did not build.
+	Result CanaryRun_Result `protobuf:"varint,4,opt,name=result,proto3,enum=fleetwave.v1.CanaryRun_Result" json:"result,omitempty"`
+	// The hosts or the builder on which it failed, and how.
+	FailedOn []string `protobuf:"bytes,5,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"`
+	Failure  string   `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	// For the control: the commit whose own tree has the same changes, and the build that this had before the round, if any.
+	StandsFor     string `protobuf:"bytes,8,opt,name=stands_for,json=standsFor,proto3" json:"stands_for,omitempty"`
+	EarlierBuild  string `protobuf:"bytes,7,opt,name=earlier_build,json=earlierBuild,proto3" json:"earlier_build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Round_Side) Reset() {
+	*x = Round_Side{}
+	mi := &file_fleet_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Round_Side) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Round_Side) ProtoMessage() {}
+
+func (x *Round_Side) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Round_Side.ProtoReflect.Descriptor instead.
+func (*Round_Side) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{52, 0}
+}
+
+func (x *Round_Side) GetTree() *Tree {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+func (x *Round_Side) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Round_Side) GetBuiltFrom() string {
+	if x != nil {
+		return x.BuiltFrom
+	}
+	return ""
+}
+
+func (x *Round_Side) GetResult() CanaryRun_Result {
+	if x != nil {
+		return x.Result
+	}
+	return CanaryRun_RESULT_UNSPECIFIED
+}
+
+func (x *Round_Side) GetFailedOn() []string {
+	if x != nil {
+		return x.FailedOn
+	}
+	return nil
+}
+
+func (x *Round_Side) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *Round_Side) GetStandsFor() string {
+	if x != nil {
+		return x.StandsFor
+	}
+	return ""
+}
+
+func (x *Round_Side) GetEarlierBuild() string {
+	if x != nil {
+		return x.EarlierBuild
+	}
+	return ""
 }
 
 var File_fleet_proto protoreflect.FileDescriptor
@@ -5856,7 +6794,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\vfrom_minute\x18\x02 \x01(\rR\n" +
 	"fromMinute\x12\x1b\n" +
 	"\tto_minute\x18\x03 \x01(\rR\btoMinute\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xd4\x04\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xc7\x05\n" +
 	"\x06Source\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -5874,11 +6812,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05paths\x18\x17 \x03(\tR\x05paths\x12\x1b\n" +
 	"\bplatform\x18\x94\x05 \x01(\tR\bplatform\x12\"\n" +
 	"\fwithout_tags\x18\x95\x05 \x01(\bR\vwithoutTags\x12*\n" +
-	"\x05forge\x18\xfa\x01 \x01(\v2\x13.fleetwave.v1.ForgeR\x05forge\"O\n" +
+	"\x05forge\x18\xfa\x01 \x01(\v2\x13.fleetwave.v1.ForgeR\x05forge\x12\x13\n" +
+	"\x04hold\x18\x88\x04 \x01(\bR\x04hold\x12,\n" +
+	"\x0frevert_after_ms\x18\x89\x04 \x01(\x03H\x00R\rrevertAfterMs\x88\x01\x01\x12\x1a\n" +
+	"\bin_order\x18\x8a\x04 \x03(\tR\ainOrder\"O\n" +
 	"\tOnCulprit\x12\x13\n" +
 	"\x0fON_CULPRIT_WAIT\x10\x00\x12\x15\n" +
 	"\x11ON_CULPRIT_REVERT\x10\x01\x12\x16\n" +
-	"\x12ON_CULPRIT_PROPOSE\x10\x02\"\xcd\x01\n" +
+	"\x12ON_CULPRIT_PROPOSE\x10\x02B\x12\n" +
+	"\x10_revert_after_ms\"\xcd\x01\n" +
 	"\x05Forge\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
@@ -6003,7 +6945,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bCanaries\x12,\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x1d\n" +
 	"\n" +
-	"group_size\x18\x02 \x01(\rR\tgroupSize\"\x91\x06\n" +
+	"group_size\x18\x02 \x01(\rR\tgroupSize\"\xd5\x06\n" +
 	"\tCanaryRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -6023,13 +6965,17 @@ const file_fleet_proto_rawDesc = "" +
 	"started_in\x18\x0e \x03(\tR\tstartedIn\x12\x14\n" +
 	"\x05hosts\x18\x0f \x03(\tR\x05hosts\x12\x14\n" +
 	"\x05round\x18\x10 \x01(\rR\x05round\x12\x18\n" +
-	"\acontrol\x18\x11 \x01(\bR\acontrol\x12\x1c\n" +
-	"\toutlasted\x18\x12 \x01(\bR\toutlasted\x12\x1d\n" +
+	"\acontrol\x18\x11 \x01(\bR\acontrol\x12 \n" +
+	"\toutlasted\x18\x12 \x01(\bB\x02\x18\x01R\toutlasted\x12\x1d\n" +
 	"\n" +
-	"had_passed\x18\x13 \x01(\bR\thadPassed\x12\x16\n" +
-	"\x06beside\x18\x14 \x01(\tR\x06beside\x12!\n" +
-	"\fconvicted_by\x18\x15 \x03(\tR\vconvictedBy\x12#\n" +
-	"\rcontrol_fails\x18\x16 \x01(\bR\fcontrolFails\"\\\n" +
+	"had_passed\x18\x13 \x01(\bR\thadPassed\x12\x1a\n" +
+	"\x06beside\x18\x14 \x01(\tB\x02\x18\x01R\x06beside\x12%\n" +
+	"\fconvicted_by\x18\x15 \x03(\tB\x02\x18\x01R\vconvictedBy\x12#\n" +
+	"\rcontrol_fails\x18\x16 \x01(\bR\fcontrolFails\x12\x15\n" +
+	"\x05trial\x18\x88\x04 \x01(\tR\x05trial\x12\x1f\n" +
+	"\n" +
+	"superseded\x18\x89\x04 \x01(\bR\n" +
+	"superseded\"\\\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRESULT_PASSED\x10\x01\x12\x11\n" +
@@ -6272,7 +7218,7 @@ const file_fleet_proto_rawDesc = "" +
 	"STATE_OPEN\x10\x01\x12\x10\n" +
 	"\fSTATE_MERGED\x10\x02\x12\x12\n" +
 	"\x0eSTATE_DECLINED\x10\x03\x12\x13\n" +
-	"\x0fSTATE_WITHDRAWN\x10\x04\"\x91\x03\n" +
+	"\x0fSTATE_WITHDRAWN\x10\x04\"\xcd\x03\n" +
 	"\vBuildResult\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12\x18\n" +
 	"\abuilder\x18\x02 \x01(\tR\abuilder\x12)\n" +
@@ -6282,13 +7228,14 @@ const file_fleet_proto_rawDesc = "" +
 	"\afailure\x18\x06 \x01(\tR\afailure\x12\x1c\n" +
 	"\tconflicts\x18\a \x01(\bR\tconflicts\x12\x1d\n" +
 	"\n" +
-	"built_from\x18\b \x01(\tR\tbuiltFrom\x12\x18\n" +
-	"\acontrol\x18\t \x01(\tR\acontrol\x12%\n" +
+	"built_from\x18\b \x01(\tR\tbuiltFrom\x12\x1c\n" +
+	"\acontrol\x18\t \x01(\tB\x02\x18\x01R\acontrol\x12)\n" +
 	"\x0econtrol_failed\x18\n" +
-	" \x01(\bR\rcontrolFailed\x12\x12\n" +
-	"\x04pair\x18\v \x01(\bR\x04pair\x12#\n" +
-	"\rcontrol_build\x18\f \x01(\tR\fcontrolBuild\x12#\n" +
-	"\rafter_control\x18\r \x01(\bR\fafterControl\"\xf9\t\n" +
+	" \x01(\bB\x02\x18\x01R\rcontrolFailed\x12\x16\n" +
+	"\x04pair\x18\v \x01(\bB\x02\x18\x01R\x04pair\x12'\n" +
+	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
+	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
+	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\"\xcb\v\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -6315,10 +7262,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\awithout\x18A \x03(\tR\awithout\x12.\n" +
 	"\x13first_valid_attempt\x18B \x01(\rR\x11firstValidAttempt\x123\n" +
 	"\aresults\x18C \x03(\v2\x19.fleetwave.v1.BuildResultR\aresults\x12%\n" +
-	"\x0epossible_fixes\x18D \x03(\tR\rpossibleFixes\x12\x1d\n" +
+	"\x0epossible_fixes\x18D \x03(\tR\rpossibleFixes\x12!\n" +
 	"\n" +
-	"late_fixes\x18E \x03(\tR\tlateFixes\x12\x1b\n" +
-	"\tsearch_on\x18F \x01(\bR\bsearchOn\x12\x16\n" +
+	"late_fixes\x18E \x03(\tB\x02\x18\x01R\tlateFixes\x12\x1f\n" +
+	"\tsearch_on\x18F \x01(\bB\x02\x18\x01R\bsearchOn\x12\x16\n" +
 	"\x06merged\x18\x0f \x03(\tR\x06merged\x12;\n" +
 	"\x0emerged_commits\x18\x15 \x03(\v2\x14.fleetwave.v1.CommitR\rmergedCommits\x12\x18\n" +
 	"\astoring\x18\x10 \x01(\tR\astoring\x12\x1b\n" +
@@ -6329,7 +7276,102 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06canary\x18d \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\x12*\n" +
 	"\x11culprit_proved_by\x18e \x03(\tR\x0fculpritProvedBy\x12)\n" +
 	"\x10other_candidates\x18f \x03(\tR\x0fotherCandidates\x12&\n" +
-	"\x0eforge_checksum\x18\xfa\x01 \x01(\aR\rforgeChecksum*\xa2\x01\n" +
+	"\x0eforge_checksum\x18\xfa\x01 \x01(\aR\rforgeChecksum\x12*\n" +
+	"\x05trial\x18\x88\x04 \x01(\v2\x13.fleetwave.v1.TrialR\x05trial\x12'\n" +
+	"\x04hold\x18\x89\x04 \x01(\v2\x12.fleetwave.v1.HoldR\x04hold\x127\n" +
+	"\n" +
+	"hold_order\x18\x8a\x04 \x01(\v2\x17.fleetwave.v1.HoldOrderR\tholdOrder\x12\x1e\n" +
+	"\n" +
+	"depends_on\x18\x8b\x04 \x03(\tR\tdependsOn\x12\x1a\n" +
+	"\bin_order\x18\x8c\x04 \x01(\bR\ainOrder\"8\n" +
+	"\x04Tree\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x18\n" +
+	"\awithout\x18\x02 \x03(\tR\awithout\"\xf2\x04\n" +
+	"\x05Trial\x12)\n" +
+	"\x05began\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x05began\x12\x19\n" +
+	"\bon_hosts\x18\x02 \x01(\bR\aonHosts\x12\x18\n" +
+	"\aregions\x18\x03 \x03(\tR\aregions\x12$\n" +
+	"\x0elast_failed_on\x18\x04 \x03(\tR\flastFailedOn\x12\x16\n" +
+	"\x06losses\x18\x05 \x01(\rR\x06losses\x12\x16\n" +
+	"\x06passes\x18\x06 \x01(\rR\x06passes\x12!\n" +
+	"\rlost_in_a_row\x18\a \x01(\rR\n" +
+	"lostInARow\x12%\n" +
+	"\x0fpassed_in_a_row\x18\b \x01(\rR\fpassedInARow\x12\x17\n" +
+	"\alost_on\x18\t \x03(\tR\x06lostOn\x12'\n" +
+	"\x04held\x18\n" +
+	" \x01(\v2\x13.fleetwave.v1.StampR\x04held\x12)\n" +
+	"\x05freed\x18\v \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12\x19\n" +
+	"\bfreed_by\x18\f \x01(\tR\afreedBy\x12\x1d\n" +
+	"\n" +
+	"returns_at\x18\r \x01(\x04R\treturnsAt\x12\x1d\n" +
+	"\n" +
+	"tried_with\x18\x0e \x03(\tR\ttriedWith\x12\x1f\n" +
+	"\vtried_whole\x18\x12 \x01(\tR\n" +
+	"triedWhole\x12'\n" +
+	"\x04open\x18\x0f \x01(\v2\x13.fleetwave.v1.RoundR\x04open\x12'\n" +
+	"\x04last\x18\x10 \x01(\v2\x13.fleetwave.v1.RoundR\x04last\x120\n" +
+	"\tlast_lost\x18\x11 \x01(\v2\x13.fleetwave.v1.RoundR\blastLost\"\xa5\a\n" +
+	"\x05Round\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x122\n" +
+	"\asuspect\x18\x02 \x01(\v2\x18.fleetwave.v1.Round.SideR\asuspect\x122\n" +
+	"\acontrol\x18\x03 \x01(\v2\x18.fleetwave.v1.Round.SideR\acontrol\x12\x1e\n" +
+	"\n" +
+	"dependants\x18\x04 \x03(\tR\n" +
+	"dependants\x12\x1c\n" +
+	"\tcompanion\x18\x05 \x01(\tR\tcompanion\x12 \n" +
+	"\fmay_be_fixed\x18\x06 \x01(\bR\n" +
+	"mayBeFixed\x12\x12\n" +
+	"\x04coin\x18\a \x01(\x06R\x04coin\x12\x1a\n" +
+	"\bsettings\x18\b \x01(\tR\bsettings\x12\x18\n" +
+	"\abuilder\x18\t \x01(\tR\abuilder\x12)\n" +
+	"\x05began\x18\n" +
+	" \x01(\v2\x13.fleetwave.v1.StampR\x05began\x12)\n" +
+	"\x05built\x18\v \x01(\v2\x13.fleetwave.v1.StampR\x05built\x12)\n" +
+	"\x05ended\x18\f \x01(\v2\x13.fleetwave.v1.StampR\x05ended\x125\n" +
+	"\aoutcome\x18\r \x01(\x0e2\x1b.fleetwave.v1.Round.OutcomeR\aoutcome\x12\x14\n" +
+	"\x05reach\x18\x0e \x01(\x04R\x05reach\x12\x14\n" +
+	"\x05whole\x18\x0f \x01(\bR\x05whole\x12\x19\n" +
+	"\bon_hosts\x18\x10 \x01(\bR\aonHosts\x1a\x96\x02\n" +
+	"\x04Side\x12&\n" +
+	"\x04tree\x18\x01 \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\x12\x14\n" +
+	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
+	"\n" +
+	"built_from\x18\x03 \x01(\tR\tbuiltFrom\x126\n" +
+	"\x06result\x18\x04 \x01(\x0e2\x1e.fleetwave.v1.CanaryRun.ResultR\x06result\x12\x1b\n" +
+	"\tfailed_on\x18\x05 \x03(\tR\bfailedOn\x12\x18\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\x12\x1d\n" +
+	"\n" +
+	"stands_for\x18\b \x01(\tR\tstandsFor\x12#\n" +
+	"\rearlier_build\x18\a \x01(\tR\fearlierBuild\"Z\n" +
+	"\aOutcome\x12\x17\n" +
+	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fOUTCOME_LOST\x10\x01\x12\x12\n" +
+	"\x0eOUTCOME_PASSED\x10\x02\x12\x10\n" +
+	"\fOUTCOME_VOID\x10\x03\"\xa0\x03\n" +
+	"\x04Hold\x121\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x19.fleetwave.v1.Hold.ReasonR\x06reason\x12.\n" +
+	"\x05guard\x18\x02 \x01(\x0e2\x18.fleetwave.v1.Hold.GuardR\x05guard\x12\x14\n" +
+	"\x05needs\x18\x03 \x03(\tR\x05needs\"\x7f\n" +
+	"\x06Reason\x12\x16\n" +
+	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eREASON_SUSPECT\x10\x01\x12\x0f\n" +
+	"\vREASON_LOST\x10\x02\x12\x10\n" +
+	"\fREASON_ORDER\x10\x03\x12\x10\n" +
+	"\fREASON_NEEDS\x10\x04\x12\x14\n" +
+	"\x10REASON_RETURNING\x10\x05\"\x9d\x01\n" +
+	"\x05Guard\x12\x15\n" +
+	"\x11GUARD_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fGUARD_POLICY\x10\x01\x12\x12\n" +
+	"\x0eGUARD_IN_ORDER\x10\x02\x12\x1a\n" +
+	"\x16GUARD_MAY_FIX_ROLLBACK\x10\x03\x12\x19\n" +
+	"\x15GUARD_REVERTS_SHIPPED\x10\x04\x12\x0e\n" +
+	"\n" +
+	"GUARD_LIVE\x10\x05\x12\x10\n" +
+	"\fGUARD_NEEDED\x10\x06\"X\n" +
+	"\tHoldOrder\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
+	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at*\xa2\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROLE_CONTROLLER\x10\x01\x12\x0e\n" +
@@ -6370,8 +7412,8 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),             // 0: fleetwave.v1.Role
 	(Outcome)(0),          // 1: fleetwave.v1.Outcome
@@ -6383,186 +7425,215 @@ var file_fleet_proto_goTypes = []any{
 	(CanaryRun_Result)(0), // 7: fleetwave.v1.CanaryRun.Result
 	(Incident_Kind)(0),    // 8: fleetwave.v1.Incident.Kind
 	(Proposal_State)(0),   // 9: fleetwave.v1.Proposal.State
-	(*Signed)(nil),        // 10: fleetwave.v1.Signed
-	(*Stamp)(nil),         // 11: fleetwave.v1.Stamp
-	(*Node)(nil),          // 12: fleetwave.v1.Node
-	(*Scope)(nil),         // 13: fleetwave.v1.Scope
-	(*Session)(nil),       // 14: fleetwave.v1.Session
-	(*MemberList)(nil),    // 15: fleetwave.v1.MemberList
-	(*SerialRange)(nil),   // 16: fleetwave.v1.SerialRange
-	(*Keys)(nil),          // 17: fleetwave.v1.Keys
-	(*Envelope)(nil),      // 18: fleetwave.v1.Envelope
-	(*Limits)(nil),        // 19: fleetwave.v1.Limits
-	(*WanLimit)(nil),      // 20: fleetwave.v1.WanLimit
-	(*Service)(nil),       // 21: fleetwave.v1.Service
-	(*RolloutStage)(nil),  // 22: fleetwave.v1.RolloutStage
-	(*Window)(nil),        // 23: fleetwave.v1.Window
-	(*Source)(nil),        // 24: fleetwave.v1.Source
-	(*Forge)(nil),         // 25: fleetwave.v1.Forge
-	(*Run)(nil),           // 26: fleetwave.v1.Run
-	(*Port)(nil),          // 27: fleetwave.v1.Port
-	(*Resources)(nil),     // 28: fleetwave.v1.Resources
-	(*Override)(nil),      // 29: fleetwave.v1.Override
-	(*SecretRef)(nil),     // 30: fleetwave.v1.SecretRef
-	(*Health)(nil),        // 31: fleetwave.v1.Health
-	(*Selector)(nil),      // 32: fleetwave.v1.Selector
-	(*Values)(nil),        // 33: fleetwave.v1.Values
-	(*Policy)(nil),        // 34: fleetwave.v1.Policy
-	(*Amount)(nil),        // 35: fleetwave.v1.Amount
-	(*IgnoreSilent)(nil),  // 36: fleetwave.v1.IgnoreSilent
-	(*Canaries)(nil),      // 37: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),     // 38: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil), // 39: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil), // 40: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),    // 41: fleetwave.v1.Comparison
-	(*Build)(nil),         // 42: fleetwave.v1.Build
-	(*Release)(nil),       // 43: fleetwave.v1.Release
-	(*Stage)(nil),         // 44: fleetwave.v1.Stage
-	(*Goal)(nil),          // 45: fleetwave.v1.Goal
-	(*Assignment)(nil),    // 46: fleetwave.v1.Assignment
-	(*GoodReleases)(nil),  // 47: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),   // 48: fleetwave.v1.PermitScope
-	(*Rollout)(nil),       // 49: fleetwave.v1.Rollout
-	(*Wave)(nil),          // 50: fleetwave.v1.Wave
-	(*Ending)(nil),        // 51: fleetwave.v1.Ending
-	(*Incident)(nil),      // 52: fleetwave.v1.Incident
-	(*Notification)(nil),  // 53: fleetwave.v1.Notification
-	(*MissingHost)(nil),   // 54: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),    // 55: fleetwave.v1.Withdrawal
-	(*Revert)(nil),        // 56: fleetwave.v1.Revert
-	(*Proposal)(nil),      // 57: fleetwave.v1.Proposal
-	(*BuildResult)(nil),   // 58: fleetwave.v1.BuildResult
-	(*Commit)(nil),        // 59: fleetwave.v1.Commit
-	nil,                   // 60: fleetwave.v1.Node.LabelsEntry
-	nil,                   // 61: fleetwave.v1.Scope.ServicesEntry
-	nil,                   // 62: fleetwave.v1.Run.EnvEntry
-	nil,                   // 63: fleetwave.v1.Run.SecretsEntry
-	nil,                   // 64: fleetwave.v1.Run.PortsEntry
-	nil,                   // 65: fleetwave.v1.Override.EnvEntry
-	nil,                   // 66: fleetwave.v1.Override.SecretsEntry
-	nil,                   // 67: fleetwave.v1.Health.HeadersEntry
-	nil,                   // 68: fleetwave.v1.Selector.LabelsEntry
-	nil,                   // 69: fleetwave.v1.Comparison.HeadersEntry
-	nil,                   // 70: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                   // 71: fleetwave.v1.Goal.UnchangedSinceEntry
+	(Round_Outcome)(0),    // 10: fleetwave.v1.Round.Outcome
+	(Hold_Reason)(0),      // 11: fleetwave.v1.Hold.Reason
+	(Hold_Guard)(0),       // 12: fleetwave.v1.Hold.Guard
+	(*Signed)(nil),        // 13: fleetwave.v1.Signed
+	(*Stamp)(nil),         // 14: fleetwave.v1.Stamp
+	(*Node)(nil),          // 15: fleetwave.v1.Node
+	(*Scope)(nil),         // 16: fleetwave.v1.Scope
+	(*Session)(nil),       // 17: fleetwave.v1.Session
+	(*MemberList)(nil),    // 18: fleetwave.v1.MemberList
+	(*SerialRange)(nil),   // 19: fleetwave.v1.SerialRange
+	(*Keys)(nil),          // 20: fleetwave.v1.Keys
+	(*Envelope)(nil),      // 21: fleetwave.v1.Envelope
+	(*Limits)(nil),        // 22: fleetwave.v1.Limits
+	(*WanLimit)(nil),      // 23: fleetwave.v1.WanLimit
+	(*Service)(nil),       // 24: fleetwave.v1.Service
+	(*RolloutStage)(nil),  // 25: fleetwave.v1.RolloutStage
+	(*Window)(nil),        // 26: fleetwave.v1.Window
+	(*Source)(nil),        // 27: fleetwave.v1.Source
+	(*Forge)(nil),         // 28: fleetwave.v1.Forge
+	(*Run)(nil),           // 29: fleetwave.v1.Run
+	(*Port)(nil),          // 30: fleetwave.v1.Port
+	(*Resources)(nil),     // 31: fleetwave.v1.Resources
+	(*Override)(nil),      // 32: fleetwave.v1.Override
+	(*SecretRef)(nil),     // 33: fleetwave.v1.SecretRef
+	(*Health)(nil),        // 34: fleetwave.v1.Health
+	(*Selector)(nil),      // 35: fleetwave.v1.Selector
+	(*Values)(nil),        // 36: fleetwave.v1.Values
+	(*Policy)(nil),        // 37: fleetwave.v1.Policy
+	(*Amount)(nil),        // 38: fleetwave.v1.Amount
+	(*IgnoreSilent)(nil),  // 39: fleetwave.v1.IgnoreSilent
+	(*Canaries)(nil),      // 40: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),     // 41: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil), // 42: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil), // 43: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),    // 44: fleetwave.v1.Comparison
+	(*Build)(nil),         // 45: fleetwave.v1.Build
+	(*Release)(nil),       // 46: fleetwave.v1.Release
+	(*Stage)(nil),         // 47: fleetwave.v1.Stage
+	(*Goal)(nil),          // 48: fleetwave.v1.Goal
+	(*Assignment)(nil),    // 49: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),  // 50: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),   // 51: fleetwave.v1.PermitScope
+	(*Rollout)(nil),       // 52: fleetwave.v1.Rollout
+	(*Wave)(nil),          // 53: fleetwave.v1.Wave
+	(*Ending)(nil),        // 54: fleetwave.v1.Ending
+	(*Incident)(nil),      // 55: fleetwave.v1.Incident
+	(*Notification)(nil),  // 56: fleetwave.v1.Notification
+	(*MissingHost)(nil),   // 57: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),    // 58: fleetwave.v1.Withdrawal
+	(*Revert)(nil),        // 59: fleetwave.v1.Revert
+	(*Proposal)(nil),      // 60: fleetwave.v1.Proposal
+	(*BuildResult)(nil),   // 61: fleetwave.v1.BuildResult
+	(*Commit)(nil),        // 62: fleetwave.v1.Commit
+	(*Tree)(nil),          // 63: fleetwave.v1.Tree
+	(*Trial)(nil),         // 64: fleetwave.v1.Trial
+	(*Round)(nil),         // 65: fleetwave.v1.Round
+	(*Hold)(nil),          // 66: fleetwave.v1.Hold
+	(*HoldOrder)(nil),     // 67: fleetwave.v1.HoldOrder
+	nil,                   // 68: fleetwave.v1.Node.LabelsEntry
+	nil,                   // 69: fleetwave.v1.Scope.ServicesEntry
+	nil,                   // 70: fleetwave.v1.Run.EnvEntry
+	nil,                   // 71: fleetwave.v1.Run.SecretsEntry
+	nil,                   // 72: fleetwave.v1.Run.PortsEntry
+	nil,                   // 73: fleetwave.v1.Override.EnvEntry
+	nil,                   // 74: fleetwave.v1.Override.SecretsEntry
+	nil,                   // 75: fleetwave.v1.Health.HeadersEntry
+	nil,                   // 76: fleetwave.v1.Selector.LabelsEntry
+	nil,                   // 77: fleetwave.v1.Comparison.HeadersEntry
+	nil,                   // 78: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                   // 79: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),    // 80: fleetwave.v1.Round.Side
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	60,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	13,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
-	14,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
+	68,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	16,  // 2: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
+	17,  // 3: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
 	0,   // 4: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	61,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
-	12,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	19,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	17,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	12,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
-	16,  // 10: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
-	11,  // 11: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	18,  // 12: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	20,  // 13: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	24,  // 14: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	26,  // 15: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	32,  // 16: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	34,  // 17: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	22,  // 18: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	32,  // 19: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	23,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	69,  // 5: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	15,  // 6: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	22,  // 7: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	20,  // 8: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	15,  // 9: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
+	19,  // 10: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
+	14,  // 11: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	21,  // 12: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	23,  // 13: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	27,  // 14: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	29,  // 15: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	35,  // 16: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	37,  // 17: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	25,  // 18: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	35,  // 19: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	26,  // 20: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
 	3,   // 21: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	25,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
-	62,  // 23: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	63,  // 24: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	29,  // 25: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	28,  // 22: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	70,  // 23: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	71,  // 24: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	32,  // 25: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
 	4,   // 26: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	31,  // 27: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	34,  // 27: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	5,   // 28: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	28,  // 29: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	31,  // 29: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
 	6,   // 30: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	64,  // 31: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	32,  // 32: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	65,  // 33: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	66,  // 34: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	67,  // 35: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	68,  // 36: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	41,  // 37: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	39,  // 38: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	37,  // 39: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	35,  // 40: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	35,  // 41: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	36,  // 42: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	35,  // 43: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	32,  // 44: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	11,  // 45: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	11,  // 46: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	11,  // 47: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	72,  // 31: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	35,  // 32: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	73,  // 33: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	74,  // 34: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	75,  // 35: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	76,  // 36: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	44,  // 37: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	42,  // 38: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	40,  // 39: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	38,  // 40: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	38,  // 41: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	39,  // 42: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	38,  // 43: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	35,  // 44: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	14,  // 45: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	14,  // 46: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	14,  // 47: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
 	7,   // 48: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	69,  // 49: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	70,  // 50: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	11,  // 51: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	11,  // 52: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	11,  // 53: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	11,  // 54: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	26,  // 55: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	32,  // 56: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	46,  // 57: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	43,  // 58: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	43,  // 59: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	71,  // 60: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	44,  // 61: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	26,  // 62: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	39,  // 63: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	43,  // 64: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	43,  // 65: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	44,  // 66: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	47,  // 67: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	43,  // 68: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	43,  // 69: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	43,  // 70: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	43,  // 71: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	34,  // 72: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	11,  // 73: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	50,  // 74: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	51,  // 75: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	55,  // 76: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	11,  // 77: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	11,  // 78: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	77,  // 49: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	78,  // 50: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	14,  // 51: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	14,  // 52: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	14,  // 53: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	14,  // 54: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	29,  // 55: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	35,  // 56: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	49,  // 57: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	46,  // 58: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	46,  // 59: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	79,  // 60: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	47,  // 61: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	29,  // 62: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	42,  // 63: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	46,  // 64: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	46,  // 65: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	47,  // 66: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	50,  // 67: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	46,  // 68: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	46,  // 69: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	46,  // 70: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	46,  // 71: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	37,  // 72: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	14,  // 73: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	53,  // 74: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	54,  // 75: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	58,  // 76: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	14,  // 77: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	14,  // 78: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
 	1,   // 79: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
 	2,   // 80: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	11,  // 81: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	11,  // 82: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	54,  // 83: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	14,  // 81: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	14,  // 82: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	57,  // 83: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
 	8,   // 84: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	11,  // 85: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	11,  // 86: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	49,  // 87: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	38,  // 88: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	59,  // 89: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	59,  // 90: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	52,  // 91: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	11,  // 92: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	11,  // 93: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	11,  // 94: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	57,  // 95: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 85: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	14,  // 86: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	52,  // 87: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	41,  // 88: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	62,  // 89: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	62,  // 90: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	55,  // 91: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	14,  // 92: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	14,  // 93: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	14,  // 94: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	60,  // 95: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
 	9,   // 96: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	11,  // 97: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	11,  // 98: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	11,  // 99: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	11,  // 100: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	56,  // 101: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	58,  // 102: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	59,  // 103: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	11,  // 104: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	38,  // 105: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	0,   // 106: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	30,  // 107: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	27,  // 108: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	30,  // 109: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	33,  // 110: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	111, // [111:111] is the sub-list for method output_type
-	111, // [111:111] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	14,  // 97: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	14,  // 98: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	14,  // 99: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	14,  // 100: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	59,  // 101: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	61,  // 102: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	62,  // 103: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	14,  // 104: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	41,  // 105: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	64,  // 106: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	66,  // 107: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	67,  // 108: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	14,  // 109: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	14,  // 110: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	14,  // 111: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	65,  // 112: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	65,  // 113: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	65,  // 114: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	80,  // 115: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	80,  // 116: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	14,  // 117: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	14,  // 118: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	14,  // 119: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	10,  // 120: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	11,  // 121: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	12,  // 122: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	14,  // 123: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 124: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	33,  // 125: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	30,  // 126: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	33,  // 127: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	36,  // 128: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	63,  // 129: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	7,   // 130: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	131, // [131:131] is the sub-list for method output_type
+	131, // [131:131] is the sub-list for method input_type
+	131, // [131:131] is the sub-list for extension type_name
+	131, // [131:131] is the sub-list for extension extendee
+	0,   // [0:131] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -6570,14 +7641,15 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
+	file_fleet_proto_msgTypes[14].OneofWrappers = []any{}
 	file_fleet_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
-			NumEnums:      10,
-			NumMessages:   62,
+			NumEnums:      13,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

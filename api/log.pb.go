@@ -147,6 +147,9 @@ type Command struct {
 	//	*Command_PrefetchNext
 	//	*Command_Depart
 	//	*Command_Rebuild
+	//	*Command_HoldCommit
+	//	*Command_FreeCommit
+	//	*Command_BeginRound
 	//	*Command_Publish
 	//	*Command_BeginIncident
 	//	*Command_FinishRevert
@@ -640,6 +643,33 @@ func (x *Command) GetRebuild() *RebuildRequest {
 	return nil
 }
 
+func (x *Command) GetHoldCommit() *CommitOrder {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_HoldCommit); ok {
+			return x.HoldCommit
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFreeCommit() *CommitOrder {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FreeCommit); ok {
+			return x.FreeCommit
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBeginRound() *BeginRound {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_BeginRound); ok {
+			return x.BeginRound
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetPublish() *PublishRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Publish); ok {
@@ -1027,6 +1057,18 @@ type Command_Rebuild struct {
 	Rebuild *RebuildRequest `protobuf:"bytes,36,opt,name=rebuild,proto3,oneof"`
 }
 
+type Command_HoldCommit struct {
+	HoldCommit *CommitOrder `protobuf:"bytes,520,opt,name=hold_commit,json=holdCommit,proto3,oneof"`
+}
+
+type Command_FreeCommit struct {
+	FreeCommit *CommitOrder `protobuf:"bytes,521,opt,name=free_commit,json=freeCommit,proto3,oneof"`
+}
+
+type Command_BeginRound struct {
+	BeginRound *BeginRound `protobuf:"bytes,522,opt,name=begin_round,json=beginRound,proto3,oneof"`
+}
+
 type Command_Publish struct {
 	Publish *PublishRequest `protobuf:"bytes,230,opt,name=publish,proto3,oneof"`
 }
@@ -1094,7 +1136,7 @@ type Command_StartCanaryRound struct {
 }
 
 type Command_OpenCanaryRound struct {
-	// The id of the first run of a round whose hosts are now to start their builds, or of a control that is to start ahead of it.
+	// The id of the first run of a round whose hosts are now to start their builds.
 	OpenCanaryRound string `protobuf:"bytes,102,opt,name=open_canary_round,json=openCanaryRound,proto3,oneof"`
 }
 
@@ -1209,6 +1251,12 @@ func (*Command_PrefetchNext) isCommand_Kind() {}
 func (*Command_Depart) isCommand_Kind() {}
 
 func (*Command_Rebuild) isCommand_Kind() {}
+
+func (*Command_HoldCommit) isCommand_Kind() {}
+
+func (*Command_FreeCommit) isCommand_Kind() {}
+
+func (*Command_BeginRound) isCommand_Kind() {}
 
 func (*Command_Publish) isCommand_Kind() {}
 
@@ -2289,8 +2337,10 @@ func (x *GroupCanaries) GetBorrowedHost() uint32 {
 
 // Has hosts of free groups fetch a build for one run, or two builds for a trial: the suspect's, and then its parent's.
 type StartCanaryRound struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Sides         []*StartCanaryRound_Side `protobuf:"bytes,1,rep,name=sides,proto3" json:"sides,omitempty"`
+	state protoimpl.MessageState   `protogen:"open.v1"`
+	Sides []*StartCanaryRound_Side `protobuf:"bytes,1,rep,name=sides,proto3" json:"sides,omitempty"`
+	// The commit whose open round these runs are for.
+	Trial         string `protobuf:"bytes,520,opt,name=trial,proto3" json:"trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2330,6 +2380,13 @@ func (x *StartCanaryRound) GetSides() []*StartCanaryRound_Side {
 		return x.Sides
 	}
 	return nil
+}
+
+func (x *StartCanaryRound) GetTrial() string {
+	if x != nil {
+		return x.Trial
+	}
+	return ""
 }
 
 type EndCanaryRound struct {
@@ -2456,7 +2513,7 @@ type CanaryGroup struct {
 	PassedRelease string `protobuf:"bytes,5,opt,name=passed_release,json=passedRelease,proto3" json:"passed_release,omitempty"`
 	// When the previous round ended.
 	Freed *Stamp `protobuf:"bytes,6,opt,name=freed,proto3" json:"freed,omitempty"`
-	// The build of the group's previous run, if that failed. The group keeps it for the trial.
+	// Deprecated: Marked as deprecated in log.proto.
 	FailedBuild string `protobuf:"bytes,7,opt,name=failed_build,json=failedBuild,proto3" json:"failed_build,omitempty"`
 	// Its one host is no canary, and goes back to its stage when the incident ends or a rollout starts.
 	Borrowed      bool   `protobuf:"varint,8,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
@@ -2516,6 +2573,7 @@ func (x *CanaryGroup) GetFreed() *Stamp {
 	return nil
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *CanaryGroup) GetFailedBuild() string {
 	if x != nil {
 		return x.FailedBuild
@@ -4165,9 +4223,10 @@ type Bar struct {
 	// A digest of the settings under which the build was rejected, and the position of the stage.
 	Settings string `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
 	Stage    uint32 `protobuf:"varint,11,opt,name=stage,proto3" json:"stage,omitempty"`
-	// After a trial: the commit that it convicted, and the hosts that proved the failures.
-	Convicted string   `protobuf:"bytes,100,opt,name=convicted,proto3" json:"convicted,omitempty"`
-	ProvedBy  []string `protobuf:"bytes,101,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
+	// Deprecated: Marked as deprecated in log.proto.
+	Convicted string `protobuf:"bytes,100,opt,name=convicted,proto3" json:"convicted,omitempty"`
+	// Deprecated: Marked as deprecated in log.proto.
+	ProvedBy []string `protobuf:"bytes,101,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
 	// The build was not rejected itself, but came after one that was.
 	Inherited     bool `protobuf:"varint,171,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4246,6 +4305,7 @@ func (x *Bar) GetStage() uint32 {
 	return 0
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *Bar) GetConvicted() string {
 	if x != nil {
 		return x.Convicted
@@ -4253,6 +4313,7 @@ func (x *Bar) GetConvicted() string {
 	return ""
 }
 
+// Deprecated: Marked as deprecated in log.proto.
 func (x *Bar) GetProvedBy() []string {
 	if x != nil {
 		return x.ProvedBy
@@ -4506,19 +4567,74 @@ func (x *FileChange) GetKnownTo() []string {
 	return nil
 }
 
+// BeginRound opens the next round of a commit's trial, on the trees that the judge wants now.
+type BeginRound struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commit        string                 `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	Coin          uint64                 `protobuf:"fixed64,2,opt,name=coin,proto3" json:"coin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginRound) Reset() {
+	*x = BeginRound{}
+	mi := &file_log_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginRound) ProtoMessage() {}
+
+func (x *BeginRound) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginRound.ProtoReflect.Descriptor instead.
+func (*BeginRound) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *BeginRound) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *BeginRound) GetCoin() uint64 {
+	if x != nil {
+		return x.Coin
+	}
+	return 0
+}
+
 type StartCanaryRound_Side struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the stable release.
-	Commit        string `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
-	Build         string `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
-	Hosts         []byte `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Commit string `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	Build  string `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
+	Hosts  []byte `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// In a trial: it is the control's side.
+	Control       bool `protobuf:"varint,520,opt,name=control,proto3" json:"control,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4530,7 +4646,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4567,6 +4683,13 @@ func (x *StartCanaryRound_Side) GetHosts() []byte {
 	return nil
 }
 
+func (x *StartCanaryRound_Side) GetControl() bool {
+	if x != nil {
+		return x.Control
+	}
+	return false
+}
+
 type EndCanaryRound_Side struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result CanaryRun_Result       `protobuf:"varint,1,opt,name=result,proto3,enum=fleetwave.v1.CanaryRun_Result" json:"result,omitempty"`
@@ -4576,13 +4699,14 @@ type EndCanaryRound_Side struct {
 	FailedHosts   []byte `protobuf:"bytes,4,opt,name=failed_hosts,json=failedHosts,proto3" json:"failed_hosts,omitempty"`
 	FailedAtStart bool   `protobuf:"varint,5,opt,name=failed_at_start,json=failedAtStart,proto3" json:"failed_at_start,omitempty"`
 	ControlFails  bool   `protobuf:"varint,6,opt,name=control_fails,json=controlFails,proto3" json:"control_fails,omitempty"`
+	Superseded    bool   `protobuf:"varint,520,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4594,7 +4718,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,6 +4776,13 @@ func (x *EndCanaryRound_Side) GetControlFails() bool {
 	return false
 }
 
+func (x *EndCanaryRound_Side) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
+}
+
 type CanaryRound_Side struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Run     *CanaryRun             `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -4667,7 +4798,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4679,7 +4810,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4734,7 +4865,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xca \n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\x86\"\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -4795,7 +4926,13 @@ const file_log_proto_rawDesc = "" +
 	"\rfinish_commit\x18! \x01(\v2!.fleetwave.v1.FinishCommitRequestH\x00R\ffinishCommit\x129\n" +
 	"\rprefetch_next\x18\" \x01(\v2\x12.fleetwave.v1.PickH\x00R\fprefetchNext\x12,\n" +
 	"\x06depart\x18# \x01(\v2\x12.fleetwave.v1.PickH\x00R\x06depart\x128\n" +
-	"\arebuild\x18$ \x01(\v2\x1c.fleetwave.v1.RebuildRequestH\x00R\arebuild\x129\n" +
+	"\arebuild\x18$ \x01(\v2\x1c.fleetwave.v1.RebuildRequestH\x00R\arebuild\x12=\n" +
+	"\vhold_commit\x18\x88\x04 \x01(\v2\x19.fleetwave.v1.CommitOrderH\x00R\n" +
+	"holdCommit\x12=\n" +
+	"\vfree_commit\x18\x89\x04 \x01(\v2\x19.fleetwave.v1.CommitOrderH\x00R\n" +
+	"freeCommit\x12<\n" +
+	"\vbegin_round\x18\x8a\x04 \x01(\v2\x18.fleetwave.v1.BeginRoundH\x00R\n" +
+	"beginRound\x129\n" +
 	"\apublish\x18\xe6\x01 \x01(\v2\x1c.fleetwave.v1.PublishRequestH\x00R\apublish\x12<\n" +
 	"\x0ebegin_incident\x18\xe7\x01 \x01(\v2\x12.fleetwave.v1.FailH\x00R\rbeginIncident\x12I\n" +
 	"\rfinish_revert\x18\x88\x01 \x01(\v2!.fleetwave.v1.FinishRevertRequestH\x00R\ffinishRevert\x12?\n" +
@@ -4921,24 +5058,29 @@ const file_log_proto_rawDesc = "" +
 	"\tgives_way\x18\x02 \x01(\bR\bgivesWay\"L\n" +
 	"\rGroupCanaries\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\fR\x06groups\x12#\n" +
-	"\rborrowed_host\x18\x02 \x01(\rR\fborrowedHost\"\x99\x01\n" +
+	"\rborrowed_host\x18\x02 \x01(\rR\fborrowedHost\"\xcb\x01\n" +
 	"\x10StartCanaryRound\x129\n" +
-	"\x05sides\x18\x01 \x03(\v2#.fleetwave.v1.StartCanaryRound.SideR\x05sides\x1aJ\n" +
+	"\x05sides\x18\x01 \x03(\v2#.fleetwave.v1.StartCanaryRound.SideR\x05sides\x12\x15\n" +
+	"\x05trial\x18\x88\x04 \x01(\tR\x05trial\x1ae\n" +
 	"\x04Side\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x14\n" +
-	"\x05hosts\x18\x03 \x01(\fR\x05hosts\"\xfd\x02\n" +
+	"\x05hosts\x18\x03 \x01(\fR\x05hosts\x12\x19\n" +
+	"\acontrol\x18\x88\x04 \x01(\bR\acontrol\"\x9e\x03\n" +
 	"\x0eEndCanaryRound\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x127\n" +
 	"\x05sides\x18\x02 \x03(\v2!.fleetwave.v1.EndCanaryRound.SideR\x05sides\x122\n" +
-	"\x04next\x18\x03 \x01(\v2\x1e.fleetwave.v1.StartCanaryRoundR\x04next\x1a\xeb\x01\n" +
+	"\x04next\x18\x03 \x01(\v2\x1e.fleetwave.v1.StartCanaryRoundR\x04next\x1a\x8c\x02\n" +
 	"\x04Side\x126\n" +
 	"\x06result\x18\x01 \x01(\x0e2\x1e.fleetwave.v1.CanaryRun.ResultR\x06result\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
 	"\rhealthy_hosts\x18\x03 \x01(\fR\fhealthyHosts\x12!\n" +
 	"\ffailed_hosts\x18\x04 \x01(\fR\vfailedHosts\x12&\n" +
 	"\x0ffailed_at_start\x18\x05 \x01(\bR\rfailedAtStart\x12#\n" +
-	"\rcontrol_fails\x18\x06 \x01(\bR\fcontrolFails\"\x89\x02\n" +
+	"\rcontrol_fails\x18\x06 \x01(\bR\fcontrolFails\x12\x1f\n" +
+	"\n" +
+	"superseded\x18\x88\x04 \x01(\bR\n" +
+	"superseded\"\x89\x02\n" +
 	"\vCanaryRound\x124\n" +
 	"\x05sides\x18\x01 \x03(\v2\x1e.fleetwave.v1.CanaryRound.SideR\x05sides\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x1a\xab\x01\n" +
@@ -4947,12 +5089,12 @@ const file_log_proto_rawDesc = "" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x14\n" +
 	"\x05hosts\x18\x03 \x01(\fR\x05hosts\x12\x18\n" +
 	"\afollows\x18\x04 \x01(\tR\afollows\x12\x17\n" +
-	"\abake_ms\x18\x05 \x01(\x03R\x06bakeMs\"\xca\x01\n" +
+	"\abake_ms\x18\x05 \x01(\x03R\x06bakeMs\"\xce\x01\n" +
 	"\vCanaryGroup\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12%\n" +
 	"\x0epassed_release\x18\x05 \x01(\tR\rpassedRelease\x12)\n" +
-	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12!\n" +
-	"\ffailed_build\x18\a \x01(\tR\vfailedBuild\x12\x1a\n" +
+	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12%\n" +
+	"\ffailed_build\x18\a \x01(\tB\x02\x18\x01R\vfailedBuild\x12\x1a\n" +
 	"\bborrowed\x18\b \x01(\bR\bborrowed\x12\x14\n" +
 	"\x05stage\x18\t \x01(\rR\x05stage\"\xa0\x03\n" +
 	"\x0eSettingsChange\x12\x1a\n" +
@@ -5131,7 +5273,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06commit\x18d \x01(\tR\x06commit\x12/\n" +
 	"\x06canary\x18e \x01(\v2\x17.fleetwave.v1.CanaryRunR\x06canary\x122\n" +
 	"\bincident\x18f \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\x12\x19\n" +
-	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"\x93\x02\n" +
+	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"\x9b\x02\n" +
 	"\x03Bar\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12)\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -5139,9 +5281,9 @@ const file_log_proto_rawDesc = "" +
 	"\x04made\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\x04made\x12\x1a\n" +
 	"\bsettings\x18\n" +
 	" \x01(\tR\bsettings\x12\x14\n" +
-	"\x05stage\x18\v \x01(\rR\x05stage\x12\x1c\n" +
-	"\tconvicted\x18d \x01(\tR\tconvicted\x12\x1b\n" +
-	"\tproved_by\x18e \x03(\tR\bprovedBy\x12\x1d\n" +
+	"\x05stage\x18\v \x01(\rR\x05stage\x12 \n" +
+	"\tconvicted\x18d \x01(\tB\x02\x18\x01R\tconvicted\x12\x1f\n" +
+	"\tproved_by\x18e \x03(\tB\x02\x18\x01R\bprovedBy\x12\x1d\n" +
 	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xbd\x01\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
@@ -5163,7 +5305,11 @@ const file_log_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\aR\x03key\x12!\n" +
 	"\fformer_value\x18\x02 \x01(\aR\vformerValue\x12\"\n" +
 	"\rmade_fleet_ms\x18\x03 \x01(\x03R\vmadeFleetMs\x12\x19\n" +
-	"\bknown_to\x18\x04 \x03(\tR\aknownToB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\bknown_to\x18\x04 \x03(\tR\aknownTo\"8\n" +
+	"\n" +
+	"BeginRound\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x12\n" +
+	"\x04coin\x18\x02 \x01(\x06R\x04coinB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -5178,7 +5324,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -5217,189 +5363,194 @@ var file_log_proto_goTypes = []any{
 	(*OrderReceipt)(nil),            // 34: fleetwave.v1.OrderReceipt
 	(*KeyRecords)(nil),              // 35: fleetwave.v1.KeyRecords
 	(*FileChange)(nil),              // 36: fleetwave.v1.FileChange
-	nil,                             // 37: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 38: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 39: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 40: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 41: fleetwave.v1.CanaryRound.Side
-	nil,                             // 42: fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	nil,                             // 43: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 44: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 45: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 46: fleetwave.v1.Node
-	(*Goal)(nil),                    // 47: fleetwave.v1.Goal
-	(*MemberList)(nil),              // 48: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 49: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 50: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 51: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 52: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 53: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 54: fleetwave.v1.Keys
-	(*Service)(nil),                 // 55: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 56: fleetwave.v1.ServiceOrder
-	(*KeepRequest)(nil),             // 57: fleetwave.v1.KeepRequest
-	(*Secret)(nil),                  // 58: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 59: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 60: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 61: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 62: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 63: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 64: fleetwave.v1.RebuildRequest
-	(*PublishRequest)(nil),          // 65: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 66: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 67: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 68: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 69: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 70: fleetwave.v1.LiftBarRequest
-	(*ApproveRequest)(nil),          // 71: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 72: fleetwave.v1.Done
-	(Role)(0),                       // 73: fleetwave.v1.Role
-	(*Selector)(nil),                // 74: fleetwave.v1.Selector
-	(Cause)(0),                      // 75: fleetwave.v1.Cause
-	(*Run)(nil),                     // 76: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 77: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 78: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 79: fleetwave.v1.Access
-	(*Rollout)(nil),                 // 80: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 81: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 82: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 83: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 84: fleetwave.v1.Incident
-	(*Release)(nil),                 // 85: fleetwave.v1.Release
-	(*Proposal)(nil),                // 86: fleetwave.v1.Proposal
-	(CanaryRun_Result)(0),           // 87: fleetwave.v1.CanaryRun.Result
+	(*BeginRound)(nil),              // 37: fleetwave.v1.BeginRound
+	nil,                             // 38: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 39: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 40: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 41: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 42: fleetwave.v1.CanaryRound.Side
+	nil,                             // 43: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 44: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 45: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 46: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 47: fleetwave.v1.Node
+	(*Goal)(nil),                    // 48: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 49: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 50: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 51: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 52: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 53: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 54: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 55: fleetwave.v1.Keys
+	(*Service)(nil),                 // 56: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 57: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 58: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 59: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 60: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 61: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 62: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 63: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 64: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 65: fleetwave.v1.RebuildRequest
+	(*CommitOrder)(nil),             // 66: fleetwave.v1.CommitOrder
+	(*PublishRequest)(nil),          // 67: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 68: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 69: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 70: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 71: fleetwave.v1.SteerRequest
+	(*LiftBarRequest)(nil),          // 72: fleetwave.v1.LiftBarRequest
+	(*ApproveRequest)(nil),          // 73: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 74: fleetwave.v1.Done
+	(Role)(0),                       // 75: fleetwave.v1.Role
+	(*Selector)(nil),                // 76: fleetwave.v1.Selector
+	(Cause)(0),                      // 77: fleetwave.v1.Cause
+	(*Run)(nil),                     // 78: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 79: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 80: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 81: fleetwave.v1.Access
+	(*Rollout)(nil),                 // 82: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 83: fleetwave.v1.Policy
+	(*Commit)(nil),                  // 84: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 85: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 86: fleetwave.v1.Incident
+	(*Release)(nil),                 // 87: fleetwave.v1.Release
+	(*Proposal)(nil),                // 88: fleetwave.v1.Proposal
+	(CanaryRun_Result)(0),           // 89: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	44,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	44,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	45,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	46,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	45,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	45,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	46,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	47,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
-	47,  // 5: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	48,  // 5: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
 	2,   // 6: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	48,  // 7: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	49,  // 7: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 8: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	46,  // 9: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	46,  // 10: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	49,  // 11: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	47,  // 9: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	47,  // 10: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	50,  // 11: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 12: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	50,  // 13: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	51,  // 14: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	52,  // 15: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	53,  // 16: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	54,  // 17: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	55,  // 18: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	56,  // 19: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	56,  // 20: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	56,  // 21: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	57,  // 22: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	58,  // 23: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	59,  // 24: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	60,  // 25: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	51,  // 13: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	52,  // 14: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	53,  // 15: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	54,  // 16: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	55,  // 17: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	56,  // 18: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	57,  // 19: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	57,  // 20: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	57,  // 21: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	58,  // 22: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	59,  // 23: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	60,  // 24: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	61,  // 25: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 26: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	61,  // 27: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
-	62,  // 28: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	63,  // 29: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	62,  // 27: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	63,  // 28: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	64,  // 29: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	8,   // 30: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	8,   // 31: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	64,  // 32: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	65,  // 33: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	13,  // 34: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	66,  // 35: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	26,  // 36: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	67,  // 37: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	9,   // 38: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	10,  // 39: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	11,  // 40: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	14,  // 41: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	13,  // 42: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	68,  // 43: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	69,  // 44: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	70,  // 45: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	15,  // 46: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	16,  // 47: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	17,  // 48: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	46,  // 49: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	71,  // 50: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	29,  // 51: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	72,  // 52: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	72,  // 53: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	12,  // 54: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	46,  // 55: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	48,  // 56: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 57: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	46,  // 58: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	73,  // 59: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	44,  // 60: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	74,  // 61: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	37,  // 62: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	44,  // 63: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	38,  // 64: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	75,  // 65: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	39,  // 66: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	40,  // 67: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	16,  // 68: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	41,  // 69: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	44,  // 70: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	44,  // 71: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	76,  // 72: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	77,  // 73: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 74: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	44,  // 75: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	46,  // 76: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 77: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	48,  // 78: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	22,  // 79: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	34,  // 80: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	78,  // 81: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	78,  // 82: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	58,  // 83: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	79,  // 84: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 85: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	35,  // 86: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	55,  // 87: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	47,  // 88: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	80,  // 89: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	81,  // 90: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	61,  // 91: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	33,  // 92: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	82,  // 93: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	8,   // 94: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	23,  // 95: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	24,  // 96: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	42,  // 97: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	32,  // 98: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	20,  // 99: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	31,  // 100: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	19,  // 101: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	83,  // 102: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	18,  // 103: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	84,  // 104: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	30,  // 105: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	27,  // 106: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	25,  // 107: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	36,  // 108: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	85,  // 109: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	86,  // 110: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	43,  // 111: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	86,  // 112: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	85,  // 113: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	28,  // 114: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	85,  // 115: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	85,  // 116: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	44,  // 117: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	83,  // 118: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	84,  // 119: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	75,  // 120: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	44,  // 121: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	87,  // 122: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	83,  // 123: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	85,  // 124: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	125, // [125:125] is the sub-list for method output_type
-	125, // [125:125] is the sub-list for method input_type
-	125, // [125:125] is the sub-list for extension type_name
-	125, // [125:125] is the sub-list for extension extendee
-	0,   // [0:125] is the sub-list for field type_name
+	65,  // 32: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	66,  // 33: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	66,  // 34: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	37,  // 35: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	67,  // 36: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	13,  // 37: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	68,  // 38: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	26,  // 39: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	69,  // 40: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	9,   // 41: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	10,  // 42: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	11,  // 43: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	14,  // 44: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	13,  // 45: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	70,  // 46: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	71,  // 47: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	72,  // 48: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	15,  // 49: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	16,  // 50: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	17,  // 51: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	47,  // 52: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	73,  // 53: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	29,  // 54: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	74,  // 55: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	74,  // 56: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	12,  // 57: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	47,  // 58: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	49,  // 59: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 60: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	47,  // 61: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	75,  // 62: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	45,  // 63: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	76,  // 64: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	38,  // 65: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	45,  // 66: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	39,  // 67: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	77,  // 68: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	40,  // 69: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	41,  // 70: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	16,  // 71: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	42,  // 72: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	45,  // 73: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	45,  // 74: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	78,  // 75: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	79,  // 76: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 77: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	45,  // 78: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	47,  // 79: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 80: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	49,  // 81: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	22,  // 82: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	34,  // 83: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	80,  // 84: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	80,  // 85: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	59,  // 86: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	81,  // 87: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 88: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	35,  // 89: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	56,  // 90: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	48,  // 91: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	82,  // 92: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	83,  // 93: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	62,  // 94: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	33,  // 95: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	84,  // 96: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	8,   // 97: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	23,  // 98: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	24,  // 99: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	43,  // 100: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	32,  // 101: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	20,  // 102: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	31,  // 103: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	19,  // 104: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	85,  // 105: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	18,  // 106: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	86,  // 107: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	30,  // 108: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	27,  // 109: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	25,  // 110: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	36,  // 111: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	87,  // 112: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	88,  // 113: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	44,  // 114: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	88,  // 115: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	87,  // 116: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	28,  // 117: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	87,  // 118: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	87,  // 119: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	45,  // 120: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	85,  // 121: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	86,  // 122: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	77,  // 123: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	45,  // 124: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	89,  // 125: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	85,  // 126: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	87,  // 127: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	128, // [128:128] is the sub-list for method output_type
+	128, // [128:128] is the sub-list for method input_type
+	128, // [128:128] is the sub-list for extension type_name
+	128, // [128:128] is the sub-list for extension extendee
+	0,   // [0:128] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -5444,6 +5595,9 @@ func file_log_proto_init() {
 		(*Command_PrefetchNext)(nil),
 		(*Command_Depart)(nil),
 		(*Command_Rebuild)(nil),
+		(*Command_HoldCommit)(nil),
+		(*Command_FreeCommit)(nil),
+		(*Command_BeginRound)(nil),
 		(*Command_Publish)(nil),
 		(*Command_BeginIncident)(nil),
 		(*Command_FinishRevert)(nil),
@@ -5479,7 +5633,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

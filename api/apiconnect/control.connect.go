@@ -89,6 +89,10 @@ const (
 	ControlListCanaryRunsProcedure = "/fleetwave.v1.Control/ListCanaryRuns"
 	// ControlRebuildProcedure is the fully-qualified name of the Control's Rebuild RPC.
 	ControlRebuildProcedure = "/fleetwave.v1.Control/Rebuild"
+	// ControlHoldCommitProcedure is the fully-qualified name of the Control's HoldCommit RPC.
+	ControlHoldCommitProcedure = "/fleetwave.v1.Control/HoldCommit"
+	// ControlFreeCommitProcedure is the fully-qualified name of the Control's FreeCommit RPC.
+	ControlFreeCommitProcedure = "/fleetwave.v1.Control/FreeCommit"
 	// ControlPublishProcedure is the fully-qualified name of the Control's Publish RPC.
 	ControlPublishProcedure = "/fleetwave.v1.Control/Publish"
 	// ControlListHostsProcedure is the fully-qualified name of the Control's ListHosts RPC.
@@ -194,6 +198,10 @@ type ControlClient interface {
 	ListCanaryRuns(context.Context, *api.ListCanaryRunsRequest) (*api.ListCanaryRunsResponse, error)
 	// Builds a commit again whose build failed, or was rejected by a health verdict.
 	Rebuild(context.Context, *api.RebuildRequest) (*api.Done, error)
+	// Keeps a commit that has yet to ship out of every release, together with those that need it.
+	HoldCommit(context.Context, *api.CommitOrder) (*api.Done, error)
+	// Ends a commit's hold, whatever caused it. Its tree must still pass the canaries.
+	FreeCommit(context.Context, *api.CommitOrder) (*api.Done, error)
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
@@ -370,6 +378,18 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("Rebuild")),
 			connect.WithClientOptions(opts...),
 		),
+		holdCommit: connect.NewClient[api.CommitOrder, api.Done](
+			httpClient,
+			baseURL+ControlHoldCommitProcedure,
+			connect.WithSchema(controlMethods.ByName("HoldCommit")),
+			connect.WithClientOptions(opts...),
+		),
+		freeCommit: connect.NewClient[api.CommitOrder, api.Done](
+			httpClient,
+			baseURL+ControlFreeCommitProcedure,
+			connect.WithSchema(controlMethods.ByName("FreeCommit")),
+			connect.WithClientOptions(opts...),
+		),
 		publish: connect.NewClient[api.PublishRequest, api.Done](
 			httpClient,
 			baseURL+ControlPublishProcedure,
@@ -505,6 +525,8 @@ type controlClient struct {
 	listCommits      *connect.Client[api.ListCommitsRequest, api.ListCommitsResponse]
 	listCanaryRuns   *connect.Client[api.ListCanaryRunsRequest, api.ListCanaryRunsResponse]
 	rebuild          *connect.Client[api.RebuildRequest, api.Done]
+	holdCommit       *connect.Client[api.CommitOrder, api.Done]
+	freeCommit       *connect.Client[api.CommitOrder, api.Done]
 	publish          *connect.Client[api.PublishRequest, api.Done]
 	listHosts        *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
 	changeNode       *connect.Client[api.ChangeNodeRequest, api.Node]
@@ -723,6 +745,24 @@ func (c *controlClient) Rebuild(ctx context.Context, req *api.RebuildRequest) (*
 	return nil, err
 }
 
+// HoldCommit calls fleetwave.v1.Control.HoldCommit.
+func (c *controlClient) HoldCommit(ctx context.Context, req *api.CommitOrder) (*api.Done, error) {
+	response, err := c.holdCommit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FreeCommit calls fleetwave.v1.Control.FreeCommit.
+func (c *controlClient) FreeCommit(ctx context.Context, req *api.CommitOrder) (*api.Done, error) {
+	response, err := c.freeCommit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Publish calls fleetwave.v1.Control.Publish.
 func (c *controlClient) Publish(ctx context.Context, req *api.PublishRequest) (*api.Done, error) {
 	response, err := c.publish.CallUnary(ctx, connect.NewRequest(req))
@@ -912,6 +952,10 @@ type ControlHandler interface {
 	ListCanaryRuns(context.Context, *api.ListCanaryRunsRequest) (*api.ListCanaryRunsResponse, error)
 	// Builds a commit again whose build failed, or was rejected by a health verdict.
 	Rebuild(context.Context, *api.RebuildRequest) (*api.Done, error)
+	// Keeps a commit that has yet to ship out of every release, together with those that need it.
+	HoldCommit(context.Context, *api.CommitOrder) (*api.Done, error)
+	// Ends a commit's hold, whatever caused it. Its tree must still pass the canaries.
+	FreeCommit(context.Context, *api.CommitOrder) (*api.Done, error)
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
@@ -1084,6 +1128,18 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("Rebuild")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlHoldCommitHandler := connect.NewUnaryHandlerSimple(
+		ControlHoldCommitProcedure,
+		svc.HoldCommit,
+		connect.WithSchema(controlMethods.ByName("HoldCommit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlFreeCommitHandler := connect.NewUnaryHandlerSimple(
+		ControlFreeCommitProcedure,
+		svc.FreeCommit,
+		connect.WithSchema(controlMethods.ByName("FreeCommit")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlPublishHandler := connect.NewUnaryHandlerSimple(
 		ControlPublishProcedure,
 		svc.Publish,
@@ -1238,6 +1294,10 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlListCanaryRunsHandler.ServeHTTP(w, r)
 		case ControlRebuildProcedure:
 			controlRebuildHandler.ServeHTTP(w, r)
+		case ControlHoldCommitProcedure:
+			controlHoldCommitHandler.ServeHTTP(w, r)
+		case ControlFreeCommitProcedure:
+			controlFreeCommitHandler.ServeHTTP(w, r)
 		case ControlPublishProcedure:
 			controlPublishHandler.ServeHTTP(w, r)
 		case ControlListHostsProcedure:
@@ -1369,6 +1429,14 @@ func (UnimplementedControlHandler) ListCanaryRuns(context.Context, *api.ListCana
 
 func (UnimplementedControlHandler) Rebuild(context.Context, *api.RebuildRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Rebuild is not implemented"))
+}
+
+func (UnimplementedControlHandler) HoldCommit(context.Context, *api.CommitOrder) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.HoldCommit is not implemented"))
+}
+
+func (UnimplementedControlHandler) FreeCommit(context.Context, *api.CommitOrder) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.FreeCommit is not implemented"))
 }
 
 func (UnimplementedControlHandler) Publish(context.Context, *api.PublishRequest) (*api.Done, error) {

@@ -114,15 +114,15 @@ func TestCulpritsAreRevertedOnRealProcesses(t *testing.T) {
 	}
 }
 
-// The revert must come before the scenario's fix, which would rightly cancel it. So no other run shares the machine.
-func TestACulpritIsRevertedAmongBuildsThatCIPublishesOutOfOrder(t *testing.T) {
+// The trial must come before the scenario's fix, which would rightly end it. So no other run shares the machine.
+func TestACulpritIsNamedAmongBuildsThatCIPublishesOutOfOrder(t *testing.T) {
 	needRoot(t)
 	r := runLab(t, buildLab(t), "run", "../../scenarios/faults/ci-out-of-order.yaml")
 	if !r.OK {
 		t.Fatal("want an ok run")
 	}
-	if s := r.Steps[0]; len(s.Reverted) != 1 || s.HostsOnBadBuilds > 0 {
-		t.Error("want one revert, and no bad build beyond the canaries")
+	if s := r.Steps[0]; len(s.Culprits) != 1 || len(s.Reverted) > 0 || s.HostsOnBadBuilds > 0 {
+		t.Error("want one culprit, no revert, and no bad build beyond the canaries")
 	}
 }
 

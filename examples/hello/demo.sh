@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Ships commits to a fleet, and then a bad one that Fleetwave finds and reverts. `make demo` runs it under `fleetwave dev`.
+# Ships commits to a fleet, and then a bad one that Fleetwave ships around, and later reverts. `make demo` runs it under `fleetwave dev`.
 set -euo pipefail
 
 scratch=$(mktemp -d)
@@ -40,7 +40,7 @@ step "A repository with a small server, and a service that follows it. The first
 git init -q --bare -b main ../origin.git
 git init -q -b main
 git remote add origin ../origin.git
-sed -i -e 's|repository: .*|repository: ../origin.git\n  on_culprit: revert|' -e 's|main.go$|*.go|' service.yaml
+sed -i -e 's|repository: .*|repository: ../origin.git\n  on_culprit: revert\n  revert_after: 20s|' -e 's|main.go$|*.go|' service.yaml
 echo '  canary: {hosts: {name: [us-east-1, eu-west-1]}, group_size: 2}' >>service.yaml
 commit "Say hello"
 git push -qu origin main
@@ -66,11 +66,15 @@ git push -q
 run fleetwave where "$head" --wait 5m
 expect "Good evening"
 
-step "Two canaries found the bad commit, and Fleetwave reverted it."
+step "Two canaries found the bad commit, so the good one shipped without it. Nobody mends it, and in the end it is reverted."
 code=0
 run fleetwave where "$bad" --wait 1m || code=$?
 [ "$code" = 3 ]
-git pull -q --ff-only
+for _ in $(seq 120); do
+	git pull -q --ff-only
+	[ -e config.go ] || break
+	sleep 1
+done
 run git --no-pager log -1
 [ ! -e config.go ]
 run fleetwave commits hello

@@ -120,7 +120,7 @@ func (b *builder) runClaim(ctx context.Context, job *api.ClaimCommitResponse) (*
 	service, commit := job.Service, job.Commit.Id
 	var background sync.WaitGroup
 	defer background.Wait()
-	claim := &api.ExtendClaimRequest{Service: service.Name, Commit: commit}
+	claim := &api.ExtendClaimRequest{Service: service.Name, Commit: commit, Job: job.Job}
 	building, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	background.Go(func() {
@@ -132,7 +132,7 @@ func (b *builder) runClaim(ctx context.Context, job *api.ClaimCommitResponse) (*
 	})
 
 	log := b.stores.openLog(service.Name, commit)
-	result := &api.FinishCommitRequest{Service: service.Name, Commit: commit, Attempt: attemptNumber(job), Control: job.Control}
+	result := &api.FinishCommitRequest{Service: service.Name, Commit: commit, Attempt: attemptNumber(job), Job: job.Job}
 	for _, change := range job.LeaveOut {
 		result.Without = append(result.Without, change.Commit)
 	}
@@ -148,8 +148,8 @@ func (b *builder) runClaim(ctx context.Context, job *api.ClaimCommitResponse) (*
 	background.Go(func() { log.Close() }) // Closing may wait for a store, which must not delay the result.
 
 	result.TookMs = time.Since(began).Milliseconds()
-	if errors.Is(err, errConflict) {
-		result.Conflicts = true
+	if conflicts, is := errors.AsType[conflictsWith](err); is {
+		result.Conflicts, result.ConflictsWith = true, conflicts
 	} else if result.Failure, err = commitFailure(err); err != nil {
 		return nil, err
 	}
@@ -199,7 +199,7 @@ func (b *builder) build(ctx context.Context, job *api.ClaimCommitResponse, resul
 			fmt.Fprintf(log, "fleetwave: building without commit %s, which is or may be bad\n", fleet.Short(id))
 		}
 		fmt.Fprintf(log, "fleetwave: the commit that is built instead is %s\n", revisions[0])
-		pushing.Go(func() error { return b.pushOwnCommits(ctx, space.mirror, service.Source, revisions...) })
+		pushing.Go(func() error { return b.pushOwnCommits(ctx, space.mirror, service.Source, revisions[0]) })
 	}
 
 	var attempts []*attempt
@@ -281,14 +281,14 @@ func (b *builder) publish(ctx context.Context, job *api.ClaimCommitResponse, a *
 	}, nil
 }
 
-// revisionsToBuild returns what to check out for a claim's commit, and then for its control if it has one.
+// revisionsToBuild returns what to check out for a claim's tree, and then for its control if it has one.
 func revisionsToBuild(ctx context.Context, m *mirror, job *api.ClaimCommitResponse) (revisions []string, err error) {
-	for i, commit := range []string{job.Commit.Id, job.Control} {
+	for i, commit := range []string{cmp.Or(job.Tree.GetCommit(), job.Commit.Id), job.Control} {
 		if commit == "" {
 			continue
 		}
 		leaveOut := job.LeaveOut
-		if i > 0 && job.PublishControl {
+		if i > 0 {
 			leaveOut = job.ControlLeaveOut
 		}
 		revision, err := m.without(ctx, job.Service.Source, commit, leaveOut)

@@ -196,7 +196,7 @@ type fleetStores struct {
 func (f fleetStores) publish(
 	ctx context.Context, job *api.ClaimCommitResponse, build *artifact.Source, bases []*artifact.Source,
 ) (func(context.Context) error, error) {
-	f.awaitTurn(ctx, job.Service.Name, job.Commit.Id)
+	f.awaitTurn(ctx, &api.ExtendClaimRequest{Service: job.Service.Name, Commit: job.Commit.Id, Job: job.Job, Upload: true})
 	p, err := publish.Register(ctx, publish.ForCommit(f.client, job.Commit.Id, attemptNumber(job)), f.id, job.Service.Name, build, bases...)
 	if err != nil {
 		return nil, err
@@ -209,9 +209,9 @@ func (f fleetStores) fetchBase(ctx context.Context, into *publish.Bases, build s
 }
 
 // awaitTurn waits while the leader wants more urgent builds stored first. If the leader does not answer, it waits no longer.
-func (f fleetStores) awaitTurn(ctx context.Context, service, commit string) {
+func (f fleetStores) awaitTurn(ctx context.Context, claim *api.ExtendClaimRequest) {
 	for {
-		answer, _ := call(ctx, f.client.ExtendClaim, &api.ExtendClaimRequest{Service: service, Commit: commit, Upload: true})
+		answer, _ := call(ctx, f.client.ExtendClaim, claim)
 		if !answer.GetWait() || !wait.Sleep(ctx, fleet.AskToUploadEvery) {
 			return
 		}

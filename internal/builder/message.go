@@ -13,12 +13,15 @@ import (
 
 // This file writes the message of a revert, and reads those of other commits.
 
-// maxEvidenceBytes has room for what a trial says of both its rounds.
+// maxEvidenceBytes has room for what a trial says of its rounds.
 const maxEvidenceBytes = 1000
 
 var (
 	// revertLine is the line with which git says what a commit reverts. For a merge, git goes on after a comma.
 	revertLine = regexp.MustCompile(`(?m)^This reverts commit ([0-9a-f]{40,64})\b`)
+	// dependsOnLine is the trailer with which an author names commits that a change needs, and commitID matches one of those.
+	dependsOnLine = regexp.MustCompile(`(?mi)^Depends-On:(.*)$`)
+	commitID      = regexp.MustCompile(`\b[0-9a-f]{7,64}\b`)
 	// ownTrailers end the message of a revert that Fleetwave made.
 	ownTrailers = regexp.MustCompile(`(?m)^Fleetwave-Service: (\S+)\nFleetwave-Culprit: `)
 	// coauthorLine is how hosting services, and git itself, name the authors of the commits that they squash.
@@ -29,6 +32,14 @@ var (
 func revertedIn(message string) (ids []string) {
 	for _, match := range revertLine.FindAllStringSubmatch(message, -1) {
 		ids = append(ids, match[1])
+	}
+	return ids
+}
+
+// dependedOnIn returns the ids, whole or abbreviated, that a commit message's Depends-On trailers give.
+func dependedOnIn(message string) (ids []string) {
+	for _, line := range dependsOnLine.FindAllStringSubmatch(message, -1) {
+		ids = append(ids, commitID.FindAllString(strings.ToLower(line[1]), -1)...)
 	}
 	return ids
 }

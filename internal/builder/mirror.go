@@ -410,8 +410,9 @@ func (m *mirror) merged(ctx context.Context, c commit, before string) ([]commit,
 func (m *mirror) describe(ctx context.Context, c commit, before string) error {
 	merged, err := m.merged(ctx, c, before)
 	// A merge also reverts whatever the commits that it brings in do, unless a later one of them takes that back.
-	c.Reverts = revertedIn(c.body)
+	c.Reverts, c.DependsOn = revertedIn(c.body), dependedOnIn(c.body)
 	for _, one := range slices.Backward(merged) {
+		c.DependsOn = append(c.DependsOn, dependedOnIn(one.body)...)
 		if !slices.Contains(c.Reverts, one.Id) {
 			c.Reverts = append(c.Reverts, revertedIn(one.body)...)
 		}

@@ -102,7 +102,7 @@ func (m *mirror) ownRevert(ctx context.Context, job *api.RevertJob, tip string) 
 	if err != nil {
 		return commit{}, err
 	}
-	tree, undone, err := m.undoCulprit(ctx, job.Culprit, later, tip)
+	tree, undone, err := m.undoCulprit(ctx, job, later, tip)
 	if err != nil {
 		return commit{}, err
 	}

@@ -25,12 +25,12 @@ const (
 )
 
 // mayPush reports whether a service has let Fleetwave write to its repository.
-func mayPush(src *api.Source) bool { return fleet.RevertsCulprits(src) }
+func mayPush(src *api.Source) bool { return fleet.RevertsCulprits(src) || fleet.HoldsCommits(src) }
 
 // pushOwnCommits gives each commit a ref in the repository.
 func (b *builder) pushOwnCommits(ctx context.Context, m *mirror, src *api.Source, commits ...string) error {
 	if !mayPush(src) {
-		return errors.New("source.on_culprit is wait")
+		return errors.New("source.on_culprit is wait, and source.hold is not set")
 	}
 	var refspecs []string
 	for _, id := range commits {

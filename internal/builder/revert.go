@@ -148,7 +148,7 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 	if err := b.reportPossibleFixes(ctx, m, job, later); err != nil {
 		return "", nil, err
 	}
-	tree, undone, err := m.undoCulprit(ctx, job.Culprit, later, tip)
+	tree, undone, err := m.undoCulprit(ctx, job, later, tip)
 	if err != nil {
 		return "", nil, err
 	}
@@ -162,9 +162,6 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 
 	// A fix may have passed since the job was handed out. If the controllers do not answer, nothing is pushed.
 	claim := &api.ExtendClaimRequest{Service: job.Service.Name, Commit: job.Culprit.Commit, Revert: true}
-	for _, change := range undone[1:] {
-		claim.Conflicting = append(claim.Conflicting, change.Commit)
-	}
 	revert, cannotRevert := m.commitRevert(ctx, job, undone, tip, tree)
 	if answer, err := call(ctx, b.controllers.ExtendClaim, claim); err != nil || answer.Lost {
 		return "", nil, errors.Join(errClaimLost, err)
@@ -182,12 +179,11 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 
 // reportPossibleFixes returns errMustWait if it has told the controllers of possible fixes that they did not know.
 func (b *builder) reportPossibleFixes(ctx context.Context, m *mirror, job *api.RevertJob, later []commit) error {
-	fixes, late, err := m.possibleFixes(ctx, job, later)
-	known := func(found, told []string) bool { return len(found) == 0 || slices.Equal(found, told) }
-	if err != nil || known(fixes, job.PossibleFixes) && known(late, job.LateFixes) {
+	fixes, err := m.possibleFixes(ctx, job, later)
+	if err != nil || len(fixes) == 0 || slices.Equal(fixes, job.PossibleFixes) {
 		return err
 	}
-	report := &api.FinishRevertRequest{Service: job.Service.Name, Culprit: job.Culprit.Commit, PossibleFixes: fixes, LateFixes: late}
+	report := &api.FinishRevertRequest{Service: job.Service.Name, Culprit: job.Culprit.Commit, PossibleFixes: fixes}
 	_, err = call(ctx, b.controllers.FinishRevert, report)
 	return cmp.Or(err, errMustWait)
 }
@@ -200,6 +196,11 @@ func (m *mirror) commitRevert(ctx context.Context, job *api.RevertJob, undone []
 	}
 	if err := m.checkPaths(ctx, job.Service, undone, tip, tree, changed); err != nil {
 		return "", err
+	}
+	if ordered := job.Service.Source.InOrder; len(ordered) > 0 {
+		if files, err := m.changedFiles(ctx, ordered, tip, tree); err != nil || len(files) > 0 {
+			return "", cmp.Or(err, refuse("the revert would change files under source.in_order, which may have been acted on: merge a fix"))
+		}
 	}
 	message, err := m.revertMessage(ctx, job, undone, len(changed) == 0)
 	if err != nil {

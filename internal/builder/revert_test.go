@@ -46,14 +46,9 @@ func (w revertWorld) job(culprit string) *api.RevertJob {
 	return &api.RevertJob{Service: w.service, Culprit: change, Because: "it crashed", ProvedBy: []string{"h1", "h2"}}
 }
 
-// handOut gives a job to a new builder and, as the controllers do, gives it again once they have been told of late fixes.
+// handOut gives a job to a new builder.
 func (w revertWorld) handOut(job *api.RevertJob) error {
-	b, told := w.builder(Config{}), len(w.reverts)
-	if err := b.runRevert(w.t.Context(), job); err != nil || len(w.reverts) == told || w.reverts[told].LateFixes == nil {
-		return err
-	}
-	job.LateFixes, w.reverts = w.reverts[told].LateFixes, append([]*api.FinishRevertRequest(nil), w.reverts[:told]...)
-	return b.runRevert(w.t.Context(), job)
+	return w.builder(Config{}).runRevert(w.t.Context(), job)
 }
 
 // revert has a new builder revert a culprit, and returns what it told the controllers.
@@ -291,7 +286,7 @@ func TestARevertWaitsWhileAConflictingCommitMayBeTheFix(t *testing.T) {
 	if err := w.handOut(w.job(culprit)); err != nil || w.reverts != nil {
 		t.Errorf("the error is %v, and the controllers were told %v", err, w.reverts)
 	}
-	if !slices.Equal(w.extended.Conflicting, []string{conflicts}) {
+	if !w.extended.Revert {
 		t.Errorf("the controllers were asked %v", w.extended)
 	}
 	w.expectBranch("sound perhaps fixed")
@@ -476,28 +471,27 @@ func TestCommitsThatTouchOrNameACulpritAreReportedBeforeItIsReverted(t *testing.
 	w.git("merge", "--no-ff", "topic")
 	names := w.git("rev-parse", "HEAD")
 	job := w.job(culprit)
-	job.LastChance = w.change("c.txt", "last")
-	w.change("code", "bad"+between+"later")
+	job.FixesAfter = culprit
+	w.change("c.txt", "last")
 
 	for _, reported := range [][]string{{touches, names}, nil} {
 		if err := w.builder(Config{}).runRevert(t.Context(), job); err != nil {
 			t.Fatal(err)
 		}
 		last := w.reverts[len(w.reverts)-1]
-		job.LateFixes = last.LateFixes
 		if job.PossibleFixes = last.PossibleFixes; !slices.Equal(last.PossibleFixes, reported) || (last.Commit == "") != (reported != nil) {
 			t.Fatalf("the builder reported %v, want the possible fixes %v", last, reported)
 		}
 	}
 }
 
-func TestTheOldestCommitsAfterTheLastChanceThatTouchOrNameACulpritAreReportedToo(t *testing.T) {
+func TestOnlyTheOldestCommitsThatTouchOrNameACulpritAreReported(t *testing.T) {
 	w := newRevertWorld(t)
 	const between = "\n1\n2\n3\n4\n"
 	w.change("code", "sound"+between+"old")
 	culprit := w.change("code", "bad"+between+"old")
 	job := w.job(culprit)
-	job.LastChance = w.change("b.txt", "last")
+	job.FixesAfter = w.change("b.txt", "last")
 	var touch []string
 	for _, word := range []string{"a", "b", "c", "d", "e"} {
 		touch = append(touch, w.change("code", "bad"+between+word))
@@ -512,7 +506,7 @@ func TestTheOldestCommitsAfterTheLastChanceThatTouchOrNameACulpritAreReportedToo
 			t.Fatal(err)
 		}
 		last := w.reverts[len(w.reverts)-1]
-		if job.LateFixes = last.LateFixes; !slices.Equal(last.LateFixes, reported) || (last.Commit == "") != (reported != nil) {
+		if job.PossibleFixes = last.PossibleFixes; !slices.Equal(last.PossibleFixes, reported) || (last.Commit == "") != (reported != nil) {
 			t.Fatalf("the builder reported %v, want the late fixes %v", last, reported)
 		}
 	}

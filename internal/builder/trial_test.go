@@ -20,6 +20,9 @@ func (w revertWorld) claim(b *builder, commit, control string, without ...string
 	for _, id := range without {
 		job.LeaveOut = append(job.LeaveOut, w.job(id).Culprit)
 	}
+	if control != "" && len(without) > 0 {
+		job.Control, job.ControlLeaveOut = commit, append(slices.Clone(job.LeaveOut), w.job(commit).Culprit)
+	}
 	defer func() { b.workspaces["web"].setBackgroundTask(nil) }()
 	return b.runClaim(w.t.Context(), job)
 }
@@ -47,7 +50,7 @@ func TestASuspectAndItsControlAreBuiltTogetherInCleanCheckouts(t *testing.T) {
 	}
 	control := build("control", "suspect", "echo control > out")
 	result := w.mustClaim(b, build("suspect", "control", "echo suspect > out"), control)
-	if w.builds[result.Build] != "suspect" || result.Control != control || result.ControlFailure != "" || len(w.builds) != 2 {
+	if w.builds[result.Build] != "suspect" || result.ControlFailure != "" || len(w.builds) != 2 {
 		t.Errorf("the result is %v, and the builds are %v", result, w.builds)
 	}
 	if log := w.logs.String(); !strings.Contains(log, "says control") || !strings.Contains(log, "says suspect") {
@@ -104,7 +107,7 @@ func TestATrialReportsBothOutcomesOrNeither(t *testing.T) {
 	} {
 		result := w.mustClaim(b, c.suspect, c.control)
 		says := func(got, want string) bool { return strings.Contains(got, want) && (got == "") == (want == "") }
-		if !says(result.Failure, c.failure) || !says(result.ControlFailure, c.controlFailure) || result.Control != c.control ||
+		if !says(result.Failure, c.failure) || !says(result.ControlFailure, c.controlFailure) ||
 			(result.Build == "") == (c.failure == "") {
 			t.Errorf("for %v the result is %v", c, result)
 		}
@@ -127,17 +130,23 @@ func TestATrialReportsBothOutcomesOrNeither(t *testing.T) {
 
 func TestAControlIsBuiltWithoutTheSameCommits(t *testing.T) {
 	w := newRevertWorld(t)
-	first := w.change("build", `echo saw $FLEETWAVE_COMMIT $(cat *.txt) .; cat *.txt > out`)
+	w.change("build", `echo saw $FLEETWAVE_COMMIT $(cat *.txt) .; cat *.txt > out`)
 	bad, worse := w.change("b.txt", "bad"), w.change("b.txt", "worse")
 	suspect := w.change("c.txt", "later")
-	for _, control := range []string{worse, first} { // one that is left out itself, and one from before those that are
-		w.logs.Reset()
-		result := w.mustClaim(w.builder(Config{}), suspect, control, bad, worse)
-		log := w.logs.String()
-		if !slices.Equal(result.Without, []string{bad, worse}) || result.Control != control || result.Conflicts ||
-			!strings.Contains(log, " sound later .") || !strings.Contains(log, " sound .") || strings.Contains(log, "saw "+control) {
-			t.Errorf("the result is %v, and the log:\n%s", result, log)
-		}
+	result := w.mustClaim(w.builder(Config{}), suspect, worse, bad, worse)
+	if log := w.logs.String(); !slices.Equal(result.Without, []string{bad, worse}) || result.Conflicts ||
+		!strings.Contains(log, " sound later .") || !strings.Contains(log, " sound .") || strings.Contains(log, "saw "+suspect) {
+		t.Errorf("the result is %v, and the log:\n%s", result, log)
+	}
+}
+
+func TestABuildThatConflictsSaysWhichCommitItNeeds(t *testing.T) {
+	w := newRevertWorld(t)
+	w.change("build", "cat *.txt > out")
+	unrelated, needed := w.change("c.txt", "bad"), w.change("b.txt", "bad")
+	result := w.mustClaim(w.builder(Config{}), w.change("b.txt", "mended"), "", unrelated, needed)
+	if !result.Conflicts || !slices.Equal(result.ConflictsWith, []string{needed}) {
+		t.Errorf("the result is %v", result)
 	}
 }
 

@@ -29,6 +29,13 @@ const (
 
 var errConflict = errors.New("the changes conflict")
 
+// conflictsWith is the error for a tree that some commits cannot be taken out of. It lists them.
+type conflictsWith []string
+
+func (c conflictsWith) Error() string {
+	return fmt.Sprintf("it cannot be built without commit %s, since the changes conflict", fleet.Short(c[0]))
+}
+
 // commitsAfter returns the branch from a job's culprit to the tip, oldest first and described. It follows the commits that
 // the controllers know as far as they go, so that a revert speaks of the same commits as they do.
 func (m *mirror) commitsAfter(ctx context.Context, job *api.RevertJob, tip string) (later []commit, err error) {
@@ -64,16 +71,16 @@ func (m *mirror) commitsAfter(ctx context.Context, job *api.RevertJob, tip strin
 	return later, nil
 }
 
-// possibleFixes returns commits that touch a file of a job's culprit or name it, oldest first. Up to the last chance, those are the newest few.
-// The late ones are the oldest few of each kind, so that a file which everybody changes cannot put the revert off for ever.
-func (m *mirror) possibleFixes(ctx context.Context, job *api.RevertJob, later []commit) (fixes, late []string, err error) {
-	inTime := slices.IndexFunc(later, func(c commit) bool { return c.Id == job.LastChance }) + 1
-	if len(later) == 0 {
-		return nil, nil, nil
+// possibleFixes returns commits after a job's FixesAfter that touch a file of its culprit or name it, oldest first. They are the oldest
+// few of each kind, so that a file which everybody changes cannot put the revert off for ever.
+func (m *mirror) possibleFixes(ctx context.Context, job *api.RevertJob, later []commit) ([]string, error) {
+	later = later[slices.IndexFunc(later, func(c commit) bool { return c.Id == job.FixesAfter })+1:]
+	if job.FixesAfter == "" || len(later) == 0 {
+		return nil, nil
 	}
 	files, err := m.changedFiles(ctx, job.Service.Source.Paths, job.Culprit.Before, job.Culprit.Commit)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	since := []string{"rev-list", later[len(later)-1].Id, "^" + job.Culprit.Commit}
 	naming, err := m.git(ctx, append(since, "--fixed-strings", "--grep="+job.Culprit.Commit[:shortestName], "--")...)
@@ -85,13 +92,11 @@ func (m *mirror) possibleFixes(ctx context.Context, job *api.RevertJob, later []
 		}
 		touching, err = m.git(ctx, args...)
 	}
-	fixes = listedIn(naming+" "+touching, later[:inTime])
 	oldest := func(list string) []string {
-		ids := listedIn(list, later[inTime:])
+		ids := listedIn(list, later)
 		return ids[:min(len(ids), fleet.MaxPossibleFixes)]
 	}
-	late = listedIn(strings.Join(slices.Concat(oldest(naming), oldest(touching)), " "), later[inTime:])
-	return fixes[max(0, len(fixes)-fleet.MaxPossibleFixes):], late, err
+	return listedIn(strings.Join(slices.Concat(oldest(naming), oldest(touching)), " "), later), err
 }
 
 // listedIn returns the ids of those commits that are in a list which git has printed, or have merged one that is.
@@ -107,10 +112,13 @@ func listedIn(list string, commits []commit) (ids []string) {
 
 // undoCulprit returns the tree of the tip without a culprit, and the changes that this takes out: the culprit's, and then
 // those of the later commits that have to go with it.
-func (m *mirror) undoCulprit(ctx context.Context, culprit *api.Change, later []commit, tip string) (string, []*api.Change, error) {
+func (m *mirror) undoCulprit(ctx context.Context, job *api.RevertJob, later []commit, tip string) (string, []*api.Change, error) {
+	culprit := job.Culprit
 	undone := []*api.Change{culprit}
-	if tree, err := m.applyChange(ctx, tip, culprit.Commit, culprit.Before); !errors.Is(err, errConflict) {
-		return tree, undone, err
+	if len(job.Dependants) == 0 {
+		if tree, err := m.applyChange(ctx, tip, culprit.Commit, culprit.Before); !errors.Is(err, errConflict) {
+			return tree, undone, err
+		}
 	}
 
 	// Start again from before the culprit, and repeat each later commit. Those that no longer apply depend on the culprit, or
@@ -118,7 +126,7 @@ func (m *mirror) undoCulprit(ctx context.Context, culprit *api.Change, later []c
 	tree, before := culprit.Before+"^{tree}", culprit.Commit
 	for _, c := range later {
 		next, err := m.applyChange(ctx, tree, before, c.Id)
-		conflicts, gone := errors.Is(err, errConflict), false
+		conflicts, gone := errors.Is(err, errConflict) || err == nil && slices.Contains(job.Dependants, c.Id), false
 		if conflicts {
 			gone, err = m.whollyReverted(ctx, later, before, c.Id)
 		}
@@ -177,15 +185,25 @@ func (m *mirror) without(ctx context.Context, src *api.Source, commit string, ch
 		return commit, err
 	}
 	tree, list := commit, ""
+	var conflicts conflictsWith
 	for _, change := range slices.Backward(changes) {
 		list = "  " + change.Commit + "\n" + list
 		contained, err := m.contains(ctx, commit, change.Commit)
+		undone := tree
 		if contained {
-			tree, err = m.applyChange(ctx, tree, change.Commit, change.Before)
+			undone, err = m.applyChange(ctx, tree, change.Commit, change.Before)
 		}
-		if err != nil {
+		switch {
+		case errors.Is(err, errConflict):
+			conflicts = append(conflicts, change.Commit)
+		case err != nil:
 			return "", err
+		default:
+			tree = undone
 		}
+	}
+	if conflicts != nil {
+		return "", conflicts
 	}
 	seconds, err := m.git(ctx, "log", "-1", "--no-show-signature", "--format=%ct", commit, "--")
 	if err != nil {

@@ -251,6 +251,13 @@ func (b *builder) observe(ctx context.Context, w *watcher, m *mirror, head strin
 			}
 			c.Ignored = len(changed) == 0
 		}
+		if len(w.source.InOrder) > 0 && before != "" {
+			changed, err := m.changedFiles(ctx, w.source.InOrder, before, c.Id)
+			if err != nil {
+				return err
+			}
+			c.InOrder = len(changed) > 0
+		}
 		c.Reverts = c.Reverts[:min(len(c.Reverts), maxReverts)]
 		if err := m.checkReverts(ctx, w.source.Paths, c, before); err != nil {
 			return err

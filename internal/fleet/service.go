@@ -148,6 +148,11 @@ func CheckService(s *api.Service) error {
 		need(src.BuildCommand == "" || filepath.IsLocal(src.Output), "source.output %q must be a path inside the checkout", src.Output)
 		need(src.BuildTimeoutMs > 0 && src.PollMs > 0, "source.timeout and source.poll must be positive")
 		need(api.Source_OnCulprit_name[int32(src.OnCulprit)] != "", "source.on_culprit must be wait, revert or propose")
+		need(src.GetRevertAfterMs() >= 0, "source.revert_after cannot be negative")
+		need(!src.Hold || src.BuildCommand != "", "source.hold needs source.build, since your own CI builds only the commits of the branch")
+		for _, path := range src.InOrder {
+			need(filepath.IsLocal(strings.TrimPrefix(path, "!")), "source.in_order has %q, and must have paths inside the repository", path)
+		}
 		problems = append(problems, checkForge(src))
 		need(src.PushCredential == "" || filepath.IsAbs(src.PushCredential),
 			"source.push_credential must be the absolute path of a file on the builders, and not the secret itself")

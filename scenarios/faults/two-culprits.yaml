@@ -14,7 +14,7 @@ fleet:
   builders: 3
 services:
   - {name: search, size_mb: 1, build_s: 0.5, canary: {groups: 2, hosts_per_group: 2}, on_culprit: revert, bake_s: 2,
-     deadline_s: 120, rollback_deadline_s: 30}
+     deadline_s: 120, rollback_deadline_s: 30, revert_after_s: 5}
 steps:
   - commits:
       service: search

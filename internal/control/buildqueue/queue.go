@@ -1,7 +1,7 @@
 // Package buildqueue decides which builder builds which commit. It is the leading controller's, and like package rollout
 // it touches no socket, disk or clock.
 //
-// A builder asks for work with Claim, and keeps its commit by calling ExtendClaim while it builds. Claims are not
+// A builder asks for work with Claim, and keeps its job, which is a tree or a round, by calling ExtendClaim while it builds. Claims are not
 // written to the log, because the worst that a forgotten claim costs is a second build of the same commit.
 package buildqueue
 
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -59,9 +60,9 @@ type Queue struct {
 	backlogs     map[string]backlog       // by service
 }
 
-type claimKey struct{ service, commit string }
+type claimKey struct{ service, job string }
 
-// A Claim is a builder's hold on one commit.
+// A Claim is a builder's hold on one job.
 type Claim struct {
 	Builder string
 	Since   time.Duration
@@ -73,18 +74,27 @@ type Claim struct {
 	rebuilds uint32
 }
 
-// A job is a commit that needs a builder.
+// A job is one that needs a builder.
 type job struct {
-	svc   *state.Service
-	entry *state.Entry
+	svc *state.Service
+	judge.Job
+	id string
+}
+
+// rebuilds tells apart the attempts at a job. A round has only one.
+func rebuilds(j judge.Job) uint32 {
+	if j.Round != nil {
+		return 0
+	}
+	return j.Rebuilds
 }
 
 // A backlog is what builders may have to do for one service. Every idle builder asks for work many times a second, under the lock that all
 // services share, so the waiting commits are gone through only once after each change.
 type backlog struct {
 	changedIndex uint64
-	toBuild      []*state.Entry // in the order of the agenda
-	toRevert     []*api.Commit  // oldest first
+	toBuild      []job         // in the order of the agenda
+	toRevert     []*api.Commit // oldest first
 }
 
 func (q *Queue) backlogOf(svc *state.Service) backlog {
@@ -93,14 +103,14 @@ func (q *Queue) backlogOf(svc *state.Service) backlog {
 		return b
 	}
 	b = backlog{changedIndex: svc.ChangedIndex}
-	for _, e := range svc.Agenda() {
-		if svc.MayBuild(e.Commit) {
-			b.toBuild = append(b.toBuild, e)
+	for _, j := range svc.Agenda() {
+		if svc.NeedsBuilder(j) {
+			b.toBuild = append(b.toBuild, job{svc, j, j.ID()})
 		}
 	}
-	for _, c := range svc.Queue() {
-		if svc.RevertWanted(c) {
-			b.toRevert = append(b.toRevert, c)
+	for _, e := range svc.Line() {
+		if svc.RevertWanted(e.Commit) {
+			b.toRevert = append(b.toRevert, e.Commit)
 		}
 	}
 	q.backlogs[svc.Name()] = b
@@ -118,46 +128,47 @@ func New(state *state.State, termBegan time.Duration, missing func(build string)
 	}
 }
 
-// Claim gives a builder the most urgent commit that nobody is building, or nil if there is none.
-func (q *Queue) Claim(at *api.Stamp, builder string) (*state.Service, *api.Commit) {
+// Claim gives a builder the most urgent job that nobody is doing, or nil if there is none.
+func (q *Queue) Claim(at *api.Stamp, builder string) *api.ClaimCommitResponse {
 	now := fleet.Millis(at.FleetMs)
 	q.noteActive(now, builder)
 	maps.DeleteFunc(q.claims, func(_ claimKey, c *Claim) bool { return c.expires <= now })
 	j, ok := q.nextJob(now, builder)
 	if !ok {
 		q.idle[builder] = now
-		return nil, nil
+		return nil
 	}
 	delete(q.idle, builder)
 	q.lastServed[j.svc.Name()] = now
-	q.claims[claimKey{j.svc.Name(), j.entry.Id}] = &Claim{
-		Builder: builder, Since: now, expires: now + claimLife, preemptible: j.entry.Urgency > state.Newest, rebuilds: j.entry.Rebuilds,
+	q.claims[claimKey{j.svc.Name(), j.id}] = &Claim{
+		Builder: builder, Since: now, expires: now + claimLife, preemptible: j.Urgency > judge.Newest, rebuilds: rebuilds(j.Job),
 	}
-	return j.svc, j.entry.Commit
+	return j.svc.BuildJob(j.Job)
 }
 
-// ExtendClaim reports whether a builder should go on with a commit. A commit that nobody has claimed goes to the caller,
-// which is how claims survive a change of leader.
-func (q *Queue) ExtendClaim(at *api.Stamp, builder, service, commit string) bool {
+// ExtendClaim reports whether a builder should go on with a job. One that nobody has claimed goes to the caller, which is how
+// claims survive a change of leader.
+func (q *Queue) ExtendClaim(at *api.Stamp, builder, service, id string) bool {
 	now := fleet.Millis(at.FleetMs)
 	q.noteActive(now, builder)
 	svc, err := q.state.Service(service)
 	if err != nil {
 		return false
 	}
-	c := svc.CommitByID(commit)
-	if c == nil || !svc.MayBuild(c) {
+	key := claimKey{service, id}
+	j, wanted := svc.WantedJob(id)
+	if old := q.claims[key]; old != nil && old.Builder == builder && (!wanted || old.rebuilds != rebuilds(j)) {
+		old.expires = now // If the tree is wanted again, it need not wait for this claim to run out.
 		return false
 	}
-	key := claimKey{service, commit}
-	if old := q.claims[key]; old != nil && old.Builder == builder && old.rebuilds != c.Rebuilds {
+	if !wanted {
 		return false
 	}
-	claim := cmp.Or(q.ClaimOn(now, svc, c), &Claim{Builder: builder, Since: now, rebuilds: c.Rebuilds})
+	claim := cmp.Or(q.claimOn(now, key, j), &Claim{Builder: builder, Since: now, rebuilds: rebuilds(j)})
 	if claim.Builder != builder {
 		return false
 	}
-	if svc.Line().Entry(c).Urgency > state.Newest && q.mustYield(now, svc, claim) {
+	if j.Urgency > judge.Newest && q.mustYield(now, svc, claim) {
 		q.lastPreempted = now
 		delete(q.claims, key)
 		return false
@@ -167,9 +178,17 @@ func (q *Queue) ExtendClaim(at *api.Stamp, builder, service, commit string) bool
 	return true
 }
 
-// ClaimOn returns the valid claim on a commit, or nil.
+// ClaimOn returns the valid claim on a commit's own tree, or nil.
 func (q *Queue) ClaimOn(now time.Duration, svc *state.Service, c *api.Commit) *Claim {
-	if claim := q.claims[claimKey{svc.Name(), c.Id}]; claim != nil && claim.expires > now && claim.rebuilds == c.Rebuilds {
+	e := svc.Line().Entry(c)
+	if e == nil {
+		return nil
+	}
+	return q.claimOn(now, claimKey{svc.Name(), e.Job().ID()}, e.Job())
+}
+
+func (q *Queue) claimOn(now time.Duration, key claimKey, j judge.Job) *Claim {
+	if claim := q.claims[key]; claim != nil && claim.expires > now && claim.rebuilds == rebuilds(j) {
 		return claim
 	}
 	return nil
@@ -204,7 +223,7 @@ func (q *Queue) nextJob(now time.Duration, builder string) (job, bool) {
 		return job{}, false
 	}
 	return slices.MinFunc(jobs, func(a, b job) int {
-		return cmp.Or(cmp.Compare(a.entry.Urgency, b.entry.Urgency), cmp.Compare(q.lastServed[a.svc.Name()], q.lastServed[b.svc.Name()]))
+		return cmp.Or(cmp.Compare(a.Urgency, b.Urgency), cmp.Compare(q.lastServed[a.svc.Name()], q.lastServed[b.svc.Name()]))
 	}), true
 }
 
@@ -213,36 +232,34 @@ func (q *Queue) firstJob(now time.Duration, svc *state.Service, builder string) 
 	if svc.Spec.Source == nil || q.backsOff(now, builder, svc) {
 		return job{}, false
 	}
-	for _, e := range q.backlogOf(svc).toBuild {
-		mayBeReclaimed := fleet.Millis(e.Seen.FleetMs) < q.termBegan && now < q.termBegan+reclaimTime
-		if !q.needsBuilding(now, svc, e) || mayBeReclaimed || q.ClaimOn(now, svc, e.Commit) != nil || q.reservedForAnother(now, svc, e.Commit, builder) {
+	for _, j := range q.backlogOf(svc).toBuild {
+		mayBeReclaimed := fleet.Millis(j.Seen.FleetMs) < q.termBegan && now < q.termBegan+reclaimTime
+		if !q.needsBuilding(now, j) || mayBeReclaimed || q.claimOn(now, claimKey{svc.Name(), j.id}, j.Job) != nil || q.reservedForAnother(now, j, builder) {
 			continue
 		}
-		return job{svc, e}, e.Urgency == state.Blocking || !q.leftForWarmBuilder(now, svc, e.Commit, builder)
+		return j, j.Urgency == judge.Blocking || !q.leftForWarmBuilder(now, j, builder)
 	}
 	return job{}, false
 }
 
-// needsBuilding reports whether a commit that may be built has never been, is due for another try, or has had its build lost.
-func (q *Queue) needsBuilding(now time.Duration, svc *state.Service, e *state.Entry) bool {
-	built := fleet.Millis(e.Built.GetFleetMs())
-	switch failingFor := built - fleet.Millis(e.FirstFailed.GetFleetMs()); {
-	case e.Status == state.Unbuilt:
-		return true
-	case e.Status == state.Failed && e.Suspect && e.Control.AwaitsBuilder():
-		return true
-	case e.AwaitsPair():
-		last := fleet.Millis(e.Control.Pair.Ended.FleetMs)
-		return now >= last+fleet.ProbePause(last-fleet.Millis(e.Seen.FleetMs))
-	case e.Status != state.BuildFailed:
-		lost := now > max(built, q.termBegan)+LostAfter && (q.missing(e.Build) || e.Control.Conclusive && q.missing(e.Control.Build))
-		return (lost || svc.Build(e.Build) == nil) && now >= rebuildDue(e.Commit)
-	case !e.Suspect:
-		return len(e.FailedOn) == 1 || now >= built+fleet.RetryPause(failingFor)
-	case e.Results[len(e.Results)-1].ControlFailed:
-		return now >= built+fleet.ProbePause(failingFor)
+// needsBuilding reports whether a job that may be done has never been, is due for another try, or has had a build lost.
+func (q *Queue) needsBuilding(now time.Duration, j job) bool {
+	gone := func(build string, made *api.Stamp) bool {
+		return j.svc.Build(build) == nil || now > max(fleet.Millis(made.FleetMs), q.termBegan)+LostAfter && q.missing(build)
 	}
-	return true
+	if round := j.Round; round != nil {
+		return round.Built == nil || gone(round.Suspect.Build, round.Built) || gone(round.Control.Build, round.Built)
+	}
+	built := fleet.Millis(j.Built.GetFleetMs())
+	switch {
+	case j.Status == judge.Unbuilt:
+		return true
+	case j.Status == judge.BuildFailed:
+		return len(j.FailedOn) == 1 || now >= built+fleet.RetryPause(built-fleet.Millis(j.FirstFailed.GetFleetMs()))
+	case j.svc.MustPush(j.Entry):
+		return now >= max(rebuildDue(j.Commit), built+fleet.RetryPause(built-fleet.Millis(j.Seen.FleetMs))/2)
+	}
+	return gone(j.Build, j.Built) && now >= rebuildDue(j.Commit)
 }
 
 // rebuildDue returns when a commit whose build is gone may be tried again. One that can no longer be built must not keep the builders from others.
@@ -257,25 +274,27 @@ func rebuildDue(c *api.Commit) (due time.Duration) {
 	return due
 }
 
-// reservedForAnother reports whether a commit that has failed should be retried on a different builder: one on which its control
-// has not failed, and then one on which it did not fail last. The commit waits even if those are busy, for as long as one build may
-// take. Otherwise a broken builder that fails everything at once would always be the first to ask.
-func (q *Queue) reservedForAnother(now time.Duration, svc *state.Service, c *api.Commit, builder string) bool {
-	if len(c.Results) == 0 {
+// reservedForAnother reports whether a job whose commit has failed should go to another builder than last time.
+// The job waits even if those are busy, for as long as one build may take.
+// Otherwise a broken builder that fails everything at once would always be the first to ask.
+func (q *Queue) reservedForAnother(now time.Duration, j job, builder string) bool {
+	var lastBuilder string
+	var since *api.Stamp
+	last := j.Trial.GetLast()
+	switch failures := j.BuildFailures; {
+	case j.Round != nil && last.GetBuilder() != "":
+		lastBuilder, since = last.Builder, j.Round.Began
+	case len(failures) > 0:
+		lastBuilder, since = failures[len(failures)-1].Builder, failures[len(failures)-1].Ended
+	case j.Round != nil && j.Settled != nil:
+		lastBuilder, since = j.Settled.Builder, j.Round.Began
+	}
+	if builder != lastBuilder || since == nil {
 		return false
 	}
-	last := c.Results[len(c.Results)-1]
-	doubt := func(builder string) int {
-		if slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Builder == builder && r.ControlFailed }) {
-			return 2
-		} else if last.Builder == builder && (last.Failure != "" || last.Pair) && slices.Equal(last.Without, c.Without) {
-			return 1
-		}
-		return 0
-	}
 	for other := range q.active {
-		if doubt(other) < doubt(builder) && !q.backsOff(now, other, svc) {
-			return now <= fleet.Millis(last.Ended.FleetMs+svc.Spec.Source.BuildTimeoutMs)
+		if other != builder && !q.backsOff(now, other, j.svc) {
+			return now <= fleet.Millis(since.FleetMs+j.svc.Spec.Source.BuildTimeoutMs)
 		}
 	}
 	return false
@@ -284,20 +303,22 @@ func (q *Queue) reservedForAnother(now time.Duration, svc *state.Service, c *api
 // leftForWarmBuilder reports whether a builder with a more recent build of the service is idle and may take the commit.
 // The more recent its caches, the less there is to rebuild, and the smaller the delta that is uploaded. A cold builder has to
 // clone the repository and build from nothing, so it is used only when the warm ones are busy.
-func (q *Queue) leftForWarmBuilder(now time.Duration, svc *state.Service, c *api.Commit, builder string) bool {
-	warmth := map[string]int{}
+func (q *Queue) leftForWarmBuilder(now time.Duration, j job, builder string) bool {
+	svc, warmth := j.svc, map[string]int{}
 	for i, built := range svc.Commits[max(0, len(svc.Commits)-warmCommits):] {
 		if built.Build != "" {
 			warmth[built.Builder] = i + 1
 		}
 	}
 	for key, claim := range q.claims {
-		if theirs, err := q.state.Service(key.service); err == nil && theirs.CommitByID(key.commit).GetBuilt() == nil {
-			delete(warmth, claim.Builder) // A second job would slow the first down.
+		if theirs, err := q.state.Service(key.service); err == nil {
+			if other, found := theirs.Job(key.job); found && other.BuiltAt() == nil {
+				delete(warmth, claim.Builder) // A second job would slow the first down.
+			}
 		}
 	}
 	for other, asked := range q.idle {
-		if warmth[other] > warmth[builder] && now < asked+idleLife && !q.backsOff(now, other, svc) && !q.reservedForAnother(now, svc, c, other) {
+		if warmth[other] > warmth[builder] && now < asked+idleLife && !q.backsOff(now, other, svc) && !q.reservedForAnother(now, j, other) {
 			return true
 		}
 	}
@@ -308,7 +329,7 @@ func (q *Queue) leftForWarmBuilder(now time.Duration, svc *state.Service, c *api
 // to a service that has no builder, and only if its own has an older claim, so that each service gets some builds finished.
 func (q *Queue) mustYield(now time.Duration, svc *state.Service, claim *Claim) bool {
 	j, ok := q.nextJob(now, claim.Builder)
-	if !ok || j.entry.Urgency > state.Newest || now <= max(fleet.Millis(j.entry.Seen.FleetMs), q.lastPreempted)+preemptAfter {
+	if !ok || j.Urgency > judge.Newest || now <= max(fleet.Millis(j.Seen.FleetMs), q.lastPreempted)+preemptAfter {
 		return false
 	}
 	var served, hasOlder bool

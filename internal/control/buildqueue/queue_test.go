@@ -16,7 +16,7 @@ func TestABuilderWithAWarmCheckoutGoesFirstUnlessItIsBusyOrGone(t *testing.T) {
 	l := statetest.New(t, 3, nil)
 	q := New(l.State, 0, func(string) bool { return false })
 	claim := func(builder string) string {
-		_, c := q.Claim(l.Stamp(), builder)
+		c := q.Claim(l.Stamp(), builder).GetCommit()
 		return c.GetId()
 	}
 	finish := func(id string) {
@@ -58,8 +58,8 @@ func TestTheBuilderWithTheMostRecentCheckoutGoesFirst(t *testing.T) {
 		q.Claim(l.Stamp(), id)
 	}
 	l.Merge("next")
-	_, first := q.Claim(l.Stamp(), "older")
-	_, second := q.Claim(l.Stamp(), "newer")
+	first := q.Claim(l.Stamp(), "older").GetCommit()
+	second := q.Claim(l.Stamp(), "newer").GetCommit()
 	if first != nil || second.GetId() != "next" {
 		t.Errorf("the builder of the older commit got %q, and that of the newer %q", first.GetId(), second.GetId())
 	}
@@ -84,7 +84,7 @@ func TestAServiceWhoseBuildsHangMakesRoomForAnother(t *testing.T) {
 	for _, id := range []string{"c1", "c3", "c2"} {
 		goesOn = append(goesOn, q.ExtendClaim(l.Stamp(), "builder of "+id, statetest.ServiceName, id))
 	}
-	if _, next := q.Claim(l.Stamp(), "builder of c2"); !slices.Equal(goesOn, []bool{true, true, false}) || next.GetId() != "w1" {
+	if next := q.Claim(l.Stamp(), "builder of c2").GetCommit(); !slices.Equal(goesOn, []bool{true, true, false}) || next.GetId() != "w1" {
 		t.Errorf("of the oldest, the newest and the one between, these go on: %v; and the free builder gets %q", goesOn, next.GetId())
 	}
 }
@@ -114,7 +114,7 @@ func TestAskingForWorkCostsNoMoreThanApplyingAnEntryHoweverManyCommitsWait(t *te
 	entry := least(func() { l.Register(ids[len(ids)-1]) })
 	q := New(l.State, 0, func(string) bool { return false })
 	asking := least(func() {
-		if _, c := q.Claim(l.Stamp(), "idle"); c != nil {
+		if c := q.Claim(l.Stamp(), "idle").GetCommit(); c != nil {
 			t.Fatalf("commit %d needs no builder", c.Seq)
 		}
 	})
@@ -130,7 +130,7 @@ func TestABuilderThatKeepsLettingACommitGoIsShownAndLeavesItToOthers(t *testing.
 	report := func(count uint32) string {
 		setback := &api.Setback{Commit: "c1", Reason: "the disk is full", Count: count, BackoffMs: 3000}
 		q.NoteBranches(l.Stamp(), "b1", &api.ClaimCommitRequest{Setbacks: map[string]*api.Setback{l.Svc().Name(): setback}})
-		if _, c := q.Claim(l.Stamp(), "b1"); c != nil {
+		if c := q.Claim(l.Stamp(), "b1").GetCommit(); c != nil {
 			t.Errorf("a builder that backs off got %s", c.Id)
 		}
 		return q.SourceProblem(l.Time, l.Svc())
@@ -138,7 +138,7 @@ func TestABuilderThatKeepsLettingACommitGoIsShownAndLeavesItToOthers(t *testing.
 	if once, twice := report(1), report(2); once != "" || twice != "b1 cannot build commit c1: the disk is full" {
 		t.Errorf("the problem is %q, and then %q", once, twice)
 	}
-	if _, c := q.Claim(l.Stamp(), "b2"); c == nil {
+	if c := q.Claim(l.Stamp(), "b2").GetCommit(); c == nil {
 		t.Error("the other builder got nothing")
 	}
 	l.Must(&api.Command{By: "b2", Kind: &api.Command_FinishCommit{FinishCommit: &api.FinishCommitRequest{Commit: "c1", Build: l.Publish("c1")}}})
@@ -154,7 +154,7 @@ func TestALostBuildThatCanNoLongerBeMadeIsTriedLessAndLessOften(t *testing.T) {
 	q, tries := New(l.State, 0, func(string) bool { return true }), 0
 	for range 600 {
 		l.Time += time.Second
-		if _, c := q.Claim(l.Stamp(), "builder"); c != nil {
+		if c := q.Claim(l.Stamp(), "builder").GetCommit(); c != nil {
 			tries++
 			l.FailedOn("builder", c.Id)
 		}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -25,19 +23,14 @@ func (q *Queue) ClaimRevert(at *api.Stamp, builder string) *api.RevertJob {
 		}
 		culprits := q.backlogOf(svc).toRevert
 		i := slices.IndexFunc(culprits, func(c *api.Commit) bool {
-			return mayRevert(svc, c, builder) && !svc.ProposalIsCurrent(c) && !svc.MayBeFixed(now, c, nil)
+			return mayRevert(svc, c, builder) && !svc.ProposalIsCurrent(c) && !svc.MayBeFixed(c)
 		})
 		if i < 0 {
 			delete(q.reverting, svc.Name())
 			continue
 		}
-		c := culprits[i]
 		q.reverting[svc.Name()] = &Claim{Builder: builder, Since: now, expires: now + claimLife}
-		return &api.RevertJob{
-			Service: svc.Spec, Culprit: svc.Change(c), Because: c.CulpritBecause, ProvedBy: slices.Clone(c.Revert.ProvedBy),
-			Proposal: proto.CloneOf(svc.Proposal(c)), LastChance: svc.LastChance(c), PossibleFixes: slices.Clone(c.PossibleFixes),
-			WantsLateFixes: true, LateFixes: slices.Clone(c.LateFixes),
-		}
+		return svc.RevertJob(culprits[i])
 	}
 	return nil
 }
@@ -52,7 +45,7 @@ func (q *Queue) ConfirmRevert(at *api.Stamp, builder string, req *api.ExtendClai
 	if err != nil || !mayRevert(svc, svc.CommitByID(req.Commit), builder) {
 		return &api.ExtendClaimResponse{Lost: true}
 	}
-	return &api.ExtendClaimResponse{Wait: svc.MayBeFixed(fleet.Millis(at.FleetMs), svc.CommitByID(req.Commit), req.Conflicting)}
+	return &api.ExtendClaimResponse{Wait: svc.MayBeFixed(svc.CommitByID(req.Commit))}
 }
 
 // mayRevert is false for a frozen service, since an operator has then asked that nothing be changed.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -27,7 +28,7 @@ const (
 
 // uploads tracks one service's uploads. It finds out how many the stores can take at once from how much they slow each other.
 type uploads struct {
-	// By commit: when each upload was allowed to begin, and when each waiting builder last asked.
+	// By job: when each upload was allowed to begin, and when each waiting builder last asked.
 	running, waiting map[string]time.Duration
 	limit            int
 	// changedAt is when an upload last began or ended.
@@ -36,8 +37,8 @@ type uploads struct {
 	fastest time.Duration
 }
 
-// MustWaitToUpload reports whether a builder that has built a commit should let other uploads go first.
-func (q *Queue) MustWaitToUpload(at *api.Stamp, service, commit string) bool {
+// MustWaitToUpload reports whether a builder that has built a job should let other uploads go first.
+func (q *Queue) MustWaitToUpload(at *api.Stamp, service, job string) bool {
 	svc, err := q.state.Service(service)
 	if err != nil || len(svc.CanaryGroups) == 0 {
 		return false
@@ -48,16 +49,16 @@ func (q *Queue) MustWaitToUpload(at *api.Stamp, service, commit string) bool {
 	u, now := q.uploads[service], fleet.Millis(at.FleetMs)
 	maps.DeleteFunc(u.waiting, func(_ string, asked time.Duration) bool { return now > asked+waitingLife })
 	q.noteFinished(now, svc, u)
-	if _, running := u.running[commit]; running {
+	if _, running := u.running[job]; running {
 		return false
 	}
-	u.waiting[commit] = now
-	if u.fastest != 0 && !slices.Contains(u.next(now, svc), commit) {
+	u.waiting[job] = now
+	if u.fastest != 0 && !slices.Contains(u.next(now, svc), job) {
 		return true
 	}
-	delete(u.waiting, commit)
-	u.running[commit], u.changedAt = now, now
-	if claim := q.claims[claimKey{service, commit}]; claim != nil {
+	delete(u.waiting, job)
+	u.running[job], u.changedAt = now, now
+	if claim := q.claims[claimKey{service, job}]; claim != nil {
 		claim.preemptible = false // It will free its builder soon, and the stores' time would have been spent for nothing.
 	}
 	return false
@@ -66,15 +67,20 @@ func (q *Queue) MustWaitToUpload(at *api.Stamp, service, commit string) bool {
 // noteFinished forgets the uploads that are complete, or whose builders have lost their claims.
 func (q *Queue) noteFinished(now time.Duration, svc *state.Service, u *uploads) {
 	for _, id := range slices.Sorted(maps.Keys(u.running)) {
-		c, began := svc.CommitByID(id), u.running[id]
-		build := svc.Build(c.GetBuild())
+		j, found := svc.Job(id)
+		var build *api.Build
+		if found && j.Round == nil {
+			build = svc.Build(j.Build)
+		}
 		if build != nil && build.Ready == nil && len(build.Stores) > 0 {
 			continue // The turn lasts until a second store has the build, or that store would fall ever further behind.
 		}
-		if build != nil {
-			u.measure(max(0, fleet.Millis(max(c.Built.FleetMs, build.Ready.GetFleetMs()))-began))
-		} else if claim := q.claims[claimKey{svc.Name(), id}]; c != nil && claim != nil && claim == q.ClaimOn(now, svc, c) && claim.Since <= began {
-			continue
+		if began := u.running[id]; build != nil {
+			u.measure(max(0, fleet.Millis(max(j.Built.FleetMs, build.Ready.GetFleetMs()))-began))
+		} else if found && j.BuiltAt() == nil {
+			if claim := q.claimOn(now, claimKey{svc.Name(), id}, j); claim != nil && claim.Since <= began {
+				continue
+			}
 		}
 		delete(u.running, id)
 		u.changedAt = now
@@ -98,23 +104,30 @@ func (u *uploads) measure(took time.Duration) {
 	}
 }
 
-// next returns the waiting commits that may begin now, in the order of the service's agenda.
-func (u *uploads) next(now time.Duration, svc *state.Service) (commits []string) {
-	room := max(0, u.limit-len(u.running))
-	for _, e := range svc.Agenda() {
-		if _, waiting := u.waiting[e.Id]; !waiting {
+// next returns the waiting jobs that may begin now, in the order of the service's agenda.
+func (u *uploads) next(now time.Duration, svc *state.Service) (jobs []string) {
+	room, commits := max(0, u.limit-len(u.running)), map[string]bool{}
+	for id := range u.waiting {
+		commit, _ := judge.CommitOf(id)
+		commits[commit] = true
+	}
+	for _, j := range svc.Agenda() {
+		if !commits[j.Id] {
+			continue
+		}
+		if _, waiting := u.waiting[j.ID()]; !waiting {
 			continue
 		}
 		switch {
-		case len(commits) > 0:
+		case len(jobs) > 0:
 		case now > u.changedAt+stuckUploadFactor*u.fastest:
 			room = max(room, 1)
-		case e.Urgency == state.Blocking && len(u.running) <= u.limit:
+		case j.Urgency == judge.Blocking && len(u.running) <= u.limit:
 			room = max(room, 1) // It is worth slowing the others for.
-		case e.Urgency == state.Spare && len(u.running) > 0:
+		case j.Urgency == judge.Spare && len(u.running) > 0:
 			room = 0
 		}
-		commits = append(commits, e.Id)
+		jobs = append(jobs, j.ID())
 	}
-	return commits[:min(len(commits), room)]
+	return jobs[:min(len(jobs), room)]
 }

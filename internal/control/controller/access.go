@@ -57,6 +57,8 @@ var mayCall = map[string][]api.Role{
 	apiconnect.ControlRegisterBuildProcedure: slices.Concat(deployers, builders),
 	apiconnect.ControlStartRolloutProcedure:  deployers,
 	apiconnect.ControlRollbackProcedure:      deployers,
+	apiconnect.ControlHoldCommitProcedure:    deployers,
+	apiconnect.ControlFreeCommitProcedure:    deployers,
 	apiconnect.ControlRebuildProcedure:       deployers,
 	apiconnect.ControlPublishProcedure:       deployers,
 	apiconnect.ControlSteerProcedure:         deployers,

@@ -29,7 +29,8 @@ func (building) FinishCommit(ctx context.Context, req *api.FinishCommitRequest) 
 }
 
 func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*api.ClaimCommitResponse, error) {
-	t, claim := termOf(ctx), &api.ClaimCommitResponse{}
+	t := termOf(ctx)
+	var claim *api.ClaimCommitResponse
 	waiting, cancel := context.WithTimeout(ctx, claimWait)
 	defer cancel()
 	var tooOld error
@@ -42,16 +43,13 @@ func (building) ClaimCommit(ctx context.Context, req *api.ClaimCommitRequest) (*
 			return true
 		}
 		noteBranches()
-		svc, commit := t.leader.Claim(t.machine.now(), caller(ctx).Name)
-		if commit != nil {
-			claim = svc.BuildJob(commit)
-		}
-		return commit != nil
+		claim = t.leader.Claim(t.machine.now(), caller(ctx).Name)
+		return claim != nil
 	})
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return nil, refusal(err)
 	}
-	return claim, tooOld
+	return cmp.Or(claim, &api.ClaimCommitResponse{}), tooOld
 }
 
 func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*api.ExtendClaimResponse, error) {
@@ -63,8 +61,8 @@ func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*
 	}
 	return readUnconfirmed(ctx, func(t *term) (*api.ExtendClaimResponse, uint64, error) {
 		return &api.ExtendClaimResponse{
-			Lost: !t.leader.ExtendClaim(t.machine.now(), caller(ctx).Name, req.Service, req.Commit),
-			Wait: req.Upload && t.leader.MustWaitToUpload(t.machine.now(), req.Service, req.Commit),
+			Lost: !t.leader.ExtendClaim(t.machine.now(), caller(ctx).Name, req.Service, req.Job),
+			Wait: req.Upload && t.leader.MustWaitToUpload(t.machine.now(), req.Service, req.Job),
 		}, 0, nil
 	})
 }

@@ -98,6 +98,14 @@ func (control) Thaw(ctx context.Context, req *api.ServiceOrder) (*api.Done, erro
 	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Thaw{Thaw: req}})
 }
 
+func (control) HoldCommit(ctx context.Context, req *api.CommitOrder) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_HoldCommit{HoldCommit: req}})
+}
+
+func (control) FreeCommit(ctx context.Context, req *api.CommitOrder) (*api.Done, error) {
+	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_FreeCommit{FreeCommit: req}})
+}
+
 func (control) Rebuild(ctx context.Context, req *api.RebuildRequest) (*api.Done, error) {
 	return done(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Rebuild{Rebuild: req}})
 }

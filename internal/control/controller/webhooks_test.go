@@ -158,7 +158,7 @@ func TestAWebhookNamesTheCommitsThatMustLandAgain(t *testing.T) {
 	canaries := &api.Canaries{Hosts: &api.Selector{Labels: map[string]*api.Values{"region": {AnyOf: []string{"us-east", "eu-west"}}}}}
 	spec := &api.Service{
 		Name: "s", Run: &api.Run{Command: []string{"sh", "out"}}, Policy: &api.Policy{WavesPercent: []float64{100}, BakeMs: 2000, Canary: canaries}, Notify: []string{receiver.URL},
-		Source: &api.Source{Repository: origin, BuildCommand: "cp run out", Output: "out", OnCulprit: api.Source_ON_CULPRIT_REVERT},
+		Source: &api.Source{Repository: origin, BuildCommand: "cp run out", Output: "out", OnCulprit: api.Source_ON_CULPRIT_REVERT, RevertAfterMs: new(int64(0))},
 	}
 	if _, err := client.New(load(t, fleet.Admin())).ApplyService(t.Context(), &api.ApplyServiceRequest{Service: spec}); err != nil {
 		t.Fatal(err)

@@ -76,6 +76,9 @@ func describe(where *api.GetCommitResponse) (state, string) {
 	case "at_gate":
 		return running, "At the gate" + firstStageBehind(where, " of stage ")
 	case "held":
+		if c.Hold.GetReason() == api.Hold_REASON_LOST { // Its author should hear of it now, and not only once it is a culprit.
+			return failed, "Held: " + explanation
+		}
 		return running, "Held: " + explanation
 	case "live":
 		return succeeded, "Live"

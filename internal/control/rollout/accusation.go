@@ -9,7 +9,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
-	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 )
 
 // The relays' reports are enough to roll a build back, but a stolen relay could have made them up. So a bar needs the hosts' own proofs.
@@ -72,21 +71,9 @@ func (p *progress) whyBuildIsProvenBad() string {
 	return cmp.Or(p.failedOnHosts(p.accusation.failure.provenAmong(p.accusers())), p.worseByComparison(), worse, silenced)
 }
 
-// provenWorse returns the hosts that have proved their requests to be worse. One of version 0.1.0 may mean its latency when it is asked about errors.
-// So no more of those count than their region has further hosts with errors, by the counts that the hosts report.
+// provenWorse returns the hosts that have proved their requests to be worse.
 func (p *progress) provenWorse() *roaring.Bitmap {
-	answers := p.accusation.worseTraffic
-	proven := answers.provenAmong(p.assigned)
-	if answers == nil || !proven.Intersects(answers.withLatency) {
-		return proven
-	}
-	vague, sums := roaring.And(proven, answers.withLatency), p.reports.traffic(p.Id)
-	proven.AndNot(vague)
-	for _, region := range p.state.Regions() {
-		further := traffic.HostsWithErrors(sums, region.Name) - int(proven.AndCardinality(region.Hosts))
-		proven.AddMany(first(roaring.And(vague, region.Hosts), further))
-	}
-	return proven
+	return p.accusation.worseTraffic.provenAmong(p.assigned)
 }
 
 // worseTrafficIsProven reports whether two hosts have proved it, or one of two, and in some region more than chance explains.

@@ -47,7 +47,7 @@ func TestIdleBuildersDoNotGoThroughTheWaitingCommits(t *testing.T) {
 	polls := leastTime(10, func() {
 		for i := range 24 {
 			builder := fmt.Sprint("builder-", i)
-			if _, c := r.leader.Claim(r.Stamp(), builder); c != nil || r.leader.ClaimRevert(r.Stamp(), builder) != nil {
+			if c := r.leader.Claim(r.Stamp(), builder).GetCommit(); c != nil || r.leader.ClaimRevert(r.Stamp(), builder) != nil {
 				t.Fatalf("%s was given work: %v", builder, c)
 			}
 		}

@@ -2,13 +2,13 @@ package rollout
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -27,8 +27,6 @@ type canaries struct {
 	doubted   *roaring.Bitmap
 	// restingUntil says, by group number, when a group whose run timed out is tried again.
 	restingUntil map[uint32]time.Duration
-	// headStarts has those of each suspect's parent, by the suspect's commit.
-	headStarts map[string]headStarts
 	// usualDelay is a moving average of the time from a commit's merge to its pass, or zero before the first.
 	usualDelay time.Duration
 	// besideCanaries means that there is an incident, and canaries to probe it. borrowedPassedAt is when a borrowed host first passed
@@ -73,16 +71,12 @@ func (k *canaries) read(svc *state.Service) {
 		number := uint32(i + 1)
 		k.groups = append(k.groups, &canaryGroup{CanaryGroup: g, number: number, hosts: state.Hosts(g.Hosts), free: svc.RoundOf(number) == nil})
 	}
-	maps.DeleteFunc(k.headStarts, func(commit string, _ headStarts) bool {
-		e := svc.Line().Entry(svc.CommitByID(commit))
-		return e == nil || !e.Suspect
-	})
 	ended := k.rounds
 	k.rounds = nil
 	for _, record := range svc.CanaryRounds {
 		i := slices.IndexFunc(ended, func(round *canaryRound) bool { return round.runs[0].release.Rollout == record.Sides[0].Run.Id })
 		if i < 0 {
-			ended, i = append(ended, newCanaryRound(k.term, svc, record, k.headStartsFor(record))), len(ended)
+			ended, i = append(ended, newCanaryRound(k.term, svc, record)), len(ended)
 		}
 		ended[i].CanaryRound = record
 		k.rounds = append(k.rounds, ended[i])
@@ -93,14 +87,6 @@ func (k *canaries) read(svc *state.Service) {
 	}
 }
 
-func (k *canaries) headStartsFor(round *api.CanaryRound) headStarts {
-	commit := round.Sides[0].Run.Commit
-	if k.headStarts[commit] == nil {
-		k.headStarts[commit] = headStarts{}
-	}
-	return k.headStarts[commit]
-}
-
 func (k *canaries) noteEnded(svc *state.Service, round *canaryRound) {
 	for _, number := range round.Groups {
 		if round.timedOut {
@@ -108,7 +94,7 @@ func (k *canaries) noteEnded(svc *state.Service, round *canaryRound) {
 		}
 	}
 	c := svc.CommitByID(round.runs[0].release.Commit)
-	if c.GetCanary().GetResult() == api.CanaryRun_RESULT_PASSED && c.Rebuilds == 0 {
+	if c.GetCanary().GetResult() == api.CanaryRun_RESULT_PASSED && c.Rebuilds == 0 && c.Canary.Trial == "" {
 		// A commit that had to wait for a group is no guide to one that does not, so a longer delay counts for little.
 		delay := k.now() - fleet.Millis(c.Seen.FleetMs)
 		k.usualDelay = cmp.Or(k.usualDelay, delay)
@@ -131,7 +117,12 @@ func (k *canaries) gateTrain(svc *state.Service) bool {
 	if svc.Spec.Policy.Canary == nil || k.state.Canaries(svc).IsEmpty() {
 		return false
 	}
-	return k.liveGroups() > 0 || !k.hadTimeForReports() || len(k.groups) == 0 && svc.Running() == nil
+	return k.liveGroups() > 0 || !wavesCanStandIn(svc) || !k.hadTimeForReports() || len(k.groups) == 0 && svc.Running() == nil
+}
+
+// wavesCanStandIn reports whether a build that no canary can try may ship all the same, because a few hosts bake it before the rest get it.
+func wavesCanStandIn(svc *state.Service) bool {
+	return len(svc.Spec.Policy.WavesPercent) > 1 && svc.Spec.Policy.BakeMs > 0
 }
 
 // decide returns the commands that are due, most urgent first, and the work that the rounds need done. Each command concerns
@@ -142,6 +133,9 @@ func (k *canaries) decide(svc *state.Service) (commands []*api.Command, work dec
 	}
 	if layout := k.newLayout(svc); layout != nil {
 		return []*api.Command{{Kind: &api.Command_GroupCanaries{GroupCanaries: layout}}}, work
+	}
+	if begin := k.dueRound(svc); begin != nil {
+		commands = append(commands, &api.Command{Kind: &api.Command_BeginRound{BeginRound: begin}})
 	}
 	// A group whose run is about to pass can take its next at once, and so is as good as free, unless that pass makes a suspect.
 	passing := map[*canaryGroup]*api.EndCanaryRound{}
@@ -157,7 +151,7 @@ func (k *canaries) decide(svc *state.Service) (commands []*api.Command, work dec
 		if len(end.GetSides()) != 1 || end.Sides[0].Result != api.CanaryRun_RESULT_PASSED {
 			continue
 		}
-		if e := svc.Line().Entry(svc.CommitByID(round.Sides[0].Run.Commit)); e == nil || e.Urgency != state.Blocking {
+		if e := svc.Line().Entry(svc.CommitByID(round.Sides[0].Run.Commit)); round.Sides[0].Run.Trial == "" && (e == nil || e.Urgency != judge.Blocking) {
 			g := k.groups[round.Groups[0]-1]
 			passing[g], available = end, append(available, g)
 		}

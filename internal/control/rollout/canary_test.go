@@ -52,7 +52,8 @@ func (r *rig) untilShipped(id string) {
 func (r *rig) settle(culprits ...string) {
 	r.T.Helper()
 	r.runFor(20 * canaryBake)
-	if running := r.leader.Status(r.Svc()).Canaries.Running; len(running) > 0 {
+	// A commit that has lost goes on having rounds.
+	if running := r.leader.Status(r.Svc()).Canaries.Running; slices.ContainsFunc(running, func(run *api.CanaryRun) bool { return run.Round <= 2 }) {
 		r.T.Errorf("the canaries are still at work: %v", running)
 	}
 	r.wantCulprits(culprits...)
@@ -108,8 +109,8 @@ func TestCulpritsAreNamedAfterTheirFixesHaveShipped(t *testing.T) {
 		t.Error("the newest commit did not go first")
 	}
 	r.settle("bad1", "bad2")
-	if c := r.Svc().CommitByID("bad1"); len(c.CulpritProvedBy) < 2 || r.Svc().Barred(c.Build) == nil {
-		t.Errorf("the culprit has no proofs, or no bar: %v", c)
+	if c := r.Svc().CommitByID("bad1"); len(c.CulpritProvedBy) < 2 {
+		t.Errorf("the culprit has no proofs: %v", c)
 	}
 }
 
@@ -122,36 +123,6 @@ func TestTheSuspectGoesBeforeNewerCommits(t *testing.T) {
 	r.runUntil("a culprit", func() bool { return r.Culprits() != nil })
 	if r.runsOf("newer") != nil {
 		t.Error("a newer commit was tried before the suspect")
-	}
-}
-
-func TestSomeCanariesAreKeptFreeWhileThereIsASuspect(t *testing.T) {
-	r := newCanaryRig(t, 8, 2)
-	r.crashes, r.ownBuilder = is("bad"), true
-	r.land("bad")
-	r.runUntil("a trial that lacks its pair", func() bool { return r.Svc().Line().Head().AwaitsPair() })
-	r.land("a", "b", "c", "d", "e")
-	if r.runFor(canaryBake); len(r.Svc().CanaryRounds) != 3 {
-		t.Errorf("%d of the 4 groups are busy", len(r.Svc().CanaryRounds))
-	}
-}
-
-func TestATrialTakesTheFirstGroupWhoseRunPasses(t *testing.T) {
-	r := newCanaryRig(t, 4, 2)
-	r.crashes, r.ownBuilder = is("bad"), true
-	r.Merge("a", "b", "c", "d")
-	r.land("parent", "bad")
-	bad := func() *state.Entry { return r.Svc().Line().Head() }
-	r.runUntil("a trial that lacks its pair", func() bool { return bad().AwaitsPair() })
-	for _, id := range []string{"a", "b"} {
-		r.Built(id)
-		r.runFor(canaryBake / 3)
-	}
-	r.Built("c", "d")
-	r.Reproduce()
-	r.runUntil("another trial", func() bool { return bad().Canaries.Running != nil })
-	if r.Svc().CommitByID("d").Canary != nil {
-		t.Error("a group went on to another commit while the trial was waiting")
 	}
 }
 
@@ -273,6 +244,7 @@ func TestAComparisonCountsOnlyAgainstHostsThatProveWhatTheyRun(t *testing.T) {
 
 func TestTheTrainGoesOnWithoutCanaries(t *testing.T) {
 	r := newCanaryRig(t, 2, 2)
+	r.bakeInWaves()
 	r.land("a")
 	r.runUntil("a run", func() bool { return r.Svc().CommitByID("a").Canary != nil })
 	r.hosts[0].dead, r.hosts[1].dead = true, true
@@ -339,18 +311,6 @@ func TestEveryKeepsRolloutsApart(t *testing.T) {
 	}
 }
 
-// The parent may have a fault that shows late, and that its child has fixed only to uncover another.
-func TestNoTrialIsHeldBeforeTheParentHasPassed(t *testing.T) {
-	r := newCanaryRig(t, 6, 3)
-	r.crashes = is("bad")
-	r.land("parent", "bad")
-	r.runUntil("a trial", func() bool { return r.Svc().CommitByID("bad").Canary.GetRound() > 0 })
-	if runs := r.runsOf("parent"); runs == nil {
-		t.Error("the parent is still untried")
-	}
-	r.settle("bad")
-}
-
 func TestALongBacklogIsSearchedByHalves(t *testing.T) {
 	r := newCanaryRig(t, 8, 2)
 	r.crashes = is(commits(9, 60)...)
@@ -377,40 +337,6 @@ func TestARunEndsForACommitThatShippedLongBefore(t *testing.T) {
 	r.runUntil("the run's end", func() bool { return r.runsOf("old") != nil })
 	if run := r.Svc().CommitByID("old").Canary; run.Ended == nil {
 		t.Errorf("the commit still shows its run as under way: %v", run)
-	}
-}
-
-func TestTheTrainWaitsForARevertThatIsDueSoonAndNoLonger(t *testing.T) {
-	for want, reverted := range map[string]bool{"later": true, "sound": false} {
-		t.Run(want, func(t *testing.T) {
-			r := newCanaryRig(t, 6, 3)
-			r.Svc().Spec.Policy.EveryMs = time.Minute.Milliseconds()
-			r.Svc().Spec.Source.OnCulprit, r.Svc().Spec.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, 10
-			free := fleet.Millis(r.Svc().Latest().Accepted.FleetMs) + time.Minute
-			r.runFor(free - 30*time.Second - r.Time)
-
-			// Two rounds of 20 s each will end 10 s after the train is free.
-			r.land("sound")
-			r.Merge("bad", "later")
-			r.Finish("builder-a", &api.FinishCommitRequest{Commit: "bad", Failure: "exit status 1", TookMs: 20_000})
-			r.FailedOn("builder-a", "later")
-			r.BuiltAs("later", "ahead")
-			r.runFor(40 * time.Second)
-			if got := r.Svc().Latest().Release.Commit; got != "base" {
-				t.Fatalf("the train has left with %s", got)
-			}
-			if reverted {
-				r.FailedOn("builder-b", "bad")
-				r.FailedOn("builder-a", "bad")
-				r.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: &api.ObserveCommitsRequest{
-					After: "later", Commits: []*api.Commit{{Id: "revert", Reverts: []string{"bad"}}},
-				}}})
-			}
-			r.runFor(10 * time.Second)
-			if got := r.Svc().Latest().Release.Commit; got != want {
-				t.Errorf("the train took %s", got)
-			}
-		})
 	}
 }
 
@@ -488,7 +414,7 @@ func TestTheSearchHasTheBuildsThatItNeedsMadeAgain(t *testing.T) {
 				if builds == 25 {
 					t.Fatalf("the culprits are %v, and the service is waiting for %s", r.Culprits(), r.waitingFor())
 				}
-				if _, c := r.leader.Claim(r.Stamp(), "builder"); c != nil {
+				if c := r.leader.Claim(r.Stamp(), "builder").GetCommit(); c != nil {
 					r.Built(c.Id)
 				}
 				r.runFor(30 * time.Second)
@@ -563,4 +489,74 @@ func TestManyCanariesWithLargeSettingsStillHaveAGoalThatAHostCanRead(t *testing.
 	if size := proto.Size(r.Svc().Goal); size > fleet.MaxRelayToHostBytes {
 		t.Errorf("with %d groups the goal has %d bytes", len(r.Svc().CanaryGroups), size)
 	}
+}
+
+func TestAFailureOnTopOfCommitsThatDoNotBuildIsPutDownToTheWholeRange(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.crashes = is("mends")
+	r.Merge("breaks", "between", "mends")
+	r.Built("mends")
+	r.Broke("breaks", "between")
+	r.runFor(time.Minute)
+	for _, said := range []string{r.waitingFor(), r.whereIs("mends").Explanation} {
+		if !strings.Contains(said, "any of the 3 commits from breaks to it") {
+			t.Errorf("it says only: %s", said)
+		}
+	}
+}
+
+// inTrialFor returns the suspect's run if a round of a trial is open, and for how long it has been.
+func (r *rig) inTrialFor() (*api.CanaryRun, time.Duration) {
+	for _, run := range r.Svc().CurrentCanaryRuns() {
+		if run.Trial != "" && !run.Control && run.Opened != nil {
+			return run, r.Time - fleet.Millis(run.Opened.FleetMs)
+		}
+	}
+	return nil, 0
+}
+
+// failOnce has a commit fail its first run by accident, and so become a suspect.
+func (r *rig) failOnce(id string) {
+	r.crashes = is(id)
+	r.land(id)
+	r.runUntil("a first failure", func() bool { return len(r.runsOf(id)) > 0 })
+	r.crashes = is()
+}
+
+// The suspect's hosts have had errors in the round's first 4 s. The parent starts after 5 s, and a finding takes effect only after that.
+func TestAComparisonInATrialLooksOnlyAtTheTimeSinceTheParentWasHealthy(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.compareCanaries(highFor("nothing"))
+	r.failOnce("sound")
+	r.delayControls()
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		if run, open := r.inTrialFor(); q.Rollout == run.GetId() && len(q.Old.Hosts) > 0 && open-q.Window < 4*time.Second {
+			return rollout.Finding{Result: rollout.Bad}
+		} else if len(q.Old.Hosts) == 0 {
+			return rollout.Finding{Result: rollout.Missing}
+		}
+		return rollout.Finding{Result: rollout.Good}
+	}
+	r.runUntil("the commit's fate", func() bool { return r.Culprits() != nil || r.Svc().CommitByID("sound").Shipped != nil })
+	r.wantNobodyBlamed()
+}
+
+// The comparison has no data for less than 3 s, as a rate over few samples has none. The leader changes late in each round.
+func TestACulpritDoesNotPassItsTrialOnAComparisonOfLessThanABake(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.compareCanaries(highFor("bad"))
+	usual := r.compare
+	r.compare = func(q *rollout.Analysis) rollout.Finding {
+		if q.Window < 3*time.Second {
+			return rollout.Finding{Result: rollout.Missing}
+		}
+		return usual(q)
+	}
+	r.afterStep = func() {
+		if run, open := r.inTrialFor(); run != nil && open == 3500*time.Millisecond {
+			r.elect()
+		}
+	}
+	r.land("bad")
+	r.settle("bad")
 }

@@ -8,18 +8,15 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // This file hands the service's agenda to the groups of canaries, and tells the train which commits they have cleared.
 
-const (
-	// probeDoubtedEvery is how often a group whose hosts are all doubted runs the stable release, to show that they work again.
-	probeDoubtedEvery = 30 * time.Second
-	// revertPatience is how long the train still counts on a revert that is overdue.
-	revertPatience = 6 * time.Second
-)
+// probeDoubtedEvery is how often a group whose hosts are all doubted runs the stable release, to show that they work again.
+const probeDoubtedEvery = 30 * time.Second
 
 // A placement is a round that is to start, and its first group.
 type placement struct {
@@ -46,65 +43,46 @@ func (k *canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 		available = slices.DeleteFunc(available, func(g *canaryGroup) bool { return g.Borrowed })
 	}
 	// place starts a run on the first available group that suits it. A nil entry stands for the stable release.
-	place := func(e *state.Entry, suits func(*canaryGroup) bool) {
+	place := func(e *judge.Entry, suits func(*canaryGroup) bool) {
 		start := func(p placement) bool { return e != nil && p.start.Sides[0].Build == cmp.Or(e.Build, e.Storing) }
 		if i := slices.IndexFunc(available, suits); i >= 0 && (e != nil || svc.Stable() != nil) && !slices.ContainsFunc(placed, start) {
 			placed = append(placed, runOn(svc, available[i], e))
 			available = slices.Delete(available, i, i+1)
 		}
 	}
-	var uploading []*state.Entry
+	var uploading []*judge.Entry
 	first := svc.Floor()
-	searching := slices.ContainsFunc(svc.Line(), func(e *state.Entry) bool { return (e.Suspect || svc.RevertPending(e.Commit)) && !e.Fixed })
-	triesStable := slices.ContainsFunc(svc.CurrentCanaryRuns(), func(run *api.CanaryRun) bool { return run.Commit == "" })
-	for _, e := range svc.OpenChances() { // The agenda takes these for done.
-		switch {
-		case k.cleared(e) || e.Canaries.Running != nil || !ready(svc, e) || offLimits(svc, e, first):
-		case e.Status == state.Passed:
-			place(e, k.trustedIn(k.regionsFor(e)...))
-		case svc.DidWellSince(e.Canaries, k.now().Milliseconds()):
-			place(e, k.trustedIn(e.Canaries.Failures[0].Regions...))
-		case !triesStable:
-			place(nil, k.trustedIn(e.Canaries.Failures[0].Regions...))
-			triesStable = true
-		}
-	}
-	for _, e := range svc.Agenda() {
-		switch {
+	searching := slices.ContainsFunc(svc.Line(), func(e *judge.Entry) bool { return e.Suspect() && !e.Fixed })
+	for _, job := range svc.Agenda() {
+		switch e := job.Entry; {
 		case len(available) == 0:
 			return placed
-		case e.Canaries.Running != nil || offLimits(svc, e, first) || svc.Build(cmp.Or(e.Build, e.Storing)) == nil:
-		case (e.Urgency == state.Spare || searching && e.Urgency > state.Newest) && 4*len(available) <= len(k.groups):
-			// Work that no commit is waiting for leaves a quarter of the groups free for work that comes later. So does most other work
-			// until a culprit has been reverted, or each step towards that would have to wait for a bake to end.
-		case e.Outdated() || incident != nil && (e.Failing() || e.Seq <= svc.ShippedSeq):
-		case e.Status == state.Failed && e.Suspect && count(k.trusted()) > 1:
-			groups, start := k.trialOf(svc, e, available)
+		case (job.Urgency == judge.Spare || searching && job.Urgency > judge.Waiting) && 4*len(available) <= len(k.groups):
+			// Work that no commit is waiting for leaves a quarter of the groups free for work that comes later.
+		case job.Round != nil:
+			groups, start := k.trialOf(svc, job, available)
 			if start != nil {
 				placed = append(placed, placement{groups[0], start})
 			}
 			available = slices.DeleteFunc(available, func(g *canaryGroup) bool { return slices.Contains(groups, g) })
-		case e.Status == state.Failed && (e.Suspect || svc.WorthRetrying(e)):
-			// A canary that is alone first shows that it can run something else: the stable release, or failing that the parent. So do
-			// canaries on which nothing has passed under the next settings, since no trial would ever show that they are broken.
+		case e.Canaries.Running != nil || offLimits(svc, e, first) || svc.Build(cmp.Or(e.Build, e.Storing)) == nil:
+		case incident != nil && (e.Failing() || !e.Waits):
+		case e.Status == judge.Failed && svc.WorthRetrying(e):
+			// A canary that is alone first shows that it can run the stable release. So do canaries on which nothing has passed under
+			// the next settings, since no trial would ever show that they are broken.
 			passedSince := func(run *api.CanaryRun) bool {
 				return run.Result == api.CanaryRun_RESULT_PASSED && run.Started.FleetMs >= e.Canaries.Last.Ended.FleetMs
 			}
 			unproven := (count(k.trusted()) == 1 || svc.PendingSettings() != nil) && !slices.ContainsFunc(svc.CanaryRuns, passedSince)
 			if unproven && svc.Stable() != nil {
 				place(nil, k.trustedIn())
-			} else if unproven && e.Suspect && ready(svc, e.Parent) {
-				place(e.Parent, k.trustedIn())
 			} else if k.waitedSinceFailure(e, fleet.RetryPause) && ready(svc, e) {
 				place(e, k.trustedIn(k.ifTrusted(e.Canaries.FailedIn())...))
 			}
-		case e.Failing() || k.cleared(e) || svc.Barred(e.Storing) != nil:
+		case e.Failing() || k.cleared(svc, e) || svc.Barred(e.Storing) != nil:
 		case ready(svc, e):
 			place(e, k.trustedIn(k.regionsFor(e)...))
-			if svc.HoldsUpARevert(e) { // It will probably fail, which any region can show. Otherwise all such commits would queue for one group.
-				place(e, k.trustedIn())
-			}
-		case e.Status == state.Unbuilt && k.builds.BuiltOrUploading(k.now(), svc, e.Commit):
+		case e.Status == judge.Unbuilt && k.builds.BuiltOrUploading(k.now(), svc, e.Commit):
 			uploading = append(uploading, e)
 		}
 	}
@@ -122,12 +100,12 @@ func (k *canaries) commitsMustWait(svc *state.Service) bool {
 	return svc.FrozenBecause != "" || k.now() < svc.FloorSettles() || svc.UnreadSinceMs != 0
 }
 
-func ready(svc *state.Service, e *state.Entry) bool {
+func ready(svc *state.Service, e *judge.Entry) bool {
 	return svc.Build(cmp.Or(e.Build, e.Storing)).GetReady() != nil
 }
 
 // runOn returns the start of a single run on a whole group. A nil entry stands for the stable release.
-func runOn(svc *state.Service, g *canaryGroup, e *state.Entry) placement {
+func runOn(svc *state.Service, g *canaryGroup, e *judge.Entry) placement {
 	side := &api.StartCanaryRound_Side{Build: svc.StableIn(int(g.Stage)).GetBuild(), Hosts: g.Hosts}
 	if e != nil {
 		side.Commit, side.Build = e.Id, cmp.Or(e.Build, e.Storing)
@@ -137,11 +115,11 @@ func runOn(svc *state.Service, g *canaryGroup, e *state.Entry) placement {
 
 // offLimits reports whether a commit must stay off the canaries. What an operator rolled back may have a fault that no check
 // can see, and a commit that shipped under other settings need not work with these.
-func offLimits(svc *state.Service, e *state.Entry, floor uint64) bool {
-	if e.Seq > svc.ShippedSeq {
+func offLimits(svc *state.Service, e *judge.Entry, floor uint64) bool {
+	if e.Waits {
 		return e.Seq < floor
 	}
-	return e.Urgency == state.Spare && (e.Seq < svc.ThawedSeq || e.Shipped.GetFleetMs() <= svc.SettingsChangedAt())
+	return e.Urgency == judge.Spare && (e.Seq < svc.ThawedSeq || e.Shipped.GetFleetMs() <= svc.SettingsChangedAt())
 }
 
 // trusted returns the canaries that could judge a build now.
@@ -171,60 +149,21 @@ func (k *canaries) ifTrusted(regions []string) []string {
 }
 
 // regionsFor returns the regions in one of which a commit must pass before the train may take it. There are usually none, for anywhere.
-func (k *canaries) regionsFor(e *state.Entry) []string { return k.ifTrusted(e.Regions()) }
+func (k *canaries) regionsFor(e *judge.Entry) []string { return k.ifTrusted(e.Regions()) }
 
-// cleared reports whether the canaries have passed a commit, or can say nothing about it.
-func (k *canaries) cleared(e *state.Entry) bool {
-	return e != nil && !e.Failing() && e.Build != "" &&
-		(e.Canaries.PassedIn(k.regionsFor(e)...) || e.Canaries.Cancelled >= state.MaxCancelledRuns && e.Canaries.Running == nil)
+// cleared reports whether the canaries have passed a commit, or can say nothing about it and may leave it to the waves.
+func (k *canaries) cleared(svc *state.Service, e *judge.Entry) bool {
+	if e == nil || e.Failing() || e.Build == "" {
+		return false
+	}
+	givenUp := e.Canaries.Cancelled >= judge.MaxCancelledRuns && e.Canaries.Running == nil
+	return e.Canaries.PassedIn(k.regionsFor(e)...) || givenUp && wavesCanStandIn(svc)
 }
 
 // waitedSinceFailure reports whether a pause has gone by since a failing commit's last run. It grows with the failure's age.
-func (k *canaries) waitedSinceFailure(e *state.Entry, pause func(age time.Duration) time.Duration) bool {
+func (k *canaries) waitedSinceFailure(e *judge.Entry, pause func(age time.Duration) time.Duration) bool {
 	first, last := fleet.Millis(e.Canaries.Failures[0].Ended.FleetMs), fleet.Millis(e.Canaries.Last.Ended.FleetMs)
 	return k.now() >= last+pause(last-first)
-}
-
-// trialOf returns the groups that a suspect's trial needs, and its start if they are all free. Both sides are in the
-// regions of the failures, if those have two canaries.
-func (k *canaries) trialOf(svc *state.Service, e *state.Entry, available []*canaryGroup) (groups []*canaryGroup, start *api.StartCanaryRound) {
-	if !ready(svc, e) || svc.Build(e.Control.Build).GetReady() == nil || e.AwaitsPair() ||
-		e.Canaries.Last.Round > 0 && !k.waitedSinceFailure(e, fleet.ProbePause) {
-		return nil, nil
-	}
-	failed, eligible := k.state.HostsNamed(e.Canaries.FailedOn()), k.trusted()
-	near := roaring.And(eligible, k.hostsInRegions(e.Canaries.FailedIn()))
-	if count(near) > 1 {
-		eligible = near
-	}
-	// A group whose run is about to pass is available, though not yet free. Unless the trial claims it, it goes straight on to another run.
-	offered := func(g *canaryGroup) bool { return slices.Contains(available, g) }
-	free := func(g *canaryGroup) bool { return g.free && offered(g) }
-	candidates := slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return !g.hosts.Intersects(eligible) })
-	slices.SortStableFunc(candidates, func(a, b *canaryGroup) int {
-		return cmp.Or(trueFirst(a.hosts.Intersects(near), b.hosts.Intersects(near)), trueFirst(free(a), free(b)),
-			trueFirst(offered(a), offered(b)), trueFirst(a.hosts.Intersects(failed), b.hosts.Intersects(failed)))
-	})
-	hosts := roaring.New()
-	for _, g := range candidates {
-		if count(hosts) < 2 {
-			groups = append(groups, g)
-			hosts.Or(roaring.And(g.hosts, eligible))
-		}
-	}
-	if slices.ContainsFunc(groups, func(g *canaryGroup) bool { return !free(g) }) {
-		return groups, nil
-	}
-
-	// The hosts that have failed are dealt first, so that each side gets its share of them.
-	sides := []*roaring.Bitmap{roaring.New(), roaring.New()}
-	for i, host := range slices.Concat(roaring.And(hosts, failed).ToArray(), roaring.AndNot(hosts, failed).ToArray()) {
-		sides[i%2].Add(host)
-	}
-	return groups, &api.StartCanaryRound{Sides: []*api.StartCanaryRound_Side{
-		{Commit: e.Id, Build: e.Build, Hosts: fleet.EncodeHosts(sides[0])},
-		{Commit: e.Parent.Id, Build: e.Control.Build, Hosts: fleet.EncodeHosts(sides[1])},
-	}}
 }
 
 func trueFirst(a, b bool) int {
@@ -267,14 +206,14 @@ func (k *canaries) probeIncident(svc *state.Service, incident *api.Incident) []p
 	g := slices.MinFunc(groups, func(a, b *canaryGroup) int { return cmp.Compare(a.Freed.GetFleetMs(), b.Freed.GetFleetMs()) })
 	pause := fleet.ProbePause(k.now() - fleet.Millis(incident.Began.FleetMs))
 	stableTried, commitTried := k.lastProbe(svc, incident, ""), time.Duration(0)
-	var next *state.Entry
+	var next *judge.Entry
 	var nextTried time.Duration
 	first := svc.Floor()
 	for _, e := range slices.Backward(svc.Line()) {
 		if k.commitsMustWait(svc) {
 			break // The stable release is what the hosts run already, so to start it again changes nothing.
 		}
-		if e.Seq <= svc.ShippedSeq || e.Seq < first || g.Stage > 0 || !ready(svc, e) || e.Status < state.Untried || e.Status == state.Barred {
+		if !e.Waits || e.Out || e.Stopped || e.Seq < first || g.Stage > 0 || !ready(svc, e) || e.Status < judge.Untried || e.Status == judge.Barred {
 			continue
 		}
 		if g.Borrowed && k.state.HostsNamed(e.Canaries.FailedOn()).Intersects(k.state.Canaries(svc)) {
@@ -326,9 +265,9 @@ type prospect struct {
 
 // prospects returns the commits after a given seq that are cleared or likely to be, oldest first.
 func (k *canaries) prospects(svc *state.Service, after uint64) (prospects []prospect) {
-	after = max(after, svc.ShippedSeq, max(1, svc.Floor())-1)
+	after = max(after, max(1, svc.Floor())-1)
 	for _, e := range svc.Line() {
-		if e.Seq <= after {
+		if e.Seq <= after || !e.MayShip() {
 			continue
 		}
 		if at, likely := k.expect(svc, e); likely {
@@ -339,20 +278,19 @@ func (k *canaries) prospects(svc *state.Service, after uint64) (prospects []pros
 }
 
 // expect returns when the train will be able to take a commit, or false if it is not likely to.
-func (k *canaries) expect(svc *state.Service, e *state.Entry) (time.Duration, bool) {
-	if beingBuilt := e.Status == state.Unbuilt && !svc.BuildsElsewhere(); e.Failing() || !beingBuilt && !e.Ahead && !svc.MayPrefetch(e.Commit) {
+func (k *canaries) expect(svc *state.Service, e *judge.Entry) (time.Duration, bool) {
+	if beingBuilt := e.Status == judge.Unbuilt && !svc.BuildsElsewhere(); !beingBuilt && !svc.MayPrefetch(e.Commit) {
 		return 0, false
 	}
-	var reverted time.Duration
-	if e.Ahead {
-		due := svc.RevertDue(e.Fault)
-		if due == 0 || k.now() > due+revertPatience {
+	var judged time.Duration
+	if e.Provisional {
+		var known bool
+		if judged, known = k.verdictDue(svc, e); !known {
 			return 0, false
 		}
-		reverted = max(due, k.now()+StepEvery)
 	}
-	if k.cleared(e) {
-		return reverted, e.Ahead || svc.Shippable(e.Commit)
+	if k.cleared(svc, e) {
+		return judged, e.Provisional || svc.Shippable(e.Commit)
 	}
 	bake, usual := fleet.Millis(svc.Spec.Policy.BakeMs), fleet.Millis(e.Seen.FleetMs)+k.usualDelay
 	at := max(usual, k.now()+bake+StepEvery)
@@ -365,5 +303,5 @@ func (k *canaries) expect(svc *state.Service, e *state.Entry) (time.Duration, bo
 		return 0, false // It has been passed over for newer commits, or is being built a second time.
 	}
 	// A commit on top of a fault may be its fix, but that is not likely until it has survived most of its bake.
-	return max(at, reverted), e.Fault == nil || e.Ahead || at <= k.now()+bake/3
+	return max(at, judged), e.Fault == nil || at <= k.now()+bake/3
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -52,8 +53,8 @@ func (t *train) plan(svc *state.Service, after uint64, free time.Duration) (pros
 
 // rejectedAfter reports whether a rollout has barred the build of a waiting commit that comes after the given seq.
 func rejectedAfter(svc *state.Service, seq uint64) bool {
-	return slices.ContainsFunc(svc.Line(), func(e *state.Entry) bool {
-		return e.Seq > max(seq, svc.ShippedSeq) && e.Status == state.Barred && !e.Convicted
+	return slices.ContainsFunc(svc.Line(), func(e *judge.Entry) bool {
+		return e.Seq > seq && e.Waits && e.Status == judge.Barred && !e.Out
 	})
 }
 
@@ -74,10 +75,10 @@ func (t *train) worthWaiting(svc *state.Service, after uint64, ready, later pros
 	return age(oldest, later.at) < age(leftBehind, leaves+cycle)
 }
 
-// firstSoundAfter returns the oldest waiting commit after a seq that has not been blamed or reverted, or nil.
+// firstSoundAfter returns the oldest waiting commit after a seq that is not held, blamed or reverted, or nil.
 func firstSoundAfter(svc *state.Service, seq uint64) *api.Commit {
 	for _, c := range svc.Queue() {
-		if c.Seq > seq && !state.Skipped(c) && c.CulpritBecause == "" {
+		if c.Seq > seq && !state.Skipped(c) && c.CulpritBecause == "" && c.Hold == nil {
 			return c
 		}
 	}

@@ -25,7 +25,7 @@
 //	permits.go      which permits are granted, and when they have all expired
 //	train.go        when the next rollout starts, and when its build is prefetched; search.go chooses the commit
 //	departure.go    which commit a train with canaries will take, and whether it should wait for a later one
-//	canaries.go     the groups of canaries; canaryplan.go gives them their runs, trials and probes
+//	canaries.go     the groups of canaries; canaryplan.go gives them their runs and probes, and trials.go their rounds
 //	stages.go       when a release passes a gate
 //	wayback.go      whether hosts that cannot go back may stop a healthy program
 //	overdue.go      which hosts have missed a rollback's deadline
@@ -38,5 +38,5 @@
 //	verdict.go      when to roll back, on the grounds in evidence.go and secondhost.go
 //	attestation.go  the proofs that a success needs
 //
-// Package buildqueue decides which builder builds which commit.
+// Package judge decides which commits are held and reverted, and package buildqueue which builder builds what.
 package rollout

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // newCIRig returns a fleet with canaries that reverts culprits, and gets its builds from CI.
@@ -68,19 +67,18 @@ func TestWhateverCIPublishesTheNewestSoundBuildShips(t *testing.T) {
 			if want := append([]string{"base"}, ids...)[newestSound+1]; r.Svc().Stable().Commit != want {
 				t.Errorf("%s is live, and not %s", r.Svc().Stable().Commit, want)
 			}
-			var culprits, reverts []string
+			var culprits []string
 			if firstBad < len(ids) {
 				culprits = ids[firstBad : firstBad+1]
-				if others := ids[newestSound+1 : firstBad]; len(others) == 0 {
-					reverts = culprits
-				} else if named := r.Svc().CommitByID(culprits[0]).OtherCandidates; !slices.Equal(named, others) {
+				others := ids[newestSound+1 : firstBad]
+				if named := r.Svc().CommitByID(culprits[0]).OtherCandidates; !slices.Equal(named, others) {
 					t.Errorf("the other candidates are %v, and not %v", named, others)
 				}
 			}
-			if r.wantCulprits(culprits...); !slices.Equal(r.revertsWanted(), reverts) {
-				t.Errorf("%v are to be reverted, and not %v", r.revertsWanted(), reverts)
+			if r.wantCulprits(culprits...); r.revertsWanted() != nil {
+				t.Errorf("%v are to be reverted", r.revertsWanted())
 			}
-			if _, c := r.leader.Claim(r.Stamp(), "builder"); c != nil {
+			if c := r.leader.Claim(r.Stamp(), "builder").GetCommit(); c != nil {
 				t.Errorf("a builder was given %v", c)
 			}
 		})
@@ -92,7 +90,7 @@ func TestOfTwoFaultsThatOverlapTheSecondIsOnlyNamed(t *testing.T) {
 	r.crashes = is("first", "second", "revert")
 	r.Merge("first", "second")
 	r.publish("first", "second")
-	r.runUntil("a revert", func() bool { return r.leader.ClaimRevert(r.Stamp(), "builder") != nil })
+	r.runUntil("a culprit", func() bool { return r.Culprits() != nil })
 	r.Must(&api.Command{Kind: &api.Command_ObserveCommits{ObserveCommits: &api.ObserveCommitsRequest{
 		After: "second", Commits: []*api.Commit{{Id: "revert", Reverts: []string{"first"}}},
 	}}})
@@ -119,15 +117,14 @@ func TestAFailureThatCIReportsNamesTheCommitAndRevertsNothing(t *testing.T) {
 	r.untilShipped("broken")
 }
 
-func TestARevertDoesNotWaitForEverForABuildThatMayBeTheFix(t *testing.T) {
+// A mirror that the CI uses may have spoilt the build. The parent would then fail too if it were built again, but nobody can be asked for that.
+func TestACommitIsNeitherHeldNorRevertedForABuildFromCI(t *testing.T) {
 	r := newCIRig(t)
-	r.crashes = is("bad")
-	r.Merge("bad", "never-built")
-	r.publish("bad")
-	seen := r.Time
-	r.runUntil("a revert", func() bool { return r.leader.ClaimRevert(r.Stamp(), "builder") != nil })
-	if waited := r.Time - seen; waited < fleet.Millis(r.Svc().Spec.Source.BuildTimeoutMs) {
-		t.Errorf("it waited only %v", waited)
+	r.crashes = is("sound", "later")
+	r.Merge("sound", "later")
+	r.publish("sound", "later")
+	if r.runFor(15 * time.Minute); r.revertsWanted() != nil || r.Entry("later").Lacks != nil || !strings.Contains(r.explain("sound"), "revert it yourself") {
+		t.Errorf("%v are to be reverted, and the commit says: %s", r.revertsWanted(), r.explain("sound"))
 	}
 }
 
@@ -182,5 +179,16 @@ func TestABuildIsNotLostWhileAStoreThatHadItHasYetToListItsBucket(t *testing.T) 
 	storesSay(&api.Inventory{Failing: true}) // The buckets are empty, and the disks are full.
 	if err := replace(); err != nil {
 		t.Errorf("a build that is lost cannot be replaced: %v", err)
+	}
+}
+
+// A mirror that the CI uses spoils every new build. The parent would fail too if it were built again, but nobody can be asked for that.
+func TestABuildFromCIGetsNoCommitReverted(t *testing.T) {
+	r := newCIRig(t)
+	r.crashes = is("sound")
+	r.Merge("sound")
+	r.publish("sound")
+	if r.runFor(15 * time.Minute); r.revertsWanted() != nil {
+		t.Errorf("%v is to be reverted, although its parent was not built again", r.revertsWanted())
 	}
 }

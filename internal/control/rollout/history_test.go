@@ -190,7 +190,7 @@ func (h *history) build() {
 	if !h.gitIsDown {
 		h.readBranch(0)
 	}
-	switch _, c := h.leader.Claim(h.Stamp(), "builder"); {
+	switch c := h.leader.Claim(h.Stamp(), "builder").GetCommit(); {
 	case c == nil:
 	case len(c.Without) > 0:
 		h.BuiltAs(c.Id, c.Id+" without "+strings.Join(c.Without, " "))

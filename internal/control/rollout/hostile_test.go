@@ -3,6 +3,7 @@ package rollout_test
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -169,9 +170,9 @@ func TestALostBuildIsRebuiltThoughTheHeadIsBroken(t *testing.T) {
 	}
 	r.Broke("c3")
 	r.runFor(time.Minute)
-	claim := func() string { _, c := r.leader.Claim(r.Stamp(), "builder"); return c.GetId() }
-	if first, second := claim(), claim(); first != "c2" || second != "" {
-		t.Errorf("builders were given %q and %q, and only c2 is needed", first, second)
+	claim := func() string { c := r.leader.Claim(r.Stamp(), "builder").GetCommit(); return c.GetId() }
+	if got := []string{claim(), claim(), claim()}; !slices.Equal(got, []string{"c2", "c3", ""}) {
+		t.Errorf("builders were given %q, and not c2 and then the next round of c3", got)
 	}
 }
 

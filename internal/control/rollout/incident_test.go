@@ -198,12 +198,12 @@ func (r *rig) buildWith(bytesOf func(id string) string) {
 		if r.Time%(5*time.Second) >= step {
 			return
 		}
-		if svc, c := r.leader.Claim(r.Stamp(), "builder-a"); c == nil {
-			return
-		} else if job := svc.BuildJob(c); job.PublishControl {
-			r.Paired(c.Id, bytesOf(c.Id), bytesOf(job.Control))
-		} else {
-			r.BuiltAs(c.Id, bytesOf(c.Id))
+		if job := r.leader.Claim(r.Stamp(), "builder-a"); job != nil {
+			done := &api.FinishCommitRequest{Build: r.Publish(bytesOf(statetest.Word(job.Tree)))}
+			if job.PublishControl {
+				done.ControlBuild = r.Publish(bytesOf(job.Control))
+			}
+			r.FinishJob("builder-a", job, done)
 		}
 	}
 }
@@ -226,7 +226,7 @@ func TestAMirrorThatSpoilsBuildsIsAnIncidentAfterWhichTheyAreMadeAgain(t *testin
 			})
 			r.Merge("a", "b", "c")
 			r.runFor(5 * time.Minute)
-			if r.wantNobodyBlamed(); !r.Svc().Incident(api.Incident_KIND_BUILDS).GetSpoiltBuilds() || len(r.Svc().Incidents) != 1 {
+			if r.wantNobodyBlamed(); !r.Svc().Incident(api.Incident_KIND_BUILDS).GetSpoiltBuilds() || len(r.Svc().Incidents) > 2 || r.inIncident() {
 				t.Errorf("the incidents are %v", r.Svc().Incidents)
 			}
 			broken = false
@@ -639,6 +639,7 @@ func TestFlakyHostsAreNoAccusersAfterAnIncident(t *testing.T) {
 
 func TestTheTrainWaitsForSilentCanariesInAnIncidentOfAStopFirstService(t *testing.T) {
 	r := newCanaryRig(t, 3, 3)
+	r.bakeInWaves()
 	spec := proto.CloneOf(r.Svc().Spec)
 	spec.Run.Replace = api.Run_REPLACE_STOP_FIRST
 	r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
@@ -660,7 +661,6 @@ func TestTheTrainWaitsForSilentCanariesInAnIncidentOfAStopFirstService(t *testin
 	r.untilShipped("sound")
 }
 
-// Each outage is over before the parent's host gets round to starting it.
 // delayControls makes the control of every trial take five seconds to be started.
 func (r *rig) delayControls() {
 	r.afterStep = func() {
@@ -673,48 +673,6 @@ func (r *rig) delayControls() {
 				h.serving, h.started[run.Rollout] = nil, false
 			}
 		}
-	}
-}
-
-func TestARoundInWhichTheParentStartsAfterTheSuspectsLastFailureCountsForNothing(t *testing.T) {
-	r := newCanaryRig(t, 2, 2)
-	r.crashes = is("sound")
-	r.delayControls()
-	r.land("sound")
-	r.runUntil("a round of a trial", func() bool { return r.Svc().Line().Head().Canaries.Last.GetRound() > 0 })
-	if r.wantNobodyBlamed(); r.Svc().Line().Head().Canaries.Last.Outlasted || len(r.Svc().CanaryRounds) > 0 {
-		t.Errorf("the round has counted: %v", r.runsOf("sound"))
-	}
-}
-
-// The suspect fails for the last time, its parent starts, and only then do the failures reach the leader.
-func TestALateReportDoesNotHideThatTheParentStartedTooLate(t *testing.T) {
-	r := newCanaryRig(t, 2, 2)
-	r.crashes = is("sound")
-	r.delayControls()
-	r.lie = func(a *api.Aggregate) {
-		if run := r.Svc().Line().Head().Canaries.Running; run.GetRound() > 0 && r.Time.Milliseconds() < run.Opened.GetFleetMs()+(6*time.Second).Milliseconds() {
-			a.Facts = slices.DeleteFunc(a.Facts, func(set *api.FactSet) bool { return set.Fact.Subject == run.Id })
-		}
-	}
-	r.land("sound")
-	r.runUntil("a round of a trial", func() bool { return r.Svc().Line().Head().Canaries.Last.GetRound() > 0 })
-	if r.Svc().Line().Head().Canaries.Last.Outlasted {
-		t.Error("the round has counted")
-	}
-}
-
-func TestANewLeaderDoesNotCountARoundWhoseOrderItHasNotSeen(t *testing.T) {
-	r := newCanaryRig(t, 2, 2)
-	r.crashes = is("sound")
-	r.delayControls()
-	r.land("sound")
-	r.runUntil("a trial", func() bool { return r.Svc().Line().Head().Canaries.Running.GetRound() > 0 })
-	r.runFor(10 * time.Second)
-	r.elect()
-	r.runUntil("the end of its round", func() bool { return r.Svc().Line().Head().Canaries.Last.GetRound() > 0 })
-	if r.Svc().Line().Head().Canaries.Last.Outlasted {
-		t.Errorf("the round has counted: %v", r.runsOf("sound"))
 	}
 }
 
@@ -740,12 +698,6 @@ func TestACulpritIsConvictedAlthoughItsParentIsAlwaysSlowToStart(t *testing.T) {
 	r.delayControls()
 	r.land("bad")
 	r.runUntil("a conviction", func() bool { return r.Svc().Line().Head().Convicted })
-	for _, run := range r.Svc().CanaryRuns {
-		i := slices.IndexFunc(r.Svc().CanaryRuns, func(c *api.CanaryRun) bool { return c.Control && c.Ended.FleetMs == run.Ended.FleetMs })
-		if run.Outlasted && run.Opened.FleetMs < r.Svc().CanaryRuns[i].Opened.FleetMs+5000 {
-			t.Errorf("a round counted in which the suspect started first: %v", run)
-		}
-	}
 }
 
 func TestAFrozenServiceFindsTheEndOfAnIncidentWithItsStableReleaseAlone(t *testing.T) {
@@ -764,6 +716,7 @@ func TestAFrozenServiceFindsTheEndOfAnIncidentWithItsStableReleaseAlone(t *testi
 
 func TestBrokenCanariesAreFoundOutAcrossChangesOfLeader(t *testing.T) {
 	r := newCanaryRig(t, 2, 2)
+	r.bakeInWaves()
 	r.crashes = func(h *host, _ string) bool { return h.Number <= 2 }
 	r.land("sound")
 	r.runUntil("a borrowed host", func() bool { return len(r.Svc().CanaryGroups) == 2 })
@@ -779,6 +732,7 @@ func TestBrokenCanariesHoldTheTrainUpOnlyUntilACountedHostHasPassed(t *testing.T
 	for name, stopFirst := range map[string]bool{"start-first": false, "stop-first": true} {
 		t.Run(name, func(t *testing.T) {
 			r := newCanaryRig(t, 2, 2)
+			r.bakeInWaves()
 			if stopFirst {
 				r.applyChange(func(s *api.Service) { s.Run.Replace = api.Run_REPLACE_STOP_FIRST })
 				r.runFor(time.Minute)
@@ -846,8 +800,9 @@ func TestOutagesThatEndOnlyNewProgramsDoNotConvictACommitThatStartsSooner(t *tes
 			}
 		}
 	}
+	r.applyChange(func(s *api.Service) { s.Source.OnCulprit = api.Source_ON_CULPRIT_REVERT })
 	r.land("sound")
-	r.runFor(3 * time.Minute)
+	r.runFor(9 * time.Minute)
 	if convicted, runs := r.Svc().Line().Head().Convicted, len(r.runsOf("sound")); convicted || runs < 7 {
 		t.Errorf("after %d runs, convicted is %t", runs, convicted)
 	}

@@ -29,6 +29,7 @@ func TestACommitInsideAMergeCanBeRevertedByItself(t *testing.T) {
 // With on_culprit: wait, builders push nothing, and so report no commit for a build that leaves another out.
 func TestWithoutCanariesTheCandidatesForASecondCulpritAreShownAndNoUnpushedBuildShips(t *testing.T) {
 	r := newRig(t, 4, &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000})
+	r.RefusesRefs = true
 	r.land("base")
 	r.untilShipped("base")
 	r.crashes = is("first", "between", "second", "last", "second without", "last without", "revert")

@@ -173,12 +173,13 @@ func TestAWithdrawalOutwaitsACanarysExtendedPermitDuringARunOfTheStableBuild(t *
 		r := newLoneCanaryRig(t, true)
 		r.land("good")
 		r.untilShipped("good")
-		r.crashes = is("bad")
-		r.land("bad")
+		r.crashes = nothingStarts
+		r.land("next")
 		r.runUntil("a run of the stable build", func() bool {
 			runs := r.Svc().CurrentCanaryRuns()
 			return len(runs) > 0 && runs[0].Commit == ""
 		})
+		r.crashes = is()
 		group, stable := fleet.CanaryPermitGroup(1), r.Svc().Stable()
 		life := func(release *api.Release) time.Duration {
 			asks := &api.AskBatch{Wanted: []*api.Activation{{Service: service, Group: group, Release: release.Id, Extended: true}}}

@@ -21,10 +21,6 @@ type proofs struct {
 	challenge *api.Challenge
 	// answered includes the hosts that declined to give a proof.
 	answered, proven *roaring.Bitmap
-	// withLatency has those of proven that were asked to leave latency out, and have not. They are old, or their relay has changed the question.
-	withLatency *roaring.Bitmap
-	// undated has the hosts that have answered a dated challenge as if it were not, for the same reasons. That proves nothing.
-	undated *roaring.Bitmap
 
 	// For a challenge to a few hosts: those whose proofs are wanted, and those that were last sent it, and when.
 	wanted, asked *roaring.Bitmap
@@ -37,10 +33,7 @@ func (t *term) newProofs(challenge *api.Challenge) *proofs {
 	if _, err := io.ReadFull(t.cfg.Entropy, challenge.Nonce); err != nil {
 		panic("rollout: no entropy: " + err.Error())
 	}
-	return &proofs{
-		challenge: challenge, answered: roaring.New(), proven: roaring.New(), withLatency: roaring.New(), undated: roaring.New(),
-		wanted: roaring.New(), asked: roaring.New(),
-	}
+	return &proofs{challenge: challenge, answered: roaring.New(), proven: roaring.New(), wanted: roaring.New(), asked: roaring.New()}
 }
 
 // want says whose proofs are wanted now.
@@ -81,31 +74,17 @@ func (p *proofs) take(t *term, batch *api.ProofBatch) {
 	if p == nil || !bytes.Equal(p.challenge.Nonce, batch.Nonce) || len(batch.Hosts) != len(batch.Macs) {
 		return
 	}
-	// A host of version 0.1.0 cannot leave latency out, and its answer has to do.
-	withLatency := fleet.ShallowCopy(p.challenge)
-	withLatency.IgnoreLatency = false
-	// Nor can it date a failure. Some later versions can only do the first.
-	undated, undatedWithLatency := fleet.ShallowCopy(p.challenge), fleet.ShallowCopy(withLatency)
-	undated.Dated, undatedWithLatency.Dated = false, false
 	for i, number := range batch.Hosts {
 		host := t.state.Host(number)
-		answers := func(c *api.Challenge) bool {
-			verifies := func(secret []byte) bool {
-				return hmac.Equal(batch.Macs[i], fleet.Prove(fleet.ProofKey(secret, host), c))
-			}
-			return verifies(t.cfg.Secret) || t.cfg.FormerSecret != nil && verifies(t.cfg.FormerSecret)
+		verifies := func(secret []byte) bool {
+			return secret != nil && hmac.Equal(batch.Macs[i], fleet.Prove(fleet.ProofKey(secret, host), p.challenge))
 		}
 		switch {
 		case host == nil || p.proven.Contains(number):
 		case len(batch.Macs[i]) == 0:
 			p.answered.Add(number)
 		case t.state.Revoked(host.PublicKey):
-		case p.challenge.Dated && (answers(undated) || answers(undatedWithLatency)):
-			p.undated.Add(number)
-		case p.challenge.IgnoreLatency && answers(withLatency):
-			p.withLatency.Add(number)
-			fallthrough
-		case answers(p.challenge):
+		case verifies(t.cfg.Secret) || verifies(t.cfg.FormerSecret):
 			p.answered.Add(number)
 			p.proven.Add(number)
 		}

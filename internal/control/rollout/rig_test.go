@@ -60,15 +60,12 @@ type host struct {
 	started    map[string]bool
 	failed     string // the last rollout whose release failed here
 	failedAt   time.Duration
-	firstFault time.Duration // of that release
 	now        *time.Duration
 	failures   uint32 // of that release
 	rounds     int    // of those failures, the first and each that followed a sound start
 	worse      bool   // its requests have gone worse
-	recovered  bool   // that is so only of its earlier ones
 	lags       bool   // its requests have become slower, and none fail
-	released   bool   // it runs version 0.1.0
-	undating   bool   // it runs a later version, which can leave latency out but does not know of dated challenges
+	misasked   bool   // its relay takes ignore_latency out of its challenges
 	broken     bool   // the stable build keeps failing here
 }
 
@@ -210,7 +207,7 @@ func (r *rig) follow(h *host) {
 func (h *host) fail(release *api.Release) {
 	h.failedAt = *h.now
 	if h.failed != release.Rollout {
-		h.failed, h.failures, h.rounds, h.firstFault = release.Rollout, 0, 0, *h.now
+		h.failed, h.failures, h.rounds = release.Rollout, 0, 0
 	}
 	if h.failures == 0 || h.serving.GetId() == release.Id {
 		h.rounds++
@@ -288,16 +285,10 @@ func (r *rig) answer(c *api.Challenge) {
 			continue
 		}
 		c := fleet.ShallowCopy(c)
-		c.IgnoreLatency, c.Dated = c.IgnoreLatency && !h.released, c.Dated && !h.released && !h.undating
-		c.FirstFailure = c.FirstFailure && c.Dated
+		c.IgnoreLatency = c.IgnoreLatency && !h.misasked
 		lags := c.ByTraffic && !c.IgnoreLatency && h.lags
 		if c.FailedIn != "" {
-			at := h.failedAt
-			if c.FirstFailure {
-				at = h.firstFault
-			}
-			lately := c.HealthyForMs == 0 || h.released || r.Time-at <= fleet.Millis(c.HealthyForMs)
-			if !h.dead && (!c.ByTraffic && h.failed == c.FailedIn && lately || (lags || c.ByTraffic && h.worse && !(c.Dated && h.recovered)) && h.serving.GetId() == c.Release) {
+			if !h.dead && (!c.ByTraffic && h.failed == c.FailedIn || (lags || c.ByTraffic && h.worse) && h.serving.GetId() == c.Release) {
 				batch.Hosts, batch.Macs = append(batch.Hosts, h.Number), append(batch.Macs, fleet.Prove(fleet.ProofKey(secret, h.Node), c))
 			}
 			continue

@@ -72,7 +72,7 @@ func splitAtFailures(svc *state.Service, waiting []*api.Commit) (gaps []gap, bey
 	timedOut, first := timeouts(svc), svc.Floor()
 	for _, c := range waiting {
 		switch {
-		case svc.Line().Entry(c).Bar() != nil || timedOut[c.Build] != 0 && c.Seq >= first:
+		case svc.Line().Entry(c).Bar != nil || timedOut[c.Build] != 0 && c.Seq >= first:
 			gaps, beyond = append(gaps, gap{beyond, c}), nil
 		case svc.Shippable(c):
 			beyond = append(beyond, c)

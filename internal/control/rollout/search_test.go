@@ -62,7 +62,7 @@ func (b *branch) buildAll() {
 	for busy := true; busy; {
 		busy = false
 		for _, builder := range []string{"b1", "b2"} {
-			_, c := b.leader.Claim(b.Stamp(), builder)
+			c := b.leader.Claim(b.Stamp(), builder).GetCommit()
 			if c == nil {
 				continue
 			}
@@ -90,6 +90,7 @@ func (b *branch) checkBlame() {
 func (b *branch) runTrain() {
 	b.step()
 	b.runUntil("the train at rest", func() bool {
+		b.buildAll()
 		b.checkBlame()
 		return b.Svc().Running() == nil &&
 			(len(b.Svc().Queue()) == 0 || strings.HasPrefix(b.waitingFor(), "a commit that fixes"))
@@ -276,7 +277,7 @@ func TestTheTrainStaysWhileSuccessIsOutOfReach(t *testing.T) {
 func TestAFailedBuildIsTriedOnAnotherBuilder(t *testing.T) {
 	r := newRig(t, 3, nil)
 	r.runFor(2 * time.Second)
-	claim := func(builder string) string { _, c := r.leader.Claim(r.Stamp(), builder); return c.GetId() }
+	claim := func(builder string) string { c := r.leader.Claim(r.Stamp(), builder).GetCommit(); return c.GetId() }
 	r.Merge("c1", "c2")
 	claim("faulty")
 	claim("busy")
@@ -288,6 +289,7 @@ func TestAFailedBuildIsTriedOnAnotherBuilder(t *testing.T) {
 		}
 	}
 	r.Built("c1")
+	r.runFor(time.Second)
 	if got := claim("busy"); got != "c2" {
 		t.Fatalf("the other builder got %q", got)
 	}

@@ -49,7 +49,7 @@ type service struct {
 }
 
 func newService(t *term) *service {
-	canaries := &canaries{term: t, restingUntil: map[uint32]time.Duration{}, headStarts: map[string]headStarts{}}
+	canaries := &canaries{term: t, restingUntil: map[uint32]time.Duration{}}
 	return &service{
 		term: t, canaries: canaries, train: train{term: t, canaries: canaries}, rollbacks: rollbackTracker{term: t},
 		permits: permits{term: t, expiries: map[fleet.Scope]time.Duration{}}, silence: silenceTracker{term: t}, rejections: rejections{},
@@ -276,9 +276,6 @@ func (s *service) decide(svc *state.Service) (d decision) {
 	}
 	if d.command == nil {
 		d.command = s.nameOldRelease(svc)
-	}
-	if d.command == nil {
-		d.command = svc.SearchOn()
 	}
 	if held := s.rejections.holdsBack(s.now(), svc, d.command); held.what != "" {
 		d.command, d.wait = nil, held

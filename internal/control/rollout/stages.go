@@ -10,6 +10,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -103,8 +104,8 @@ func (s *service) startNext(svc *state.Service) decision {
 // commitIsOverdue reports whether a commit has waited for a sixth of the deadline. By default that is a quarter of the 30 minutes in
 // which it must succeed, and leaves the rest for the rollout that is running and for its own.
 func (s *service) commitIsOverdue(svc *state.Service) bool {
-	return slices.ContainsFunc(svc.Line(), func(e *state.Entry) bool {
-		return e.Seq > svc.ShippedSeq && s.now()-fleet.Millis(e.Seen.GetFleetMs()) > fleet.Millis(svc.Spec.Policy.DeadlineMs)/6
+	return slices.ContainsFunc(svc.Line(), func(e *judge.Entry) bool {
+		return e.Waits && !e.Out && s.now()-fleet.Millis(e.Seen.GetFleetMs()) > fleet.Millis(svc.Spec.Policy.DeadlineMs)/6
 	})
 }
 

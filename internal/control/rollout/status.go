@@ -10,6 +10,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/buildqueue"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -89,19 +90,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	if ending := status.Rollout.GetEnding(); len(ending.GetIgnored()) > maxMissingInStatus {
 		ending.Ignored = slices.Clone(ending.Ignored[:maxMissingInStatus])
 	}
-	for _, c := range svc.Queue() {
-		if c.CulpritBecause != "" && !c.Dropped && len(status.Culprits) < maxCulpritsInStatus {
-			status.Culprits = append(status.Culprits, proto.CloneOf(c))
-		}
-		if !state.Skipped(c) {
-			status.QueuedCommits++
-		}
-	}
-	for _, e := range svc.Line() {
-		if e.Suspect && !e.Fixed && e.CulpritBecause == "" && status.Incident == nil && len(status.Suspects) < maxCulpritsInStatus {
-			status.Suspects = append(status.Suspects, proto.CloneOf(e.Commit))
-		}
-	}
+	listCommits(status, svc)
 
 	sets := s.hostSets(svc)
 	status.Counts = sets.within(sets.hosts)
@@ -165,6 +154,39 @@ func (s statusReader) someHosts(hosts *roaring.Bitmap) *api.SomeHosts {
 		return nil
 	}
 	return &api.SomeHosts{Count: uint32(count(hosts)), Names: s.someNames(hosts)}
+}
+
+// listCommits adds to a status the commits that are waiting, and those of them that are in trouble.
+func listCommits(status *api.ServiceStatus, svc *state.Service) {
+	add := func(list *[]*api.Commit, c *api.Commit) {
+		if len(*list) < maxCulpritsInStatus {
+			*list = append(*list, proto.CloneOf(c))
+		}
+	}
+	for _, c := range svc.Queue() {
+		if c.CulpritBecause != "" && !c.Dropped && c.RevertedWith != "" {
+			add(&status.Culprits, c)
+		}
+	}
+	for _, e := range svc.Line() {
+		if !e.Waits || e.ShippedIn != "" {
+			continue
+		}
+		status.QueuedCommits++
+		if e.CulpritBecause != "" {
+			add(&status.Culprits, e.Commit)
+		}
+		switch e.HoldReason() {
+		case api.Hold_REASON_UNSPECIFIED:
+		case api.Hold_REASON_SUSPECT:
+			if status.Incident == nil {
+				add(&status.Suspects, e.Commit)
+			}
+		default:
+			status.HeldCommits++
+			add(&status.Held, e.Commit)
+		}
+	}
 }
 
 // health says whether a service is up.
@@ -350,10 +372,10 @@ func (s statusReader) HostStatus(host *api.Node, services []*state.Service) *api
 // needs a fix, whether or not a culprit is ever named, although the train may still be trying the commits in between.
 func failsOnTopOfAFault(svc *state.Service) bool {
 	head := svc.Line().Head()
-	if head == nil || head.Status != state.Barred || head.Ahead || head.Fault == nil {
+	if head == nil || head.Status != judge.Barred || head.Fault == nil {
 		return false
 	}
 	fault := head.Fault
-	onTrial := fault.Suspect && fault.CulpritBecause == ""
+	onTrial := fault.OnTrial && fault.CulpritBecause == ""
 	return !onTrial && !fault.Fixed && fault.RevertedBy == "" && !svc.RevertPending(fault.Commit)
 }

@@ -235,11 +235,10 @@ func TestSlowRequestsCountInATrialOnlyIfTheyLastAndAreWhatTheSuspectFailsBy(t *t
 		latency int // its score
 	}
 	for name, c := range map[string]struct {
-		suspect, parent           side
-		released, named, incident bool
+		suspect, parent side
+		named, incident bool
 	}{
 		"errors beside a slow parent":         {suspect: side{true, highest}, parent: side{false, highest}, named: true},
-		"errors on hosts of version 0.1.0":    {suspect: side{fails: true}, released: true, named: true},
 		"errors on both sides":                {suspect: side{fails: true}, parent: side{fails: true}, incident: true},
 		"a slow suspect":                      {suspect: side{latency: highest}, named: true},
 		"slow on both sides":                  {suspect: side{latency: highest}, parent: side{latency: highest}, incident: true},
@@ -260,7 +259,7 @@ func TestSlowRequestsCountInATrialOnlyIfTheyLastAndAreWhatTheSuspectFailsBy(t *t
 					if h.serving.GetCommit() == "suspect" {
 						s = c.suspect
 					}
-					h.released, h.worse, h.lags = c.released, s.fails, s.latency > neutral
+					h.worse, h.lags = s.fails, s.latency > neutral
 					arm.HostsByFailureScore[neutral], arm.HostsByLatencyScore[s.latency] = 1, 1
 					sums.Sums = append(sums.Sums, &api.TrafficSum{Rollout: h.serving.GetRollout(), Region: h.Region, Candidate: arm})
 				}
@@ -287,7 +286,7 @@ func TestAStolenRelayCannotTurnASlowOutageIntoAConviction(t *testing.T) {
 	r.afterStep = func() {
 		sums := &api.TrafficSums{}
 		for _, h := range r.hosts[:2] {
-			h.lags, h.released = true, h.serving.GetCommit() == "sound"
+			h.lags, h.misasked = true, h.serving.GetCommit() == "sound"
 			arm := traffic.NewArm()
 			arm.HostsByFailureScore[neutral], arm.HostsByLatencyScore[highest] = 1, 1
 			sums.Sums = append(sums.Sums, &api.TrafficSum{Rollout: h.serving.GetRollout(), Region: h.Region, Candidate: arm})
@@ -384,46 +383,19 @@ func TestASecondHostTriesABuildWhoseTrafficIsWorseOnTheOnlyHostOfARegionInItsWav
 	}
 }
 
-// A host that proves its traffic to be worse does not say since when.
-func TestANewLeaderDoesNotCountARoundWhoseSuspectHasFailedByItsTraffic(t *testing.T) {
-	r := newCanaryRig(t, 2, 2)
-	r.Svc().Spec.Policy.Traffic = &api.TrafficPolicy{WarmUpMs: 1000}
-	r.crashes = is("sound")
-	r.land("sound")
-	r.runUntil("a trial", func() bool { return r.Svc().Line().Head().Canaries.Running.GetRound() > 0 })
-	r.crashes = is()
-	r.delayControls()
-	delay := r.afterStep
-	r.afterStep = func() {
-		delay()
-		for _, h := range r.hosts {
-			h.worse = h.serving.GetCommit() == "sound"
-		}
-	}
-	r.runFor(6 * time.Second)
-	r.elect()
-	r.runUntil("the end of its round", func() bool { return r.Svc().Line().Head().Canaries.Last.GetRound() > 0 })
-	if r.Svc().Line().Head().Canaries.Last.Outlasted {
-		t.Errorf("the round has counted: %v", r.runsOf("sound"))
-	}
-}
-
 // One host, which is its region's only one in the wave, begins to fail its requests. Both of the wave's other hosts behave alike.
 func TestASlowMomentDoesNotConfirmAnotherHostsFailedRequests(t *testing.T) {
 	for name, c := range map[string]struct {
-		fail, lag, released bool
+		fail, lag bool
 		// slowAfter, if it is set, is when their slowness has lasted long enough for a verdict of its own.
 		slowAfter time.Duration
 		barred    bool
 	}{
 		"the others are well":             {},
 		"they have a slow moment":         {lag: true},
-		"they have one on version 0.1.0":  {lag: true, released: true},
-		"they stay slow on that version":  {lag: true, released: true, slowAfter: step, barred: true},
 		"they stay slow":                  {lag: true, slowAfter: step, barred: true},
 		"their slowness shows only later": {lag: true, slowAfter: 2 * time.Second, barred: true},
 		"they fail too":                   {fail: true, barred: true},
-		"they fail, on version 0.1.0":     {fail: true, released: true, barred: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 12, &api.Policy{WavesPercent: []float64{25, 100}, BakeMs: 60_000})
@@ -440,10 +412,7 @@ func TestASlowMomentDoesNotConfirmAnotherHostsFailedRequests(t *testing.T) {
 					if h == broken {
 						h.worse, sum.Candidate.HostsByFailureScore[highest], sum.Candidate.HostsByLeastFailing = true, 1, append(make([]uint32, 19), 1)
 					} else {
-						h.worse, h.lags, h.released = c.fail, c.lag, c.released
-					}
-					if h.worse && h.released {
-						sum.Candidate.HostsByFailureScore[highest] = 1
+						h.worse, h.lags = c.fail, c.lag
 					}
 					if h.lags && c.slowAfter != 0 && r.Time >= began+c.slowAfter {
 						sum.Candidate.HostsByLatencyScore[highest] = 1

@@ -10,6 +10,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -78,7 +79,7 @@ func (t *train) departWithCure(svc *state.Service) *api.Command {
 		return nil
 	}
 	for _, e := range slices.Backward(svc.Line()) {
-		if e.Canaries.PassedAt == endedMs && svc.Shippable(e.Commit) && t.canaries.cleared(e) {
+		if e.Canaries.PassedMs == endedMs && svc.Shippable(e.Commit) && t.canaries.cleared(svc, e) {
 			return &api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: e.Seq, Because: "its pass ended an incident, so it may be the cure"}}}
 		}
 	}
@@ -87,12 +88,12 @@ func (t *train) departWithCure(svc *state.Service) *api.Command {
 
 // departFromQueue starts a rollout of a commit, or says why none can start.
 func (t *train) departFromQueue(svc *state.Service) decision {
-	waiting := slices.DeleteFunc(slices.Clone(svc.Line()), func(e *state.Entry) bool { return e.Seq <= svc.ShippedSeq })
+	waiting := slices.DeleteFunc(slices.Clone(svc.Line()), func(e *judge.Entry) bool { return !e.Waits })
 	if len(waiting) == 0 {
 		return decision{}
 	}
 	incident := t.canaries.heldByIncident(svc)
-	headWasTried := svc.Latest().GetToSeq() == waiting[len(waiting)-1].Seq
+	headWasTried := svc.Latest().GetToSeq() == newestOf(waiting).Seq
 	if t.canaries.onlyLaterStageFails() && !headWasTried {
 		incident = wait{}
 	} else if headWasTried && t.failedBesideAnIncident(svc) {
@@ -109,6 +110,11 @@ func (t *train) departFromQueue(svc *state.Service) decision {
 		}
 	}
 	return t.departWithCommit(svc, waiting)
+}
+
+// newestOf returns the newest of some entries that is in the line, or else the newest of all.
+func newestOf(waiting judge.Line) *judge.Entry {
+	return cmp.Or(waiting.Head(), waiting[len(waiting)-1])
 }
 
 // behindItsBranch says so if an operator has shipped a build that lacks the newest commit. The train must not undo that.
@@ -188,20 +194,20 @@ func pauseBeforeSettingsRetry(svc *state.Service, change *api.SettingsChange) wa
 }
 
 // departWithCommit starts a rollout of one of the waiting commits, or says why none is ready.
-func (t *train) departWithCommit(svc *state.Service, waiting []*state.Entry) decision {
+func (t *train) departWithCommit(svc *state.Service, waiting []*judge.Entry) decision {
 	gated := t.canaries.gateTrain(svc)
 	if planned, ok := t.plan(svc, 0, t.now()); gated && ok && planned.at > t.now() {
 		return decision{command: t.prefetchPlanned(svc, planned, t.now()), wait: t.whyNotReady(svc, svc.Line().Entry(planned.commit), gated)}
 	}
-	mayTake := t.canaries.cleared
+	mayTake := func(e *judge.Entry) bool { return t.canaries.cleared(svc, e) }
 	pick := chooseAmong(svc, waiting, mayTake)
 	// Without canaries a commit has passed only if its probe has ended an incident. It may be the cure, so it goes first.
-	if !gated && (pick == nil || svc.Line().Entry(svc.Commit(pick.Seq)).Canaries.PassedAt <= svc.Latest().GetAccepted().GetFleetMs()) {
-		mayTake = func(*state.Entry) bool { return true }
+	if !gated && (pick == nil || svc.Line().Entry(svc.Commit(pick.Seq)).Canaries.PassedMs <= svc.Latest().GetAccepted().GetFleetMs()) {
+		mayTake = func(*judge.Entry) bool { return true }
 		pick = chooseAmong(svc, waiting, mayTake)
 	}
 	if pick == nil {
-		return decision{wait: t.whyNotReady(svc, waiting[len(waiting)-1], gated)}
+		return decision{wait: t.whyNotReady(svc, newestOf(waiting), gated)}
 	}
 	// Prefer the prefetched build, even to a newer one: it can start at once, and a newer one would have to be fetched first.
 	if next := svc.Commit(svc.Next.GetSeq()); next != nil && mayTake(svc.Line().Entry(next)) {
@@ -218,17 +224,17 @@ func (t *train) departWithCommit(svc *state.Service, waiting []*state.Entry) dec
 	if pause := pauseBeforeRetry(svc, chosen.Build); t.now() < pause.ends {
 		return decision{wait: pause}
 	}
-	if svc.Spec.Policy.Canary != nil && chosen.Status != state.Passed {
+	if svc.Spec.Policy.Canary != nil && chosen.Status != judge.Passed {
 		pick = &api.Pick{Seq: pick.Seq, Because: pick.Because + "; no live canary could try it, so only its waves will"}
 	}
 	return decision{command: &api.Command{Kind: &api.Command_Depart{Depart: pick}}}
 }
 
 // chooseAmong chooses one of the commits that may be taken. The search must also know of those that a rollout has rejected.
-func chooseAmong(svc *state.Service, waiting []*state.Entry, mayTake func(*state.Entry) bool) *api.Pick {
+func chooseAmong(svc *state.Service, waiting []*judge.Entry, mayTake func(*judge.Entry) bool) *api.Pick {
 	var eligible []*api.Commit
 	for _, e := range waiting {
-		if !e.Convicted && (e.Status == state.Barred || mayTake(e)) {
+		if !e.Out && !e.OnTrial && (e.Status == judge.Barred || mayTake(e)) {
 			eligible = append(eligible, e.Commit)
 		}
 	}
@@ -321,49 +327,78 @@ func (t *term) listHosts(hosts *roaring.Bitmap) string {
 }
 
 // whyNotReady says what must happen before the train can take a commit.
-func (t *train) whyNotReady(svc *state.Service, e *state.Entry, gated bool) wait {
+func (t *train) whyNotReady(svc *state.Service, e *judge.Entry, gated bool) wait {
 	fault := e.Fault
-	if e.Failing() && !e.Ahead && (fault == nil || e.Suspect || e.Convicted) {
+	switch {
+	case e.Out || e.Stopped || e.Provisional && !e.Failing() && t.canaries.cleared(svc, e):
+		fault = cmp.Or(firstInTheWay(svc, e), fault, e)
+	case e.Failing() && (fault == nil || e.OnTrial):
 		fault = e
 	}
 	switch {
+	case fault.HoldReason() == api.Hold_REASON_ORDER:
+		return waitf("`fleetwave free %s`, or a revert of that commit (%s holds it: %s)", fleet.Short(fault.Id), fault.HoldOrder.By, fault.HoldOrder.Reason)
 	case fault != nil && svc.RevertPending(fault.Commit) && fault.Revert.Proposal != nil:
 		return waitf("the revert of commit %s (%s) to be merged: %s", fleet.Short(fault.Id), fault.Subject,
 			cmp.Or(fault.Revert.Proposal.Url, "its pull request has yet to be opened"))
 	case fault != nil && svc.RevertPending(fault.Commit):
 		return waitf("a builder to revert commit %s (%s)", fleet.Short(fault.Id), fault.Subject)
-	case e.Status == state.BuildFailed && svc.Incident(api.Incident_KIND_BUILDS) != nil:
+	case e.Status == judge.BuildFailed && svc.Incident(api.Incident_KIND_BUILDS) != nil:
 		return waitf("the end of an incident: %s", fleet.Line(svc.Incident(api.Incident_KIND_BUILDS).Reason, fleet.MaxTroubleBytes))
-	case fault != nil && fault.Status == state.Failed && svc.IncidentBehind(fault) != nil:
+	case fault != nil && fault.Status != judge.Barred && !fault.Named && svc.IncidentBehind(fault) != nil:
 		return waitf("the end of an incident: %s", fleet.Line(svc.IncidentBehind(fault).Reason, fleet.MaxTroubleBytes))
-	case fault != nil && fault.AwaitsPair() && fault.CulpritBecause == "":
-		return waitf("a builder to make commit %s (%s) and its parent again, for its trial", fleet.Short(fault.Id), fault.Subject)
-	case fault != nil && fault.Suspect && fault.CulpritBecause == "" && (e.Failing() || e.Ahead):
-		return waitf("the trial of commit %s (%s)", fleet.Short(fault.Id), fault.Subject)
-	case e.Status == state.Unbuilt && svc.BuildsElsewhere():
+	case fault != nil && fault.OnTrial && fault.CulpritBecause == "" && (e.Failing() || e.Out || e.Provisional):
+		return waitf("the trial of commit %s (%s)%s", fleet.Short(fault.Id), fault.Subject, t.noLiveCanary(svc, fault.OnHosts()))
+	case e.Out || e.Stopped:
+	case e.Status == judge.Unbuilt && svc.BuildsElsewhere():
 		return waitf("CI to publish a build of commit %s, or of a later one", fleet.Short(e.Id))
-	case e.Status == state.Unbuilt || e.Status == state.Conflicting || len(e.Without) > 0 && !e.Ahead && !svc.MayPrefetch(e.Commit):
+	case svc.MustPush(e):
+		return waitf("a builder to push the tree of commit %[1]s under refs/fleetwave/: see `fleetwave logs build %[1]s`", fleet.Short(e.Id))
+	case e.Status == judge.Unbuilt || e.Status == judge.Conflicting || len(e.Lacks) > 0 && !e.Failing() && !svc.MayPrefetch(e.Commit):
 		return waitf("commit %s to be built", fleet.Short(e.Id))
-	case gated && svc.Shippable(e.Commit):
-		return waitf("commit %s to pass the canaries%s", fleet.Short(e.Id), t.blockedCanaries(svc))
-	case fault == nil || !e.Failing() && !e.Ahead:
+	case gated && svc.MayPrefetch(e.Commit) && ready(svc, e):
+		return waitf("commit %s to pass the canaries%s", fleet.Short(e.Id), cmp.Or(t.blockedCanaries(svc), t.noLiveCanary(svc, true)))
+	case fault == nil || !e.Failing():
 		return waitf("the build of commit %s to be in stores of %d regions", fleet.Short(e.Id), state.ReadyRegions)
 	}
 	what := fmt.Sprintf("a commit that fixes %s (%s)", fleet.Short(fault.Id), fault.Subject)
 	pending := svc.PendingSettings()
 	if refusal, _, _ := strings.Cut(fault.Revert.GetRefusal(), "\n"); refusal != "" {
 		what += ", which was not reverted: " + refusal
-	} else if pending != nil && pending.WithdrawnWith == "" && fault.CulpritBecause == "" && fault.Status != state.BuildFailed {
+	} else if pending != nil && pending.WithdrawnWith == "" && fault.CulpritBecause == "" && fault.Status != judge.BuildFailed {
 		what += " or, if the new settings that it failed under are at fault, for `fleetwave apply --retry` with better ones"
 	} else if others := svc.Untriable(fault); len(others) > 0 {
 		what = fmt.Sprintf("a fix for the failure of %s (%s), which may have begun in any of the %d commits from %s to it: "+
 			"without canaries or on_culprit: revert, those cannot be tried apart", fleet.Short(fault.Id), fault.Subject, len(others)+1, fleet.Short(others[0]))
 	} else if others := fault.Unbuildable(); len(others) > 0 {
 		what = fmt.Sprintf("a fix for the failure of %s (%s), which %s", fleet.Short(fault.Id), fault.Subject, mayHaveBegunIn(others))
-	} else if fault.Status == state.Barred && fault.CulpritBecause == "" {
+	} else if fault.Status == judge.Barred && fault.CulpritBecause == "" {
 		what += " or, if its build was not at fault, for `fleetwave unbar`"
 	}
 	return wait{what: what, needsFix: true}
+}
+
+// firstInTheWay returns the left-out commit that keeps an entry from shipping, or nil.
+func firstInTheWay(svc *state.Service, e *judge.Entry) *judge.Entry {
+	for _, id := range append(slices.Clip(e.Lacks), e.Id) {
+		out := svc.Line().Entry(svc.CommitByID(id))
+		switch reason := out.HoldReason(); {
+		case reason == api.Hold_REASON_SUSPECT:
+			return out
+		case reason != api.Hold_REASON_LOST && reason != api.Hold_REASON_ORDER:
+		case e.Out || e.Stopped:
+			return out
+		}
+	}
+	return nil
+}
+
+// noLiveCanary ends a sentence about a wait that needs canaries, if there is none to end it.
+func (t *train) noLiveCanary(svc *state.Service, needed bool) string {
+	if !needed || len(svc.CanaryGroups) == 0 || t.canaries.liveGroups() > 0 || !t.hadTimeForReports() {
+		return ""
+	}
+	return ", and no canary is alive: bring one back, or send a commit ahead with `fleetwave ship --commit`"
 }
 
 // mayHaveBegunIn ends a sentence about a commit's failure with the commits before it that do not build.
@@ -408,8 +443,8 @@ func (t *train) prefetchAfter(svc *state.Service, after uint64, free time.Durati
 	if rejectedAfter(svc, after) {
 		return nil
 	}
-	for _, c := range slices.Backward(svc.Queue()) {
-		if c.Seq > max(after, svc.Next.GetSeq()) && svc.MayPrefetch(c) && t.builds.BuiltOrUploading(t.now(), svc, c) {
+	for _, e := range slices.Backward(svc.Line()) {
+		if c := e.Commit; c.Seq > max(after, svc.Next.GetSeq()) && svc.MayPrefetch(c) && t.builds.BuiltOrUploading(t.now(), svc, c) {
 			return &api.Command{Kind: &api.Command_PrefetchNext{
 				PrefetchNext: &api.Pick{Seq: c.Seq, Because: "the newest commit that was built in time to be prefetched"},
 			}}

@@ -124,7 +124,7 @@ func TestAFrozenTrainWaits(t *testing.T) {
 func TestBuildersTakeTheNewestCommitFirstAndTakeOverFromADeadBuilder(t *testing.T) {
 	r := newRig(t, 3, nil)
 	r.Merge("c1", "c2")
-	claim := func(builder string) string { _, c := r.leader.Claim(r.Stamp(), builder); return c.GetId() }
+	claim := func(builder string) string { c := r.leader.Claim(r.Stamp(), builder).GetCommit(); return c.GetId() }
 	extend := func(builder, commit string) bool { return r.leader.ExtendClaim(r.Stamp(), builder, service, commit) }
 	if got := []string{claim("a"), claim("b"), claim("c")}; !slices.Equal(got, []string{"c2", "c1", ""}) {
 		t.Fatalf("the claims are %v", got)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -108,13 +109,26 @@ func (s statusReader) Stage(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	carrier := runningCarrier(svc, c)
 	where := &api.GetCommitResponse{Service: svc.Name(), Commit: c, Rollout: cmp.Or(carrier.GetId(), c.ShippedIn)}
 	where.Stage, where.Explanation = s.stageOf(svc, c, carrier)
+	if carrier != nil {
+		where.Lacks = stillOnTheBranch(svc, carrier.Release.Without)
+	} else if where.Stage == "live" {
+		where.Lacks = stillOnTheBranch(svc, svc.Stable().GetWithout())
+	}
 	s.followThroughStages(where, svc, c)
 	return where
 }
 
+// stillOnTheBranch returns those of some commits that no later one has reverted.
+func stillOnTheBranch(svc *state.Service, ids []string) []string {
+	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
+		c := svc.CommitByID(id)
+		return c == nil || c.RevertedBy != "" || c.Dropped
+	})
+}
+
 // runningCarrier returns the rollout that is shipping a commit, or nil.
 func runningCarrier(svc *state.Service, c *api.Commit) *api.Rollout {
-	if r := svc.Running(); c.ShippedIn == "" && r.GetToSeq() >= c.Seq && !state.Skipped(c) {
+	if r := svc.Running(); c.ShippedIn == "" && r.GetToSeq() >= c.Seq && !state.Skipped(c) && !slices.Contains(r.Release.Without, c.Id) {
 		return r
 	} else if r != nil && r.StageIndex == 0 && replaced(svc, c) && svc.ContentsOf(r.Release).Has(c) {
 		return r
@@ -170,16 +184,18 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 	case carrier != nil:
 		return "rolling_out", fmt.Sprintf("rollout %s has opened %d of %d waves, and is waiting for %s",
 			carrier.Id, len(carrier.Waves), len(carrier.Policy.WavesPercent), cmp.Or(waiting, "its next step"))
-	case latest.GetWithdrawal() != nil && latest.ToSeq >= c.Seq:
+	case latest.GetWithdrawal() != nil && latest.ToSeq >= c.Seq && c.Hold == nil:
 		return "held", fmt.Sprintf("it shipped in rollout %s, which %s took back; it goes out again with the next commit",
 			latest.Id, latest.Withdrawal.OrderedBy)
-	case e != nil && (e.Failing() || e.Ahead):
+	case e != nil && (e.Failing() || e.Hold != nil || e.Stopped):
 		stage, explanation := explainFailure(svc, e)
 		if why := s.builds.WhyUnreverted(s.now(), svc, c); why != "" {
 			explanation += "\n" + why
 		}
 		return stage, explanation
-	case len(c.Without) > 0 && !svc.MayPrefetch(c):
+	case e != nil && e.Provisional && e.Status == judge.Passed:
+		return "held", fmt.Sprintf("it has passed without the suspect %s, and ships after that one's first round", fleet.Short(firstInTheWay(svc, e).Id))
+	case e != nil && len(e.Lacks) > 0 && !fleet.HoldsCommits(svc.Spec.Source) && !svc.MayPrefetch(c):
 		for _, later := range svc.Line() {
 			if later.Fault == nil && slices.Contains(svc.Untriable(later), c.Id) {
 				return "held", fmt.Sprintf("it cannot be tried by itself, so it may have caused the failure of commit %s, and ships with the fix", fleet.Short(later.Id))
@@ -192,7 +208,7 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 		return "held", "a build was rolled back, so it ships only with the commit that was newest at the thaw, or with a later one"
 	case c.Canary != nil && c.Canary.Ended == nil && (svc.Next.GetSeq() <= c.Seq || s.nextIsUntried(svc)):
 		return "canary", fmt.Sprintf("group %d of the canaries is trying its build%s", c.Canary.Group, s.service(svc.Name()).train.blockedCanaries(svc))
-	case svc.Next.GetSeq() >= c.Seq && s.nextIsUntried(svc) && (e == nil || e.Status != state.Passed):
+	case svc.Next.GetSeq() >= c.Seq && s.nextIsUntried(svc) && (e == nil || e.Status != judge.Passed):
 		return "canary", fmt.Sprintf("the build that is to carry it, of commit %s, has yet to pass the canaries", fleet.Short(svc.Commit(svc.Next.Seq).Id))
 	case svc.Next.GetSeq() >= c.Seq && s.service(svc.Name()).train.hostShortage(svc) == "":
 		return "staged", "hosts are fetching the build that will carry it, for the next rollout"
@@ -217,7 +233,7 @@ func (s statusReader) stageOf(svc *state.Service, c *api.Commit, carrier *api.Ro
 // nextIsUntried reports whether hosts are fetching a build that the canaries have yet to clear.
 func (s statusReader) nextIsUntried(svc *state.Service) bool {
 	canaries := s.service(svc.Name()).canaries
-	return svc.Next != nil && canaries.gateTrain(svc) && !canaries.cleared(svc.Line().Entry(svc.Commit(svc.Next.Seq)))
+	return svc.Next != nil && canaries.gateTrain(svc) && !canaries.cleared(svc, svc.Line().Entry(svc.Commit(svc.Next.Seq)))
 }
 
 // explainMissingBuild says whom a commit is waiting for, when CI has published no build of it.
@@ -241,7 +257,7 @@ func explainRevert(svc *state.Service, c *api.Commit) string {
 	case svc.CommitByID(c.RevertedBy).GetRevertedBy() != "":
 		return fmt.Sprintf("commit %s reverted it, and has been reverted in turn: follow commit %s",
 			by, fleet.Short(svc.CommitByID(c.RevertedBy).RevertedBy))
-	case c.RevertedWith == "" && c.CulpritBecause == "":
+	case (c.RevertedWith == "" || c.RevertedWith == c.Id) && c.CulpritBecause == "":
 		return fmt.Sprintf("commit %s reverts it", by)
 	case c.CulpritBecause == "":
 		return fmt.Sprintf("it conflicts with reverting the culprit %s, so commit %s reverts both: land it again",
@@ -253,40 +269,49 @@ func explainRevert(svc *state.Service, c *api.Commit) string {
 
 // explainFailure names the stage of a waiting commit that has failed, and explains it. It is "failed" only if the commit will not
 // ship until a person does something.
-func explainFailure(svc *state.Service, e *state.Entry) (stage, explanation string) {
+func explainFailure(svc *state.Service, e *judge.Entry) (stage, explanation string) {
 	detail := buildOutput(e.Commit)
-	if stage = "building"; e.Status != state.BuildFailed {
-		stage, detail = "canary", ": "+cmp.Or(e.Bar().GetReason(), e.Canary.GetReason())
+	if stage = "building"; e.Status != judge.BuildFailed {
+		stage, detail = "canary", ": "+cmp.Or(e.Bar.GetReason(), e.Canary.GetReason(), e.Canaries.Last.GetReason())
 	}
 	switch incident, fault := svc.IncidentBehind(e), e.Fault; {
+	case e.Stopped || e.Hold != nil && e.HoldReason() != api.Hold_REASON_SUSPECT && e.HoldReason() != api.Hold_REASON_LOST:
+		return "held", explainHold(svc, e)
 	case svc.RevertPending(e.Commit) && e.Revert.Proposal.GetState() == api.Proposal_STATE_OPEN:
 		return "failed", fmt.Sprintf("it is the culprit, and is reverted once %s is merged: %s", e.Revert.Proposal.Url, e.CulpritBecause) +
 			buildOutput(e.Commit)
 	case svc.RevertPending(e.Commit):
 		return "failed", "it is the culprit, and is being reverted: " + e.CulpritBecause + buildOutput(e.Commit)
 	case e.Revert.GetRefusal() != "":
-		return "failed", "it is the culprit, and ships with its fix: " + e.CulpritBecause + buildOutput(e.Commit) +
+		return "failed", "it is the culprit, and ships with its fix: " + e.CulpritBecause + buildOutput(e.Commit) + whatEndsAHold(svc, e) +
 			"\nIt was not reverted: " + e.Revert.Refusal
 	case e.CulpritBecause != "":
-		return "failed", "it is the culprit, and ships with its fix: " + e.CulpritBecause + buildOutput(e.Commit)
-	case incident != nil && e.Status != state.Barred:
+		return "failed", "it is the culprit, and ships with its fix: " + e.CulpritBecause + buildOutput(e.Commit) + whatEndsAHold(svc, e)
+	case e.HoldReason() == api.Hold_REASON_LOST:
+		if e.Status != judge.BuildFailed {
+			detail = ": " + e.Trial.GetLastLost().GetSuspect().GetFailure()
+		}
+		return "held", "it " + fleet.Losses(e.Trial) + detail + whatEndsAHold(svc, e)
+	case incident != nil && e.Status != judge.Barred:
 		return "held", "it has failed, but so has what passed before, and it is tried again when this incident is over: " + incident.Reason
-	case e.Suspect:
-		return stage, fmt.Sprintf("it failed where its parent %s did not, and is on trial beside it", fleet.Short(e.Parent.Id)) + detail
+	case e.HoldReason() == api.Hold_REASON_SUSPECT:
+		return stage, "it failed where the branch without it did not, and is on trial" + detail
 	case fault != nil && fault.CulpritBecause != "":
 		return "held", fmt.Sprintf("it is on top of the culprit %s (%s), and ships with the fix", fleet.Short(fault.Id), fault.Subject) +
 			buildOutput(e.Commit)
 	case fault != nil:
 		return "held", fmt.Sprintf("it is on top of %s (%s), which has failed too", fleet.Short(fault.Id), fault.Subject) + buildOutput(e.Commit)
-	case e.Fixed || e.Parent != nil && e.Parent.Urgency == state.Blocking && !e.Parent.Failing(),
-		e.Status == state.Barred && e.Parent != nil && e.Parent.Seq > svc.ShippedSeq:
+	case e.Provisional:
+		return stage, "it has failed, and is tried again once an earlier commit that failed too has had its round" + detail
+	case e.Fixed || e.Parent != nil && e.Parent.Urgency == judge.Blocking && !e.Parent.Failing(),
+		e.Status == judge.Barred && e.Parent != nil && e.Parent.Waits:
 		return "held", "it has failed, but an earlier commit may be at fault, or a later one may have fixed it" + detail
-	case e.Status == state.BuildFailed && len(e.FailedOn) < 2 && svc.WorthRetrying(e):
+	case e.Status == judge.BuildFailed && len(e.FailedOn) < 2 && svc.WorthRetrying(e):
 		return stage, "it has failed to build once, and will be tried again" + detail
-	case e.Status == state.Barred:
+	case e.Status == judge.Barred:
 		return "failed", "its build was rejected, and it ships with the next commit that changes the build, or once an admin lifts the bar" + detail
 	}
-	if e.Status == state.Failed && len(svc.DueChanges()) > 0 {
+	if e.Status == judge.Failed && len(svc.DueChanges()) > 0 {
 		return "held", "it has failed under new settings that have yet to succeed by themselves, and is tried again if they are rejected" + detail
 	}
 	if others := e.Unbuildable(); len(others) > 0 {

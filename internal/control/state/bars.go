@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -130,7 +131,7 @@ func (s *State) liftBarOnOrder(svc *Service, by string, req *api.LiftBarRequest)
 
 // heldBack reports whether a build has failed on the canaries, and so may run nowhere else until it has been cleared.
 func (svc *Service) heldBack(build string) bool {
-	return len(svc.standing(build, svc.nextDigest, 0).Failures) > 0
+	return len(svc.standing(build, svc.nextDigest).Failures) > 0
 }
 
 // liftBar forgets the bar on a build and what the canaries have shown about it, and so all that followed from those. It changes
@@ -145,5 +146,10 @@ func (s *State) liftBar(svc *Service, by, build, reason string) {
 	delete(svc.bars, build)
 	svc.Bars = slices.DeleteFunc(svc.Bars, func(bar *api.Bar) bool { return bar.Build == build })
 	svc.forgetCanaryRuns(build)
+	for _, e := range svc.line {
+		if e.Build == build && e.OnTrial {
+			e.Trial = judge.Free(e.Trial, e.Out && !e.Suspect(), "", svc.headSeq(), s.data.Now)
+		}
+	}
 	s.record(by, "lifted the bar on build %s of %s, which was not at fault: %s", fleet.Short(build), svc.Name(), reason)
 }

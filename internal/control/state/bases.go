@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 )
 
 // This file chooses the builds that deltas are made against. A service has one base at a time, which builders, stores and
@@ -39,12 +40,12 @@ func (svc *Service) hostsBase() (build string, seq uint64) {
 }
 
 // interimBases returns the latest entries that could serve as interim bases, newest first.
-func (svc *Service) interimBases() (bases []*Entry) {
+func (svc *Service) interimBases() (bases []*judge.Entry) {
 	for _, e := range slices.Backward(svc.line) {
 		if e.Seq <= svc.ShippedSeq || len(bases) == keptInterimBases {
 			break
 		}
-		if e.Seq%interimEvery == 0 && e.Status != Barred && svc.Build(e.Build).GetReady() != nil {
+		if e.Seq%interimEvery == 0 && e.Status != judge.Barred && !e.Out && svc.Build(e.Build).GetReady() != nil {
 			bases = append(bases, e)
 		}
 	}

@@ -65,9 +65,6 @@ func (svc *Service) canaryAssignments() (assignments []*api.Assignment) {
 		for _, side := range sides {
 			builds = append(builds, side.Release.Build)
 		}
-		if svc.Build(g.FailedBuild) != nil && len(sides) == 0 && svc.heldBack(g.FailedBuild) && svc.Barred(g.FailedBuild) == nil {
-			builds = []string{g.FailedBuild}
-		}
 		for _, build := range slices.Concat(builds, interim) {
 			// The whole fleet has the stable build, so it need not come through the group's own swarm.
 			is := func(p *api.Stage) bool { return p.Build == build }
@@ -134,7 +131,7 @@ func (s *State) setGroups(svc *Service, groups []*api.CanaryGroup, why string) {
 
 // tidyCanaries takes a build off the canaries in the same command that bars it, and gives a borrowed host back.
 func (s *State) tidyCanaries(svc *Service) {
-	s.endSpoiling(svc, svc.Stable().GetBuild(), "") // A build may have succeeded without the canaries.
+	s.endSpoiling(svc, svc.Stable().GetBuild()) // A build may have succeeded without the canaries.
 	for _, round := range slices.Clone(svc.CanaryRounds) {
 		for _, side := range round.Sides {
 			if bar := svc.Barred(side.Run.Build); bar != nil {
@@ -172,18 +169,21 @@ func (s *State) startCanaryRound(svc *Service, start *api.StartCanaryRound) erro
 	if !taken.IsEmpty() || len(start.Sides) == 0 || len(start.Sides) > 2 {
 		return reject(Conflict, "a round has one run or two, on hosts of free groups")
 	}
-	first := svc.CanaryGroups[round.Groups[0]-1]
+	first, trial := svc.CanaryGroups[round.Groups[0]-1], svc.CommitByID(start.Trial).GetTrial().GetOpen()
 	for _, side := range start.Sides {
 		release, err := svc.releaseToTry(side, int(first.Stage))
 		if err != nil {
 			return err
 		}
-		round.Sides = append(round.Sides, s.newSide(svc, round, release, side.Hosts, first.PassedRelease))
+		next := s.newSide(svc, round, release, side.Hosts, first.PassedRelease)
+		next.Run.Trial, next.Run.Round, next.Run.Control = start.Trial, trial.GetNumber(), side.Control
+		if inTrial := start.Trial != "" || len(start.Sides) > 1; inTrial && svc.OpenRound(next.Run) == nil {
+			return reject(Conflict, "commit %s has no open round with that build", fleet.Short(start.Trial))
+		}
+		round.Sides = append(round.Sides, next)
 	}
 
-	if len(round.Sides) == 2 {
-		round.Sides[0].Run.Round, round.Sides[1].Run.Round, round.Sides[1].Run.Control = 1, 1, true
-	} else if svc.Build(start.Sides[0].Build).GetReady() != nil || start.Sides[0].Commit == "" {
+	if side := start.Sides[0]; len(round.Sides) == 1 && (svc.Build(side.Build).GetReady() != nil || side.Commit == "") {
 		round.Sides[0].Run.Opened = s.data.Now
 	}
 	svc.CanaryRounds = append(svc.CanaryRounds, round)
@@ -243,24 +243,24 @@ func (svc *Service) roundOfRun(id string) (*api.CanaryRound, error) {
 	return nil, reject(Conflict, "canary run %s has ended", id)
 }
 
-// openCanaryRound opens a run and those after it. So a trial's control opens with the suspect, unless it has been opened first.
+// openCanaryRound has the hosts of a round start their builds, both sides at once.
 func (s *State) openCanaryRound(svc *Service, id string) error {
 	round, err := svc.roundOfRun(id)
 	if err != nil {
 		return err
 	}
-	sides := round.Sides[slices.IndexFunc(round.Sides, func(side *api.CanaryRound_Side) bool { return side.Run.Id == id }):]
-	if sides[0].Run.Opened != nil || slices.ContainsFunc(sides, func(side *api.CanaryRound_Side) bool { return svc.Build(side.Run.Build).GetReady() == nil }) {
+	notReady := func(side *api.CanaryRound_Side) bool { return svc.Build(side.Run.Build).GetReady() == nil }
+	if round.Sides[0].Run.Opened != nil || slices.ContainsFunc(round.Sides, notReady) {
 		return reject(Conflict, "canary run %s is open already, or a build is not in stores of two regions", id)
 	}
-	for _, side := range sides {
+	for _, side := range round.Sides {
 		side.Run = proto.CloneOf(side.Run)
-		side.Run.Opened = cmp.Or(side.Run.Opened, s.data.Now)
+		side.Run.Opened = s.data.Now
 	}
 	return nil
 }
 
-func (s *State) endCanaryRound(svc *Service, cmd *api.Command, end *api.EndCanaryRound) error {
+func (s *State) endCanaryRound(svc *Service, end *api.EndCanaryRound) error {
 	round, err := svc.roundOfRun(end.Run)
 	if err != nil {
 		return err
@@ -276,24 +276,13 @@ func (s *State) endCanaryRound(svc *Service, cmd *api.Command, end *api.EndCanar
 		}
 		runs = append(runs, run)
 	}
-	if len(runs) == 2 {
-		runs[0].Beside = runs[1].Commit
-		runs[0].Outlasted = runs[0].Result == api.CanaryRun_RESULT_FAILED && len(runs[1].FailedOn) == 0 &&
-			!onSide(round.Sides[1], end.Sides[1].HealthyHosts).IsEmpty()
-	}
-	firstRound := svc.standing(runs[0].Build, runs[0].Settings, 0).Last
-
 	s.judgeHosts(svc, round, end, runs)
 	for _, run := range runs {
-		if run.Commit != "" && (run.Result == api.CanaryRun_RESULT_PASSED || run.Control && runs[0].Outlasted) {
-			s.endSpoiling(svc, run.Build, runs[0].Build)
+		if run.Commit != "" && run.Result == api.CanaryRun_RESULT_PASSED {
+			s.endSpoiling(svc, run.Build)
 		}
 	}
-	s.recordRound(svc, round, runs)
-	switch {
-	case len(runs) == 2:
-		s.continueTrial(svc, cmd, round, runs, firstRound)
-	case end.Next != nil:
+	if s.recordRound(svc, round, runs); end.Next != nil {
 		_ = s.startCanaryRound(svc, end.Next) // If that build has been barred meanwhile, the group is simply left free.
 	}
 	return nil
@@ -314,7 +303,7 @@ func (s *State) endedRun(svc *Service, side *api.CanaryRound_Side, end *api.EndC
 	case end.Result != api.CanaryRun_RESULT_CANCELLED:
 		return nil, reject(Conflict, "canary run %s has given no grounds for %v", run.Id, end.Result)
 	default:
-		run.ControlFails = end.ControlFails
+		run.ControlFails, run.Superseded = end.ControlFails, end.Superseded
 	}
 	return run, nil
 }
@@ -336,7 +325,8 @@ func (s *State) judgeHosts(svc *Service, round *api.CanaryRound, end *api.EndCan
 		failed.Or(s.HostsNamed(run.FailedOn))
 	}
 	regions, doubted := s.RegionsOf(failed), s.HostsNamed(svc.DoubtedHosts)
-	superseded := svc.fixed(svc.CommitByID(runs[0].Commit))
+	e := svc.line.Entry(svc.CommitByID(cmp.Or(runs[0].Trial, runs[0].Commit)))
+	cured := e != nil && e.Fixed // A later commit passes, so whatever these builds lack has gone for good.
 	for i, run := range runs {
 		switch run.Result {
 		case api.CanaryRun_RESULT_PASSED:
@@ -353,7 +343,13 @@ func (s *State) judgeHosts(svc *Service, round *api.CanaryRound, end *api.EndCan
 				s.beginIncident(svc, api.Incident_KIND_PROGRAMS, run.Reason, s.RegionsOf(s.HostsNamed(run.Hosts)), run.Hosts)
 			}
 		case api.CanaryRun_RESULT_FAILED:
-			if run.HadPassed = run.Commit == "" || svc.standing(run.Build, run.Settings, 0).PassedIn(run.Regions...); !run.HadPassed || superseded {
+			passedThere := func(build string) bool { return svc.standing(build, run.Settings).PassedIn(run.Regions...) }
+			sameBytes, trial := run.Commit == "" || passedThere(run.Build), svc.OpenRound(run)
+			if run.HadPassed = sameBytes || run.Control && trial != nil && passedThere(trial.Control.EarlierBuild); !run.HadPassed || cured {
+				continue
+			}
+			if !sameBytes && svc.controlIsSpoilt(run) {
+				s.beginSpoiling(svc, trial, run)
 				continue
 			}
 			if failed.GetCardinality() > 1 && !roaring.AndNot(failed, doubted).IsEmpty() {
@@ -366,74 +362,8 @@ func (s *State) judgeHosts(svc *Service, round *api.CanaryRound, end *api.EndCan
 	svc.DoubtedHosts = s.HostNames(doubted)
 }
 
-// continueTrial follows a trial's round. A first round with a clear result leads to the second, with the hosts swapped. Two
-// failures that the parent outlasted convict the suspect.
-func (s *State) continueTrial(svc *Service, cmd *api.Command, round *api.CanaryRound, runs []*api.CanaryRun, firstRound *api.CanaryRun) {
-	suspect, control := runs[0], runs[1]
-	passed := suspect.Result == api.CanaryRun_RESULT_PASSED && len(control.FailedOn) == 0
-	switch {
-	case !svc.OnTrial(round) || svc.FrozenBecause != "" && suspect.Round == 1 || !suspect.Outlasted && !passed:
-	case suspect.Round == 1:
-		second := &api.CanaryRound{Groups: round.Groups}
-		for i, side := range round.Sides {
-			other := round.Sides[1-i]
-			next := s.newSide(svc, second, side.Release, other.Hosts, other.Release.Id)
-			next.Run.Round, next.Run.Control, next.Run.Opened = 2, side.Run.Control, s.data.Now
-			second.Sides = append(second.Sides, next)
-		}
-		if control.Opened.GetFleetMs() < suspect.Opened.GetFleetMs() {
-			second.Sides[0].Run.Opened = nil // The control goes ahead again.
-		}
-		svc.CanaryRounds = append(svc.CanaryRounds, second)
-	case suspect.Outlasted && firstRound.GetOutlasted():
-		s.convict(svc, cmd, round, slices.Concat(firstRound.FailedOn, suspect.FailedOn), suspect)
-	case suspect.Outlasted != firstRound.GetOutlasted():
-		// The suspect fails on one side only. If that is a single host, the host is the likelier cause.
-		if hosts := slices.Concat(firstRound.GetFailedOn(), suspect.FailedOn); len(hosts) == 1 && len(svc.standing(suspect.Build, suspect.Settings, 0).Failures) == 0 {
-			svc.DoubtedHosts = distinct(append(svc.DoubtedHosts, hosts[0]))
-		}
-	}
-}
-
 // HasNextSettings reports whether a run has the settings that the next build will get.
 func (svc *Service) HasNextSettings(run *api.CanaryRun) bool { return run.Settings == svc.nextDigest }
-
-// OnTrial reports whether a round still compares a suspect with its parent, under the settings that are to ship.
-func (svc *Service) OnTrial(round *api.CanaryRound) bool {
-	suspect, control := round.Sides[0].Run, round.Sides[1].Run
-	e := svc.line.Entry(svc.CommitByID(suspect.Commit))
-	return e != nil && e.Suspect && e.Build == suspect.Build && e.Control.Build == control.Build &&
-		svc.HasNextSettings(suspect) && svc.Incident(api.Incident_KIND_PROGRAMS) == nil
-}
-
-// convict bars a suspect's build, and rolls it back if an operator has sent it ahead of the canaries.
-func (s *State) convict(svc *Service, cmd *api.Command, round *api.CanaryRound, provedBy []string, last *api.CanaryRun) {
-	suspect := round.Sides[0].Release
-	e := svc.line.Entry(svc.CommitByID(suspect.Commit))
-	if e.Control.spoilt {
-		s.beginSpoiling(svc, e.Control)
-	}
-	if !e.Control.Conclusive || len(e.Skips) > 0 {
-		return // It is not barred, so that there can be another trial once it has a better control.
-	}
-	last.ConvictedBy = provedBy
-	reason := conviction(last).Reason
-	if r := svc.Running(); r.GetRelease().GetBuild() == suspect.Build {
-		s.withdraw(svc, withdrawal{bad: r, cause: api.Cause_CAUSE_VERDICT, reason: reason, decided: cmd.Decided})
-	}
-	s.bar(svc, suspect, &api.Bar{Cause: api.Cause_CAUSE_VERDICT, Reason: reason})
-	if bar := svc.Barred(suspect.Build); bar != nil {
-		bar.Convicted, bar.ProvedBy = suspect.Commit, provedBy
-	}
-}
-
-// conviction returns the bar for the run that has convicted a suspect.
-func conviction(last *api.CanaryRun) *api.Bar {
-	return &api.Bar{
-		Build: last.Build, Settings: last.Settings, Made: last.Ended, Cause: api.Cause_CAUSE_VERDICT, Convicted: last.Commit, ProvedBy: last.ConvictedBy,
-		Reason: fmt.Sprintf("it failed both rounds of a trial beside its parent %s, which did not: %s", fleet.Short(last.Beside), last.Reason),
-	}
-}
 
 // cancelRound ends a round without a result.
 func (s *State) cancelRound(svc *Service, round *api.CanaryRound, reason string) {
@@ -451,12 +381,9 @@ func (s *State) recordRound(svc *Service, round *api.CanaryRound, runs []*api.Ca
 	svc.CanaryRounds = slices.DeleteFunc(svc.CanaryRounds, func(r *api.CanaryRound) bool { return r == round })
 	for _, number := range round.Groups {
 		g := svc.CanaryGroups[number-1]
-		g.PassedRelease, g.FailedBuild, g.Freed = "", "", s.data.Now
+		g.PassedRelease, g.Freed = "", s.data.Now
 		if runs[0].Result == api.CanaryRun_RESULT_PASSED && len(runs) == 1 {
 			g.PassedRelease = round.Sides[0].Release.Id
-		}
-		if runs[0].Result == api.CanaryRun_RESULT_FAILED {
-			g.FailedBuild = runs[0].Build
 		}
 	}
 	for _, run := range runs {
@@ -475,4 +402,5 @@ func (s *State) recordRound(svc *Service, round *api.CanaryRound, runs []*api.Ca
 		}
 	}
 	svc.setCanaryRuns(append(svc.CanaryRuns, runs...))
+	s.takeRuns(svc, runs)
 }

@@ -2,12 +2,12 @@ package state
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -63,34 +63,28 @@ func (svc *Service) Queue() []*api.Commit {
 
 // Shippable reports whether the train may take a commit, as far as the replicated state can tell.
 func (svc *Service) Shippable(c *api.Commit) bool {
-	return svc.MayPrefetch(c) && svc.Build(c.Build).GetReady() != nil
+	return svc.MayPrefetch(c) && !svc.line.Entry(c).Provisional && svc.Build(c.Build).GetReady() != nil
 }
 
 // MayPrefetch reports whether hosts may be sent a commit's build ahead of its train. It need not be ready yet.
 func (svc *Service) MayPrefetch(c *api.Commit) bool {
 	e := svc.line.Entry(c)
-	if e == nil || e.Failing() || e.Ahead || c.Seq <= svc.ShippedSeq || c.Seq < svc.Floor() || svc.Build(buildOf(c)) == nil || svc.Barred(buildOf(c)) != nil {
+	if e == nil || !e.MayShip() || svc.BelowFloor(c) || svc.Build(buildOf(c)) == nil || svc.Barred(buildOf(c)) != nil {
 		return false
 	}
 	// A commit on top of a culprit that is about to be reverted would only expose more hosts to the fault.
-	return !e.unpushed() && (e.Fault == nil || !svc.RevertPending(e.Fault.Commit))
+	return !Unpushed(e) && (e.Fault == nil || !svc.RevertPending(e.Fault.Commit))
 }
 
-// unpushed reports whether the source of an entry's build is not in the repository. Such a build never ships.
-func (e *Entry) unpushed() bool { return len(e.Without) > 0 && e.attempts.settled.GetBuiltFrom() == "" }
+// BelowFloor reports whether a commit's tree may have a fault that was rolled back, and lack the fix.
+func (svc *Service) BelowFloor(c *api.Commit) bool { return c.Seq < svc.Floor() }
+
+// Unpushed reports whether the source of an entry's build is not in the repository. Such a build never ships.
+func Unpushed(e *judge.Entry) bool { return len(e.Lacks) > 0 && e.Settled.GetBuiltFrom() == "" }
 
 // Untriable returns the commits, oldest first, that may be why an entry has failed in a wave, and that no rollout may try.
-func (svc *Service) Untriable(failed *Entry) (ids []string) {
-	for p := failed.Parent; failed.Status == Barred && p != nil && p.Seq > svc.ShippedSeq && p.Status == Untried && p.unpushed(); p = p.Parent {
-		ids = append(ids, p.Id)
-	}
-	slices.Reverse(ids)
-	return ids
-}
-
-// Unbuildable returns the commits, oldest first, that may be why an entry has failed on canaries, and that cannot be tried since they do not build.
-func (e *Entry) Unbuildable() (ids []string) {
-	for p := e.Parent; e.Status == Failed && p != nil && p.Status == BuildFailed; p = p.Parent {
+func (svc *Service) Untriable(failed *judge.Entry) (ids []string) {
+	for p := failed.Parent; failed.Status == judge.Barred && p != nil && p.Waits && p.Status == judge.Untried && Unpushed(p); p = p.Parent {
 		ids = append(ids, p.Id)
 	}
 	slices.Reverse(ids)
@@ -118,7 +112,7 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 	case len(svc.Queue())+len(seen.Commits) > maxQueuedCommits && !seen.Rewritten && svc.mayShipAsItIs():
 		return reject(Conflict, "%s has %d commits waiting: more are taken when some have shipped",
 			svc.Name(), len(svc.Queue()))
-	case slices.ContainsFunc(seen.Commits, func(c *api.Commit) bool { return fleet.CheckName("", c.Id) != nil }):
+	case slices.ContainsFunc(seen.Commits, func(c *api.Commit) bool { return improperID(c.Id) }):
 		return reject(Invalid, "a commit has no proper id")
 	}
 
@@ -139,7 +133,8 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 		svc.Commits = append(svc.Commits, &api.Commit{
 			Id: c.Id, Seq: seq, Seen: s.data.Now, Merged: c.Merged[:min(len(c.Merged), maxMergedCommits)],
 			Subject: fleet.Line(c.Subject, maxSubjectBytes), Author: fleet.Line(c.Author, maxSubjectBytes),
-			Ignored: c.Ignored, Reverts: c.Reverts[:min(len(c.Reverts), maxMergedCommits)],
+			Ignored: c.Ignored, Reverts: c.Reverts[:min(len(c.Reverts), maxMergedCommits)], InOrder: c.InOrder,
+			DependsOn: slices.DeleteFunc(slices.Clone(c.DependsOn[:min(len(c.DependsOn), maxNamedCommits)]), improperID),
 		})
 		for _, merged := range c.MergedCommits[:min(len(c.MergedCommits), maxNamedCommits)] {
 			svc.Commit(seq).MergedCommits = append(svc.Commit(seq).MergedCommits, &api.Commit{
@@ -155,68 +150,53 @@ func (s *State) observeCommits(svc *Service, seen *api.ObserveCommitsRequest) er
 	return nil
 }
 
+func improperID(id string) bool { return fleet.CheckName("", id) != nil }
+
 // mayShipAsItIs reports whether the queue may empty without any further commit. If not, refusing one would keep out the fix for good.
 func (svc *Service) mayShipAsItIs() bool {
 	if svc.UnreadSinceMs != 0 {
 		return false // After a thaw nothing ships until the whole branch has been read.
 	}
 	head := svc.line.Head()
-	return head != nil && head.Seq > svc.ShippedSeq && head.Fault == nil && !head.Failing() && head.Status != Conflicting &&
-		!(svc.BuildsElsewhere() && head.Status == Unbuilt)
+	return head != nil && head.MayShip() && head.Fault == nil && !(svc.BuildsElsewhere() && head.Status == judge.Unbuilt)
 }
 
-// finishCommit records one attempt to build a commit.
+// finishCommit records one attempt at a job.
 func (s *State) finishCommit(svc *Service, builder string, done *api.FinishCommitRequest) error {
 	c := svc.CommitByID(done.Commit)
-	if c == nil {
-		return reject(NotFound, "%s has no commit %s", svc.Name(), fleet.Short(done.Commit))
-	}
-	built := svc.attemptsAt(c, done.Without, 0).settled != nil
-	pair := built && done.Control != ""
+	_, ofRound := judge.CommitOf(done.Job)
 	switch {
+	case c == nil:
+		return reject(NotFound, "%s has no commit %s", svc.Name(), fleet.Short(done.Commit))
 	case (done.Build == "") == (done.Failure == "") && !done.Conflicts:
 		return reject(Invalid, "give either the build or the failure")
 	case done.Build != "" && svc.Build(done.Build) == nil:
 		return reject(NotFound, "build %s is not registered", fleet.Short(done.Build))
 	case done.ControlBuild != "" && svc.Build(done.ControlBuild) == nil:
 		return reject(NotFound, "build %s is not registered", fleet.Short(done.ControlBuild))
+	case ofRound:
+		if job, wanted := svc.WantedJob(done.Job); wanted {
+			s.finishRoundBuilds(svc, job, builder, done)
+		}
+		return nil
 	case done.Build == "" && done.Attempt != c.Rebuilds+1:
 		return nil // The report is late, or has been repeated.
-	case built && !(svc.MayBuild(c) && (pair || !done.Conflicts)):
+	case svc.attemptsAt(c, done.Without, 0).Settled != nil && (done.Conflicts || !svc.MayBuild(c) || !slices.Equal(done.Without, c.Without)):
 		return nil // Another builder finished first.
 	}
-	result := &api.BuildResult{
-		Without: done.Without, Builder: builder, Ended: s.data.Now, TookMs: done.TookMs, Build: done.Build, Conflicts: done.Conflicts,
-		Failure: fleet.Clip(done.Failure, maxFailureBytes), BuiltFrom: fleet.Line(done.BuiltFrom, maxSubjectBytes),
-		Control: fleet.Line(done.Control, maxSubjectBytes), ControlFailed: done.ControlFailure != "",
-	}
-	if result.Pair = pair; pair && done.Build != "" {
-		result.ControlBuild = done.ControlBuild
-	} else if pair && done.Conflicts { // The commit itself has been built, so the conflict is its control's.
-		result.Conflicts, result.Failure = false, "the commit before it conflicts with leaving the others out"
-	}
-	svc.line.Entry(c).completePair(result)
-	c.Results = withResult(c.Results, result)
+	c.Results = withResult(c.Results, &api.BuildResult{
+		Without: done.Without, Builder: builder, Ended: s.data.Now, TookMs: done.TookMs, Build: done.Build,
+		Failure: fleet.Clip(done.Failure, maxFailureBytes), BuiltFrom: fleet.Line(done.BuiltFrom, maxSubjectBytes), Conflicts: done.Conflicts,
+		ConflictsWith: slices.DeleteFunc(slices.Clone(done.Without), func(id string) bool { return !slices.Contains(done.ConflictsWith, id) }),
+	})
 	if done.Build == "" {
 		svc.requeue(c)
-	} else if slices.Equal(done.Without, c.Without) {
+		return nil
+	}
+	if slices.Equal(done.Without, c.Without) {
 		c.Storing = ""
 	}
-
-	// If a later commit has been built, that was the cure for whatever this one and its control lack.
-	cured := slices.ContainsFunc(svc.line, func(e *Entry) bool { return e.Seq > c.Seq && e.Status >= Untried && !e.Ahead })
-	switch {
-	case svc.buildsAreSpoilt():
-		if svc.standing(done.Build, svc.nextDigest, 0).PassedIn() { // These bytes need no run.
-			s.endSpoiling(svc, done.Build, "")
-		}
-	case pair && done.Build == "" && !svc.line.Entry(c).AwaitsPair(): // Its trial may yet clear it, and then nothing would end an incident.
-	case done.Build != "" || result.Control != "" && !result.ControlFailed && !done.Conflicts:
-		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs-done.TookMs)
-	case result.ControlFailed && !cured && len(done.Without) == 0: // Otherwise the control is a commit that has never been built.
-		reason := fmt.Sprintf("commit %s was built before, and now fails to build on %s: %s", fleet.Short(done.Control), builder, done.ControlFailure)
-		s.beginIncident(svc, api.Incident_KIND_BUILDS, reason, nil, []string{builder})
-	}
+	s.noteBuildsWork(svc, done)
 	return nil
 }
 
@@ -245,20 +225,20 @@ func (svc *Service) requeue(c *api.Commit) {
 	}
 }
 
-// startAfresh forgets every attempt to build a commit, and what the canaries showed about its build unless that is barred.
+// startAfresh forgets every attempt to build a commit, its trial, and what the canaries showed about its build unless that is barred.
 func (svc *Service) startAfresh(c *api.Commit) {
 	if svc.heldBack(c.Build) && svc.Barred(c.Build) == nil {
 		svc.forgetCanaryRuns(c.Build)
 	}
-	c.Results, c.Revert = nil, nil
+	c.Results, c.Revert, c.Trial, c.PossibleFixes = nil, nil, nil, nil
 	svc.requeue(c)
 }
 
 // worthRebuilding reports whether building a commit again could let it ship: it has no build, or its build has failed on hosts.
 // A build that an operator rejected stays on record, because the train must keep avoiding that commit.
 func (svc *Service) worthRebuilding(c *api.Commit) bool {
-	failed := svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_VERDICT || svc.heldBack(c.Build)
-	return svc.line.Entry(c) != nil && (c.Build == "" || c.Seq > svc.ShippedSeq && failed)
+	e, failed := svc.line.Entry(c), svc.Barred(c.Build).GetCause() == api.Cause_CAUSE_VERDICT || svc.heldBack(c.Build)
+	return e != nil && (c.Build == "" || e.Waits && (failed || e.OnTrial || Unpushed(e)))
 }
 
 // sourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings. With other
@@ -270,9 +250,9 @@ func (s *State) sourceChanged(svc *Service, next *api.Source) {
 	if next.GetBuildCommand() == "" {
 		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs) // No builder could show that any more.
 	}
-	for _, c := range svc.Queue() {
-		if svc.worthRebuilding(c) && next.GetBuildCommand() != "" {
-			svc.startAfresh(c)
+	for _, e := range svc.line {
+		if e.Waits && svc.worthRebuilding(e.Commit) && next.GetBuildCommand() != "" {
+			svc.startAfresh(e.Commit)
 		}
 	}
 	for _, c := range slices.Backward(svc.Commits) {
@@ -303,48 +283,76 @@ func (s *State) rebuild(svc *Service, by string, req *api.RebuildRequest) error 
 	return nil
 }
 
-// MayBuild reports whether a builder may take a commit. That is so if it has not been built, or its failure needs another look.
-// It is also so for a build that is needed and not in stores of two regions, because the only copy may have been lost.
+// MayBuild reports whether a builder may take a commit's own tree. That is so if it has not been built, or its failure needs another look.
+// It is also so for a build that is needed and cannot ship: the only copy may have been lost, or its source was not pushed.
 func (svc *Service) MayBuild(c *api.Commit) bool {
 	switch e := svc.line.Entry(c); {
-	case e == nil || e.Urgency == Needless || e.Convicted || e.Outdated() || svc.BuildsElsewhere():
+	case e == nil || e.Urgency == judge.Needless || e.OnTrial || svc.BuildsElsewhere():
 		return false
-	case e.Status == BuildFailed:
+	case e.Status == judge.BuildFailed:
 		// One failure may be an accident, which would hide the fix if the commit is one.
-		return e.Suspect || len(e.attempts.failures) == 1 && e.Urgency < Spare && !e.Fixed || svc.WorthRetrying(e)
-	case e.Status == Untried || e.Status == Passed || e.Status == Failed:
-		return e.needed && svc.Build(e.Build).GetReady() == nil || svc.wantsPair(e)
+		return len(e.BuildFailures) == 1 && e.Urgency < judge.Spare && !e.Fixed || svc.WorthRetrying(e)
+	case e.Status == judge.Untried || e.Status == judge.Passed || e.Status == judge.Failed:
+		return svc.needed[e] && (svc.Build(e.Build).GetReady() == nil || svc.MustPush(e))
 	default:
-		return e.Status == Unbuilt
+		return e.Status == judge.Unbuilt
 	}
+}
+
+// MustPush reports whether an entry could ship if a builder pushed its source, as the last one failed to.
+func (svc *Service) MustPush(e *judge.Entry) bool {
+	return e.MayShip() && e.Status >= judge.Untried && Unpushed(e) && fleet.HoldsCommits(svc.Spec.Source)
+}
+
+// NeedsBuilder reports whether a builder may take a job.
+func (svc *Service) NeedsBuilder(job judge.Job) bool {
+	if job.Round == nil {
+		return svc.MayBuild(job.Commit)
+	}
+	lacksBuild := func(side *api.Round_Side) bool {
+		return side.Result == api.CanaryRun_RESULT_UNSPECIFIED && svc.Build(side.Build).GetReady() == nil
+	}
+	return !svc.BuildsElsewhere() && (lacksBuild(job.Round.Suspect) || lacksBuild(job.Round.Control))
+}
+
+// Job returns the job with an id, unless its tree or its round is no longer wanted.
+func (svc *Service) Job(id string) (job judge.Job, found bool) {
+	commit, ofRound := judge.CommitOf(id)
+	if e := svc.line.Entry(svc.CommitByID(commit)); ofRound {
+		job, found = e.RoundJob()
+	} else if e != nil {
+		job, found = e.Job(), true
+	}
+	return job, found && job.ID() == id
+}
+
+// WantedJob returns the job with an id, if a builder may take it.
+func (svc *Service) WantedJob(id string) (judge.Job, bool) {
+	job, found := svc.Job(id)
+	return job, found && svc.NeedsBuilder(job)
 }
 
 // WorthRetrying reports whether a failing entry that can have no trial should be tried again from time to time. If the newest
 // commit failed by accident, nothing else would ever ship it.
-func (svc *Service) WorthRetrying(e *Entry) bool {
-	return e == svc.line.Head() && e.Seq > svc.ShippedSeq && !e.Convicted && !e.lostToEarlierBuild() && !e.Ahead && (e.Fault == nil || !e.Fault.Suspect)
+func (svc *Service) WorthRetrying(e *judge.Entry) bool {
+	return e.Waits && !e.OnTrial && (e.Fault == nil || !e.Fault.Suspect()) && e == svc.line.Head()
 }
 
-// BuildJob returns what a builder needs to know to build a commit. A suspect is built beside its parent, and for a trial on hosts then once more by itself.
-func (svc *Service) BuildJob(c *api.Commit) *api.ClaimCommitResponse {
-	job := &api.ClaimCommitResponse{Service: svc.Spec, Commit: proto.CloneOf(c), CleanCheckout: true}
-	for _, id := range c.Without {
-		job.LeaveOut = append(job.LeaveOut, svc.Change(svc.CommitByID(id)))
-	}
-	switch e := svc.line.Entry(c); {
-	case e == nil || !e.Suspect || e.Control.paired && !e.Control.Conclusive:
-	case e.Status == Failed:
-		job.Control, job.PublishControl = e.Control.commit, true
-		for _, id := range e.Control.without {
-			job.ControlLeaveOut = append(job.ControlLeaveOut, svc.Change(svc.CommitByID(id)))
+// BuildJob returns what a builder needs to know to do a job.
+func (svc *Service) BuildJob(job judge.Job) *api.ClaimCommitResponse {
+	changes := func(tree *api.Tree) (all []*api.Change) {
+		for _, id := range tree.Without {
+			all = append(all, svc.Change(svc.CommitByID(id)))
 		}
-	default:
-		// An ignored commit may have broken the build, if source.paths leaves out something that the build reads.
-		if job.Control = e.Parent.Id; len(c.Without) > 0 || svc.CommitByID(svc.Change(c).Before).GetIgnored() {
-			job.Control = svc.Change(c).Before
-		}
+		return all
 	}
-	return job
+	claim := &api.ClaimCommitResponse{Service: svc.Spec, Commit: proto.CloneOf(job.Commit), Job: job.ID(), Tree: job.Tree()}
+	if round := job.Round; round != nil {
+		claim.Tree, claim.Control, claim.ControlLeaveOut = round.Suspect.Tree, round.Control.Tree.Commit, changes(round.Control.Tree)
+		claim.PublishControl = round.OnHosts
+	}
+	claim.Tree, claim.LeaveOut = proto.CloneOf(claim.Tree), changes(claim.Tree)
+	return claim
 }
 
 func (s *State) prefetchNext(svc *Service, pick *api.Pick) error {
@@ -393,19 +401,16 @@ func (svc *Service) markShipped(r *api.Rollout) {
 			change.State = api.SettingsChange_STATE_SHIPPED
 		}
 	}
-	toSeq := r.ToSeq
-	for _, c := range svc.Queue() {
-		if slices.Contains(r.Release.Without, c.Id) && c.RevertedBy == "" && !c.Dropped {
-			// A force push has taken its revert off the branch meanwhile, so it waits for a rollout again, with all after it.
-			toSeq = c.Seq - 1
-			break
+	for _, c := range svc.Commits {
+		if c.Seq <= svc.ShippedSeq && !(svc.overtaken(c) && c.RevertedBy == "") {
+			continue
 		}
 		undone := c.RevertedWith != "" && svc.CommitByID(c.RevertedBy).GetSeq() <= r.ToSeq || slices.Contains(r.Release.Without, c.Id)
 		if c.Seq <= r.ToSeq && (!c.Dropped || c.Seq == r.ToSeq) && !c.Ignored && !undone {
-			c.ShippedIn, c.Shipped = r.Id, r.Ending.Ended
+			c.ShippedIn, c.Shipped, c.Hold = r.Id, r.Ending.Ended, nil
 		}
 	}
-	svc.ShippedSeq = max(svc.ShippedSeq, toSeq)
+	svc.ShippedSeq = max(svc.ShippedSeq, r.ToSeq)
 }
 
 // passIgnored takes ignored commits off the front of the queue, since no rollout has to carry them.

@@ -21,11 +21,15 @@ func TestAFailureThatIsReportedTwiceCountsOnce(t *testing.T) {
 	l.Merge("parent", "c1")
 	l.Built("parent")
 	l.Must(failedAttempt("c1", 1))
+	l.Must(failedAttempt("c1", 1))
+	l.Must(&api.Command{Kind: &api.Command_BeginRound{BeginRound: &api.BeginRound{Commit: "c1"}}})
+	job, _ := l.Entry("c1").RoundJob()
 	round := failedAttempt("c1", 2)
-	round.GetFinishCommit().Control = "parent"
+	round.GetFinishCommit().Job = job.ID()
 	l.Must(round)
+	l.Must(&api.Command{Kind: &api.Command_BeginRound{BeginRound: &api.BeginRound{Commit: "c1"}}})
 	l.Must(round)
-	if c := l.Svc().CommitByID("c1"); !l.Svc().MayBuild(c) || l.Culprits() != nil {
+	if c := l.Svc().CommitByID("c1"); len(c.FailedOn) != 2 || c.Trial.Losses != 1 || l.Culprits() != nil {
 		t.Fatalf("after one round of its trial the commit is %v", c)
 	}
 	l.FailedOn("builder-b", "c1")
@@ -47,14 +51,13 @@ func TestABuildThatFailsBesideItsParentIsAnIncident(t *testing.T) {
 		t.Fatalf("the incidents are %v, and the culprits %v", l.Svc().Incidents, l.Culprits())
 	}
 
-	// The mirror comes back in the middle of a round, which must not count against the suspect.
 	l.Time += time.Second
-	l.FailedOn("builder-b", "c1")
+	l.Built("c1")
 	if l.Svc().Incident(api.Incident_KIND_BUILDS) != nil || notices(l, "incident.ended") != 1 {
 		t.Fatalf("the incidents are %v", l.Svc().Incidents)
 	}
 	for _, c := range l.Svc().Commits[1:] {
-		if c.BuildFailure != "" || c.Without != nil || !l.Svc().MayBuild(c) {
+		if c.FailedOn != nil || c.Without != nil || c.Hold != nil {
 			t.Errorf("after the incident, the commit is %v", c)
 		}
 	}
@@ -108,17 +111,17 @@ func TestCommitsFromBeforeTheCureBeginNoNewIncident(t *testing.T) {
 	l := reverting(t, 10)
 	l.Merge("before", "cure")
 	failBesideParent := func() {
-		l.FailedOn("builder-a", "before")
 		l.Finish("builder-b", &api.FinishCommitRequest{Commit: "before", Failure: "no mirror", ControlFailure: "no mirror"})
 	}
+	l.FailedOn("builder-a", "before")
 	failBesideParent()
-	l.Built("cure")
-	late := failedAttempt("before", l.Svc().CommitByID("before").Rebuilds+1) // This round began before the cure was built.
-	late.GetFinishCommit().Control, late.GetFinishCommit().ControlFailure = "sound", "no mirror"
-	l.Must(late)
 	l.Time += time.Second
+	l.Built("cure")
+	l.Time += time.Second
+	l.Built("cure") // The incident has excused the suspect, so this is the tree with it.
+	l.FailedOn("builder-a", "before")
 	failBesideParent()
-	if len(l.Svc().Incidents) != 1 || l.Svc().Incident(api.Incident_KIND_BUILDS) != nil || l.Svc().MayBuild(l.Svc().CommitByID("before")) {
+	if len(l.Svc().Incidents) != 1 || l.Svc().Incident(api.Incident_KIND_BUILDS) != nil || l.Entry("before").Next != nil || !l.Svc().Shippable(l.Svc().CommitByID("cure")) {
 		t.Errorf("the incidents are %v, and the commit is %v", l.Svc().Incidents, l.Svc().CommitByID("before"))
 	}
 }
@@ -129,7 +132,7 @@ func TestAFaultInAnIgnoredCommitRevertsNobody(t *testing.T) {
 	l.Merge("innocent")
 	for range 3 {
 		done := &api.FinishCommitRequest{Commit: "innocent", Failure: "exit status 1"}
-		if l.Svc().BuildJob(l.Svc().CommitByID("innocent")).Control == "breaks" {
+		if next := l.Entry("innocent").Next; next != nil && next.Round.Control.Tree.Commit == "breaks" {
 			done.ControlFailure = "exit status 1"
 		}
 		l.Finish("builder-a", done)

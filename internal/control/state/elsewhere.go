@@ -1,7 +1,6 @@
 package state
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -10,8 +9,8 @@ import (
 )
 
 // A source without a build command gets its builds from the team's own CI. They come in any order or never, and Fleetwave
-// cannot ask for one. So the nearest earlier commit that has a build serves as a commit's parent, and later commits cannot
-// be built ahead with a suspect left out.
+// cannot ask for one. So the nearest earlier commit that has a build serves as a commit's parent, and no commit is
+// held or reverted, since that takes new builds.
 
 // lostAfter is how long a published build must have been in no store before other bytes may take its place.
 const lostAfter = time.Minute
@@ -48,7 +47,7 @@ func (s *State) commitToPublish(svc *Service, prefix, build string) (*api.Commit
 }
 
 func (svc *Service) publishedFor(c *api.Commit) string {
-	return svc.attemptsAt(c, nil, 0).settled.GetBuild()
+	return svc.attemptsAt(c, nil, 0).Settled.GetBuild()
 }
 
 // publishedForDropped returns, by id, what CI has reported of the commits that a force push has dropped. If one comes back, CI will not
@@ -88,23 +87,4 @@ func (s *State) publish(svc *Service, by string, req *api.PublishRequest) error 
 		s.recordRoutine(by, "published build %s for commit %s of %s", fleet.Short(req.Build), fleet.Short(c.Id), svc.Name())
 	}
 	return nil
-}
-
-// skipUnbuilt gives an entry the nearest earlier one with a build as its parent.
-func (e *Entry) skipUnbuilt() {
-	if p := e.Parent; p != nil && p.Status < Untried {
-		e.Parent, e.Skips = p.Parent, append(p.Skips, p.Id) // An entry has one child, so they can all share an array.
-	}
-}
-
-// lostToEarlierBuild reports whether an entry has failed both rounds of a trial beside a commit that is earlier than its
-// real parent. That cannot convict it, since the fault may be in a commit between the two.
-func (e *Entry) lostToEarlierBuild() bool {
-	other := func(run *api.CanaryRun) bool { return run.Beside != e.Parent.Id }
-	return len(e.Skips) > 0 && e.Parent != nil && e.Canaries.lostTwice() && !slices.ContainsFunc(e.Canaries.lastRounds(), other)
-}
-
-// awaitsBuild reports whether an unbuilt commit can be expected to get a build. CI is given as long as a builder would be.
-func (svc *Service) awaitsBuild(e *Entry, now time.Duration) bool {
-	return !svc.BuildsElsewhere() || now < fleet.Millis(e.Seen.FleetMs+svc.Spec.Source.BuildTimeoutMs)
 }

@@ -24,19 +24,29 @@ const (
 	fetchMargin = 2 * time.Second
 )
 
-// Floor returns the seq of the oldest commit that may ship.
-func (svc *Service) Floor() uint64 { return svc.FloorSeq }
+// Floor returns the seq of the oldest commit that may ship. If an operator holds the commit that was newest at the thaw, the one
+// before it takes its place.
+func (svc *Service) Floor() uint64 {
+	floor := svc.FloorSeq
+	for e := svc.line.Entry(svc.Commit(floor)); e != nil && e.Out && e.Parent != nil; e = e.Parent {
+		floor = e.Parent.Seq
+	}
+	return floor
+}
 
 // FloorSettles returns the fleet time until which the floor may yet rise. Nothing should start before then.
 func (svc *Service) FloorSettles() time.Duration {
 	return fleet.Millis(min(svc.FloorSettlesMs, untilThawed/int64(time.Millisecond)))
 }
 
-// raiseFloor has the floor follow the head, until it has settled.
-func (s *State) raiseFloor(svc *Service) {
-	if head := svc.line.Head(); head != nil && (s.now() < svc.FloorSettles() || svc.UnreadSinceMs != 0) {
-		svc.FloorSeq = max(svc.FloorSeq, head.Seq)
+// raiseFloor has the floor follow the head until it has settled, and reports whether it has moved.
+func (s *State) raiseFloor(svc *Service) bool {
+	head := at(svc.line, len(svc.line)-1)
+	if head == nil || head.Seq <= svc.FloorSeq || s.now() >= svc.FloorSettles() && svc.UnreadSinceMs == 0 {
+		return false
 	}
+	svc.FloorSeq = head.Seq
+	return true
 }
 
 // startFloor follows an order or a verdict that has stopped a new build and frozen the service.
@@ -55,16 +65,6 @@ func (s *State) settleFloor(svc *Service) {
 	if svc.Spec.Source != nil && slices.ContainsFunc(s.Nodes(), func(n *api.Node) bool { return n.Role == api.Role_ROLE_BUILDER }) {
 		svc.UnreadSinceMs = s.data.Now.FleetMs
 	}
-}
-
-// belowFloor reports whether a waiting commit may have a fault that was stopped, and lack the fix.
-func (svc *Service) belowFloor(c *api.Commit) bool {
-	return c.Seq > svc.ShippedSeq && c.Seq < svc.Floor()
-}
-
-// mayBeTheFix reports whether a waiting commit could be what the operator thawed the service for.
-func (svc *Service) mayBeTheFix(c *api.Commit) bool {
-	return c.Seq > svc.ShippedSeq && c.Seq <= svc.Floor()
 }
 
 // A reversal says that a commit has been reverted.

@@ -20,7 +20,9 @@ func (s *State) refresh(svc *Service) {
 	s.tidyCanaries(svc)
 	svc.forgetOldRecords()
 	svc.deriveLine()
-	s.raiseFloor(svc)
+	if raised := s.raiseFloor(svc); s.endIdleRounds(svc) || raised {
+		svc.deriveLine()
+	}
 	svc.showLine()
 	s.showReverts(svc)
 	svc.showProposals()
@@ -134,7 +136,7 @@ func Bookkeeping(cmd *api.Command) bool {
 	case *api.Command_RegisterBuild, *api.Command_BuildStored, *api.Command_RecoverBuild, *api.Command_ObserveCommits, *api.Command_FinishCommit,
 		*api.Command_Rebuild, *api.Command_Publish, *api.Command_PrefetchNext, *api.Command_Freeze, *api.Command_Thaw, *api.Command_LiftBar,
 		*api.Command_Notified, *api.Command_BranchRead, *api.Command_Approve, *api.Command_FinishRevert, *api.Command_ForgeReport,
-		*api.Command_SettleEnding:
+		*api.Command_SettleEnding, *api.Command_BeginRound, *api.Command_HoldCommit, *api.Command_FreeCommit:
 		return true
 	}
 	return false
@@ -188,6 +190,11 @@ func (svc *Service) copyFor(cmd *api.Command) *Service {
 	record := proto.CloneOf(shallow)
 
 	record.Commits = slices.Concat(svc.Commits[:len(svc.Commits)-len(record.Commits)], record.Commits)
+	for i, c := range record.Commits[:len(record.Commits)-len(shallow.Commits)] {
+		if svc.overtaken(c) {
+			record.Commits[i] = proto.CloneOf(c)
+		}
+	}
 	record.Rollouts, record.CanaryRuns = slices.Clone(svc.Rollouts), slices.Clip(svc.CanaryRuns)
 	if r := svc.Running(); r != nil {
 		record.Rollouts[len(record.Rollouts)-1] = proto.CloneOf(r)

@@ -20,6 +20,7 @@ import (
 var migrations = []func(*State){
 	completeFirstRelease,
 	dropWhatTheFirstReleaseNeeded,
+	keepTrialsWithCommits,
 }
 
 // leastVersion is supported by every controller that can read the log, so a term's first command migrates that far. Any later migration
@@ -139,5 +140,32 @@ func dropWhatTheFirstReleaseNeeded(s *State) {
 		s.reissueMemberList(func(r *api.MemberList) {
 			r.RevokedKeys = slices.DeleteFunc(r.RevokedKeys, func(key []byte) bool { return bySerial[string(key)] })
 		})
+	}
+}
+
+// keepTrialsWithCommits holds the culprits that version 0.2.0 had convicted and not yet reverted. It derived those from bars and
+// results. They keep their two losses, and a revert that was on its way keeps its decision, and so its pull request. A trial that was
+// under way on canaries belongs to no round, so the leader ends it, and the suspect gets a round.
+func keepTrialsWithCommits(s *State) {
+	for _, svc := range s.Services() {
+		for _, c := range svc.Commits {
+			if len(c.CulpritProvedBy) == 0 || c.RevertedBy != "" || c.Dropped || c.Trial != nil {
+				continue
+			}
+			ended := cmp.Or(c.Canary.GetEnded(), c.Built, c.Seen)
+			lost := &api.Round{
+				Number: 2, Outcome: api.Round_OUTCOME_LOST, Began: ended, Ended: ended, Reach: c.Seq, Settings: svc.nextDigest, Builder: c.Builder,
+				Suspect: &api.Round_Side{Tree: &api.Tree{Commit: c.Id, Without: c.Without}, Failure: c.Canary.GetReason()},
+				Control: &api.Round_Side{Tree: &api.Tree{Commit: svc.Change(c).Before, Without: c.Without}},
+			}
+			if svc.BuildsElsewhere() {
+				lost.Builder = ""
+			}
+			c.Trial = &api.Trial{
+				Began: ended, Held: ended, Losses: 2, LostInARow: 2, LostOn: c.CulpritProvedBy, Last: lost, LastLost: proto.CloneOf(lost),
+				OnHosts: len(c.FailedOn) == 0, Regions: c.Canary.GetRegions(),
+			}
+			c.PossibleFixes = nil
+		}
 	}
 }

@@ -128,7 +128,7 @@ func (svc *Service) whyObsolete(p *api.Proposal, c *api.Commit) string {
 		return fmt.Sprintf("commit %s has reverted it", fleet.Short(c.RevertedBy))
 	case e == nil || e.Fixed:
 		return "a later commit has fixed the fault"
-	case !e.Convicted:
+	case !e.Named:
 		return "the evidence against the commit has been set aside"
 	case svc.Proposal(c) != p:
 		return "the service no longer asks for it"

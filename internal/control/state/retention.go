@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -67,7 +68,11 @@ func (svc *Service) forgetOldRecords() {
 }
 
 func (svc *Service) forgetOldCommits(keepShipped int) {
-	svc.Commits = newest(svc.Commits, max(len(svc.Queue())+keepShipped, svc.commitsOnTheirWay()))
+	keep := max(len(svc.Queue())+keepShipped, svc.commitsOnTheirWay())
+	if i := slices.IndexFunc(svc.Commits, svc.overtaken); i >= 0 {
+		keep = max(keep, len(svc.Commits)-i+1) // To leave a commit out takes the one before it.
+	}
+	svc.Commits = newest(svc.Commits, keep)
 }
 
 // commitsOnTheirWay counts the commits from the last stage's on, if a release is waiting at a gate. The gates must know if one of
@@ -119,7 +124,10 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 		}
 	}
 	for i, e := range svc.line {
-		if i >= len(svc.line)-keptQueuedBuilds || e.needed {
+		if round := e.Trial.GetOpen(); round != nil {
+			needed[round.Suspect.Build], needed[round.Control.Build] = true, true
+		}
+		if i >= len(svc.line)-keptQueuedBuilds || svc.needed[e] {
 			for _, build := range svc.mayYetRun(e) {
 				needed[build] = true
 			}
@@ -140,27 +148,21 @@ func (s *State) neededBuilds(svc *Service) map[string]bool {
 	return needed
 }
 
-// mayYetRun returns the builds that hosts may be given for an entry's sake: its own, and its parent's for a trial.
-func (svc *Service) mayYetRun(e *Entry) (builds []string) {
-	doomed := e.Fault != nil && e.Fault.Convicted && e != svc.line.Head()
-	toBeTried := len(svc.CanaryGroups) > 0 && (e.Status == Untried || e.Suspect)
-	// A build that fails without the culprit has a fault of its own, and may need a trial once that is reverted.
-	if e.Seq > svc.ShippedSeq && !(doomed && e.Failing() && !e.Ahead) && !e.Convicted || toBeTried || e.needed && !e.Failing() {
+// mayYetRun returns the builds that hosts may be given for an entry's sake. With a team's own CI, its parent's is the control of a trial.
+func (svc *Service) mayYetRun(e *judge.Entry) (builds []string) {
+	head := e == svc.line.Head()
+	doomed := e.Failing() && !head && (e.Named || e.Fault != nil && e.Fault.Named)
+	toBeTried := len(svc.CanaryGroups) > 0 && (e.Status == judge.Untried && e.Urgency != judge.Needless || e.Suspect())
+	if e.Waits && !doomed || toBeTried || svc.needed[e] || len(svc.CanaryGroups) > 0 && head {
 		builds = append(builds, e.Build)
 	}
-	if toBeTried {
-		builds = append(builds, e.attempts.settled.GetControlBuild())
-	}
 	for _, r := range e.Results {
-		// The suspect may yet be cleared, or reverted.
-		if e.Ahead && !doomed || e.Seq > svc.ShippedSeq && e.Fault != nil && len(r.Without) > 0 {
+		// A suspect may yet be cleared.
+		if e.Provisional || e.Waits && e.Fault != nil && len(r.Without) > 0 {
 			builds = append(builds, r.Build)
 		}
 	}
-	if len(svc.CanaryGroups) > 0 && e == svc.line.Head() {
-		builds = append(builds, e.Build) // It is the next commit's parent.
-	}
-	if e.Parent != nil && (toBeTried || e.Seq > svc.ShippedSeq && e.Status == Unbuilt) {
+	if e.Parent != nil && (toBeTried || e.Waits && e.Status == judge.Unbuilt) {
 		builds = append(builds, e.Parent.Build)
 	}
 	return builds
@@ -172,7 +174,7 @@ func (s *State) awaitsCommit(svc *Service, b *api.Build) bool {
 		return false
 	}
 	for _, c := range slices.Backward(svc.Commits) {
-		if slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Build == b.Id || r.ControlBuild == b.Id }) {
+		if slices.ContainsFunc(c.Results, func(r *api.BuildResult) bool { return r.Build == b.Id }) {
 			return false
 		}
 	}

@@ -7,7 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -24,23 +27,28 @@ func Skipped(c *api.Commit) bool {
 
 func (svc *Service) revertsCulprits() bool { return fleet.RevertsCulprits(svc.Spec.Source) }
 
-// showReverts says of each culprit that it is to be reverted, or why it is not. Only a builder's refusal is remembered.
+// showReverts says of each culprit that it is to be reverted, or why it never will be. Only a builder's refusal is remembered.
 func (s *State) showReverts(svc *Service) {
 	for _, e := range svc.line {
-		switch {
-		case e.CulpritBecause == "" || !svc.revertsCulprits() || e.Fixed && e.Revert.GetRefusal() == "":
+		if e.CulpritBecause == "" || !svc.revertsCulprits() || e.Fixed && e.Revert.GetRefusal() == "" {
 			e.Revert = nil
-		case len(e.Revert.GetRefusedOn()) == 0 && !e.Fixed:
-			old := e.Revert
-			e.Revert = &api.Revert{Decided: cmp.Or(old.GetDecided(), s.data.Now), ProvedBy: e.CulpritProvedBy, Refusal: old.GetRefusal()}
-			if e.Revert.Refusal = s.whyNotRevert(svc, e); e.Revert.Refusal != "" && old.GetRefusal() == "" {
-				s.announceRefusal(svc, e.Commit)
-			}
+			continue
+		}
+		if len(e.Revert.GetRefusedOn()) > 0 || e.Fixed {
+			continue
+		}
+		old, refusal := e.Revert, s.whyNotRevert(svc, e)
+		if e.Revert = nil; refusal == "" && !e.Convicted && !(old != nil && e.Named) {
+			continue
+		}
+		e.Revert = &api.Revert{Decided: cmp.Or(old.GetDecided(), s.data.Now), ProvedBy: e.CulpritProvedBy, Refusal: refusal}
+		if refusal != "" && old.GetRefusal() == "" {
+			s.announceRefusal(svc, e.Commit)
 		}
 	}
 }
 
-func (s *State) whyNotRevert(svc *Service, e *Entry) string {
+func (s *State) whyNotRevert(svc *Service, e *judge.Entry) string {
 	limit, recent := int(svc.Spec.Source.MaxRevertsPerHour), 0
 	overTheLimit := fmt.Sprintf("the limit of %d reverts an hour (source.max_reverts_per_hour) has been reached", limit)
 	for _, c := range svc.Commits {
@@ -52,15 +60,19 @@ func (s *State) whyNotRevert(svc *Service, e *Entry) string {
 	switch proposal := svc.Proposal(e.Commit); {
 	case proposal.GetState() >= api.Proposal_STATE_DECLINED:
 		return fmt.Sprintf("%s was closed without being merged. `fleetwave rebuild %s` proposes it again", proposal.Url, fleet.Short(e.Id))
-	case len(e.Skips) > 0 && e.Status != BuildFailed:
-		return "an earlier commit that has no build may be at fault instead: revert whichever is"
-	case !e.Convicted:
-		return "only a trial can convict a commit, and this one can have none: revert it yourself if it is at fault"
+	case svc.BuildsElsewhere():
+		return "only new builds of both sides can convict a commit, and your own CI makes the builds: revert it yourself if it is at fault"
+	case len(e.CulpritProvedBy) == 0:
+		return "only a trial can convict a commit, and this one can have none on two hosts: revert it yourself if it is at fault"
+	case e.InOrder:
+		return "it changes files under source.in_order, which a canary may have acted on: merge a fix"
+	case e.Hold.GetGuard() == api.Hold_GUARD_NEEDED:
+		return "a commit that must not be left out needs it: merge a fix"
 	case slices.ContainsFunc(e.Reverts, func(id string) bool { return svc.CommitByID(id).GetRevertedWith() != "" }):
 		return "it reverts another culprit, which undoing it would bring back"
-	case svc.mayBeTheFix(e.Commit):
+	case e.Seq > svc.ShippedSeq && e.Seq <= svc.Floor():
 		return "it may be the fix for a build that was rolled back, whose fault undoing it would bring back: merge a fix"
-	case recent >= limit || e.Revert.Refusal == overTheLimit: // People have been told to deal with it, so time does not change this.
+	case recent >= limit && e.Convicted || e.Revert.GetRefusal() == overTheLimit: // People have been told to deal with it, so time does not change this.
 		return overTheLimit
 	}
 	return ""
@@ -80,78 +92,38 @@ func (svc *Service) RevertPending(c *api.Commit) bool {
 	return svc.RevertWanted(c) && c.Revert.Refusal == ""
 }
 
-// RevertDue returns the fleet time at which a fault should be reverted, if each round of its trial takes as long as its last
-// failure did. It is zero if there is no telling.
-func (svc *Service) RevertDue(fault *Entry) time.Duration {
-	built, run, last := at(fault.attempts.failures, len(fault.attempts.failures)-1), fault.Canaries.Running, fault.Canaries.Last
-	switch {
-	case svc.RevertPending(fault.Commit) && fault.Revert.Proposal == nil:
-		return fleet.Millis(fault.Revert.Decided.FleetMs)
-	case !fault.Suspect:
-	case built != nil && built.Control == "":
-		return fleet.Millis(built.Ended.FleetMs + failuresToConvict*built.TookMs)
-	case built != nil && !built.ControlFailed:
-		return fleet.Millis(built.Ended.FleetMs + built.TookMs)
-	case run.GetRound() > 0 && last.GetResult() == api.CanaryRun_RESULT_FAILED:
-		rounds := int64(failuresToConvict + 1 - run.Round)
-		return fleet.Millis(cmp.Or(run.Opened, run.Started).FleetMs + rounds*(last.Ended.FleetMs-last.Opened.FleetMs))
-	}
-	return 0
+// MayBeFixed reports whether a revert must wait for something that could be the fix, and has yet to be tried.
+func (svc *Service) MayBeFixed(culprit *api.Commit) bool {
+	e := svc.line.Entry(culprit)
+	return e != nil && e.AwaitsFix
 }
 
-// MayBeFixed reports whether a revert must wait for a later commit that could be the fix. That is so until the branch, as it was at the
-// conviction, has failed as it is, and so have the few commits before that, its possible fixes, and those that conflict. Of the commits
-// that have come since, it waits for one which is a possible fix, which the revert would take out too, or which is the only one that has yet to be
-// tried. A busy branch always has several, and does not wait for those.
-func (svc *Service) MayBeFixed(now time.Duration, culprit *api.Commit, conflicting []string) bool {
-	var lastChance, untried, lastFailed, lastSkipped uint64
-	var possibleFixes []uint64
-	if e := svc.line.Entry(culprit); e != nil && svc.mayYetBeTried(e, now) {
-		if lastChance, possibleFixes = e.lastChance, e.possibleFixes; svc.searchForHiddenFix(e) != searchIsOver {
-			return true
+// RevertJob returns what a builder needs to know to revert a culprit.
+func (svc *Service) RevertJob(c *api.Commit) *api.RevertJob {
+	e := svc.line.Entry(c)
+	job := &api.RevertJob{
+		Service: svc.Spec, Culprit: svc.Change(c), Because: c.CulpritBecause, ProvedBy: slices.Clone(c.Revert.ProvedBy),
+		Proposal: proto.CloneOf(svc.Proposal(c)), FixesAfter: svc.branch.FixesAfter(e), PossibleFixes: slices.Clone(c.PossibleFixes),
+	}
+	undone := []string{c.Id}
+	for _, later := range svc.line {
+		if slices.ContainsFunc(later.Hold.GetNeeds(), func(id string) bool { return slices.Contains(undone, id) }) && later.Out {
+			undone = append(undone, later.Id)
 		}
 	}
-	for _, e := range svc.line {
-		// After a pass in one of the fault's regions no revert is wanted. After any other, the build is tried there too, if it has been kept.
-		passedElsewhere := e.Status == Passed && svc.Build(e.Build) != nil
-		switch {
-		case e.Seq <= culprit.Seq:
-		case e.skipped:
-			lastSkipped = e.Seq
-		case e.Ahead || e.Failing() || e.Status == Conflicting || e.Canaries.Cancelled > 0 && !e.mayBeTheFix || e.Canaries.Cancelled >= MaxCancelledRuns:
-			lastFailed, untried = e.Seq, 0
-		case e.Status == Unbuilt && svc.awaitsBuild(e, now) || e.Status == Untried || passedElsewhere && lastChance != 0:
-			// CI may skip a commit that a later one has followed, and nothing below the floor is tried.
-			awaited := e.mayBeTheFix && e.Seq <= lastChance || slices.Contains(possibleFixes, e.Seq)
-			if awaited && e.Seq >= svc.Floor() && (e.Status != Unbuilt || !svc.BuildsElsewhere()) {
-				return true
-			}
-			untried++
-		}
-	}
-	return untried > 0 && lastFailed < lastChance && culprit.Seq < lastChance || untried == 1 && lastSkipped <= lastFailed ||
-		slices.ContainsFunc(conflicting, func(id string) bool {
-			c := svc.CommitByID(id)
-			return c == nil || c.Seq > lastFailed && untried > 0
-		})
+	job.Dependants = undone[1:]
+	return job
 }
 
-// HoldsUpARevert reports whether an entry may be the fix for a culprit that is to be reverted, which therefore waits for its result.
-// One that is built without later culprits does not count: it is likely to pass, and a pass outside the fault's regions would cost another run.
-func (svc *Service) HoldsUpARevert(e *Entry) bool {
-	for f := e.Fault; f != nil && e.mayBeTheFix && !e.probe; f = f.Fault {
-		if svc.RevertPending(f.Commit) {
-			return true
-		}
+func (svc *Service) notePossibleFixes(culprit *api.Commit, ids []string) error {
+	if len(ids) > 2*fleet.MaxPossibleFixes || slices.ContainsFunc(ids, improperID) {
+		return reject(Invalid, "give the ids of at most %d possible fixes", 2*fleet.MaxPossibleFixes)
 	}
-	return false
-}
-
-// mayYetBeTried reports whether a culprit's last chance can still be expected to get a result. It may never, as when the canaries have died.
-// One group of canaries tries the chances in turn, so each has a bake.
-func (svc *Service) mayYetBeTried(culprit *Entry, now time.Duration) bool {
-	since := max(culprit.convictedAt(), svc.Commit(culprit.lastChance).GetSeen().GetFleetMs(), svc.Commit(culprit.lastChance).GetBuilt().GetFleetMs())
-	return now < fleet.Millis(since+svc.Spec.Source.GetBuildTimeoutMs()+chances*svc.Spec.Policy.BakeMs)
+	if svc.RevertWanted(culprit) {
+		// A commit that has yet to be seen on the branch is left out, so the builder reports it again, and does not revert.
+		culprit.PossibleFixes = slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return svc.CommitByID(id) == nil })
+	}
+	return nil
 }
 
 // Change returns a commit together with the one that the branch had before it, which is what undoing it goes back to. That
@@ -210,13 +182,8 @@ func (s *State) finishRevert(svc *Service, builder string, done *api.FinishRever
 	c := svc.CommitByID(done.Culprit)
 	if done.Proposal != nil {
 		return svc.takeProposal(c, done.Proposal)
-	} else if len(done.PossibleFixes)+len(done.LateFixes) > 0 {
-		return svc.notePossibleFixes(c, done.PossibleFixes, done.LateFixes)
-	} else if done.SearchOn {
-		if svc.RevertWanted(c) {
-			c.SearchOn = true
-		}
-		return nil
+	} else if len(done.PossibleFixes) > 0 {
+		return svc.notePossibleFixes(c, done.PossibleFixes)
 	}
 	if (done.Commit == "") == (done.Refusal == "") {
 		return reject(Invalid, "give either the revert's commit or the refusal")
@@ -249,13 +216,15 @@ func (s *State) noteReverts(svc *Service, revert *api.Commit) {
 		}
 	}
 	slices.SortFunc(reverted, func(a, b *api.Commit) int { return cmp.Compare(a.Seq, b.Seq) })
-	i := slices.IndexFunc(reverted, func(c *api.Commit) bool { return c.CulpritBecause != "" && c.ShippedIn == "" })
+	i := slices.IndexFunc(reverted, func(c *api.Commit) bool {
+		return (c.CulpritBecause != "" || c.Trial.GetHeld() != nil || c.HoldOrder != nil) && c.ShippedIn == ""
+	})
 	if i < 0 {
 		return
 	}
 	culprit := reverted[i]
 	for _, c := range reverted[i:] {
-		c.RevertedWith = culprit.Id
+		c.RevertedWith, c.Hold = culprit.Id, nil
 	}
 	if r := culprit.Revert; r != nil && (r.Refusal == "" || len(r.RefusedOn) > 0) { // Otherwise it was left to a person.
 		culprit.Revert.Commit, culprit.Revert.Refusal = revert.Id, ""
@@ -265,13 +234,16 @@ func (s *State) noteReverts(svc *Service, revert *api.Commit) {
 	}
 }
 
-// forgetDroppedReverts follows a force push that has removed a revert. A culprit that it brings back waits in the queue again, and
-// so does all that came after it.
+// forgetDroppedReverts follows a force push that has removed a revert. A culprit that it brings back is held again. Where commits
+// may not be held, it waits in the queue, and so does all that came after it.
 func (svc *Service) forgetDroppedReverts() {
 	for _, c := range svc.Commits {
 		if c.RevertedBy != "" && svc.CommitByID(c.RevertedBy).GetDropped() {
-			if c.ShippedIn == "" && !c.Dropped {
+			if c.ShippedIn == "" && !c.Dropped && !fleet.HoldsCommits(svc.Spec.Source) {
 				svc.ShippedSeq = min(svc.ShippedSeq, c.Seq-1)
+			}
+			if c.RevertedWith != "" && c.RevertedWith != c.Id {
+				c.Hold = &api.Hold{Reason: api.Hold_REASON_NEEDS, Needs: []string{c.RevertedWith}}
 			}
 			c.RevertedBy, c.RevertedWith, c.Revert = "", "", nil
 		}

@@ -394,7 +394,12 @@ func (svc *Service) unshipCommits(takenBack func(*api.Release) bool) {
 		brought[r.Id] = takenBack(r.Release)
 	}
 	for c := svc.Commit(svc.ShippedSeq); c != nil && (c.ShippedIn == "" || brought[c.ShippedIn]); c = svc.Commit(c.Seq - 1) {
-		c.ShippedIn, c.Shipped, svc.ShippedSeq = "", nil, c.Seq-1
+		svc.ShippedSeq = c.Seq - 1
+	}
+	for _, c := range svc.Commits {
+		if brought[c.ShippedIn] { // One that was held has shipped after later ones.
+			c.ShippedIn, c.Shipped = "", nil
+		}
 	}
 }
 

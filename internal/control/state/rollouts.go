@@ -12,6 +12,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -122,7 +123,9 @@ func (svc *Service) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Comm
 	switch {
 	case err != nil:
 		return nil, nil, err
-	case c.RevertedWith != "" || len(c.Without) > 0 && !svc.MayPrefetch(c):
+	case c.HoldOrder != nil:
+		return nil, nil, reject(Conflict, "%[2]s holds commit %[1]s: run `fleetwave free %[1]s` first", fleet.Short(c.Id), c.HoldOrder.By)
+	case c.RevertedWith != "" || len(c.Without) > 0 && (!svc.MayPrefetch(c) || svc.line.Entry(c).Provisional):
 		return nil, nil, reject(Conflict, "commit %s contains a suspect or a culprit: ship its revert, or a later commit",
 			fleet.Short(c.Id))
 	case len(c.FailedOn) > 0:
@@ -155,12 +158,12 @@ func (s *State) rolloutOfBuild(svc *Service, by string, build *api.Build, commit
 		return nil, reject(Conflict, "build %[1]s is barred (%[3]s): "+remedy, fleet.Short(build.Id), svc.Name(), bar.Reason)
 	}
 	e := svc.line.Entry(commit)
-	if e == nil && svc.heldBack(build.Id) || e != nil && e.Status == Failed {
+	if e == nil && svc.heldBack(build.Id) || e != nil && e.Status == judge.Failed {
 		return nil, reject(Conflict, "build %[1]s has failed on the canaries, and has not been cleared: "+remedy, fleet.Short(build.Id), svc.Name())
 	}
 	release := &api.Release{Build: build.Id, SizeBytes: build.SizeBytes, Commit: commit.GetId(), Without: commit.GetWithout()}
 	if e != nil {
-		release.BuiltFrom = e.attempts.settled.GetBuiltFrom()
+		release.BuiltFrom = e.Settled.GetBuiltFrom()
 	}
 	if commit == nil {
 		svc.nameCommitOf(release)

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -33,9 +34,12 @@ type Service struct {
 	// next is the settings that the next build gets, and nextDigest names them.
 	next       *api.Run
 	nextDigest string
-	line       Line
-	agenda     []*Entry
-	reversals  []reversal
+	branch     *judge.Branch
+	line       judge.Line
+	agenda     []judge.Job
+	// needed has the entries without whose builds the train or the search cannot go on.
+	needed    map[*judge.Entry]bool
+	reversals []reversal
 }
 
 func newService(record *api.ServiceRecord) *Service {

@@ -9,7 +9,7 @@
 //     not among the 99.5% proven healthy;
 //   - no wave opens on a build that is not ready, and no rollout starts on one that is barred;
 //   - a canary run ends once, runs only a ready build that is not barred, and passes only after a whole bake;
-//   - a commit is convicted, and so reverted, only after it has failed twice beside its parent, which did not;
+//   - a train leaves out no commit that is live, and no other unless it is held or needs one that is;
 //   - a release enters a stage only after its success in the one before, its soak and its approval, and never after a newer one;
 //   - a goal follows from its service's record, and every different goal has a higher epoch;
 //   - no release is taken from a host until the leader has seen the permits for it run out.
@@ -277,6 +277,12 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 		return nil, nil
 	case *api.Command_Rebuild:
 		return nil, s.rebuild(svc, cmd.By, kind.Rebuild)
+	case *api.Command_BeginRound:
+		return nil, s.beginRound(svc, kind.BeginRound)
+	case *api.Command_HoldCommit:
+		return nil, s.holdCommit(svc, cmd.By, kind.HoldCommit)
+	case *api.Command_FreeCommit:
+		return nil, s.freeCommit(svc, cmd.By, kind.FreeCommit)
 	case *api.Command_PrefetchNext:
 		return nil, s.prefetchNext(svc, kind.PrefetchNext)
 	case *api.Command_Depart:
@@ -324,7 +330,7 @@ func (s *State) dispatch(svc *Service, cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_OpenCanaryRound:
 		return nil, s.openCanaryRound(svc, kind.OpenCanaryRound)
 	case *api.Command_EndCanaryRound:
-		return nil, s.endCanaryRound(svc, cmd, kind.EndCanaryRound)
+		return nil, s.endCanaryRound(svc, kind.EndCanaryRound)
 	case *api.Command_RestartSoak:
 		return nil, s.restartSoak(svc, int(kind.RestartSoak), cmd.SoakFailures)
 	case *api.Command_LetSwitch:

@@ -1,128 +1,243 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// A trial on hosts convicts only if its two builds were made together. Otherwise they may differ in more than the suspect's change: in
-// the builder, the build command, or whatever a mirror served. So a builder makes the suspect and its parent again, as a pair.
-// A mirror may heal between the moments at which the two fetch from it, so the suspect is then built once more, and must fail in that build too.
-//
-// While there is no pair, or its control has failed, the trial is held beside the build that the parent has passed with. That can clear
-// the suspect, or show an outage. If that build does well where the same commit's new build has failed, something spoils new builds.
+// This file follows a trial's round from its beginning, through a builder and the canaries, to its outcome. The judge chooses its
+// trees, and says what the outcome means.
 
-// A Control is what a suspect that has failed on hosts is compared with.
-type Control struct {
-	// Build is the build to run beside the suspect.
-	Build string
-	// Conclusive means that to lose against Build convicts the suspect.
-	Conclusive bool
-	// Pair is the latest attempt to build the two together, or nil.
-	Pair *api.BuildResult
-
-	// commit is what to build, and without is what to leave out of it.
-	commit  string
-	without []string
-	// spoilt means that the pair's control has failed on the canaries.
-	spoilt bool
-	// paired means that Build is the pair's control.
-	paired bool
+func (s *State) beginRound(svc *Service, begin *api.BeginRound) error {
+	e := svc.line.Entry(svc.CommitByID(begin.Commit))
+	if e == nil || e.Next == nil {
+		return reject(Conflict, "commit %s needs no round", fleet.Short(begin.Commit))
+	}
+	if e.Trial = judge.Begin(e, begin.Coin, s.data.Now); svc.BuildsElsewhere() {
+		e.Trial.Open.Built = s.data.Now
+	}
+	return nil
 }
 
-// AwaitsBuilder reports whether the control will be conclusive once builders have done what they have been asked to.
-func (c Control) AwaitsBuilder() bool { return !c.Conclusive && (c.Pair == nil || c.paired) }
-
-// controlFor returns a suspect's control. It is given what the branch is built without just before the suspect.
-func (w *walk) controlFor(e *Entry, leftOutBefore []string) Control {
-	svc := w.svc
-	control := Control{Build: e.Parent.attempts.settled.GetBuild(), commit: e.Parent.Id, without: e.Parent.without}
-	if svc.BuildsElsewhere() {
-		control.Conclusive = true // Nobody can be asked for a better one.
-		return control
-	}
-	// An ignored commit may be at fault, if source.paths leaves out something that the build reads.
-	if before := svc.Change(e.Commit).Before; svc.CommitByID(before).GetIgnored() {
-		control.commit, control.without = before, leftOutBefore
-	}
-	for _, r := range e.Results {
-		if slices.Equal(r.Without, e.without) {
-			if control.Pair = nil; r.Pair && r.Control == control.commit {
-				control.Pair = r
-			}
+// finishRoundBuilds takes a builder's report on both sides of a round.
+func (s *State) finishRoundBuilds(svc *Service, job judge.Job, builder string, done *api.FinishCommitRequest) {
+	c := job.Commit
+	c.Trial = proto.CloneOf(c.Trial)
+	round := c.Trial.Open
+	round.Builder, round.Built = builder, s.data.Now
+	take := func(side *api.Round_Side, build, failure string) {
+		switch {
+		case side.Result != api.CanaryRun_RESULT_UNSPECIFIED: // Only the other side's build had been lost.
+		case done.Conflicts:
+			side.Result = api.CanaryRun_RESULT_CANCELLED
+		case failure != "":
+			side.Result, side.FailedOn, side.Failure = api.CanaryRun_RESULT_FAILED, []string{builder}, fleet.Clip(failure, maxFailureBytes)
+		case done.Failure != "" || !round.OnHosts:
+			side.Result, side.Build = api.CanaryRun_RESULT_PASSED, build
+		default:
+			side.Build = build
 		}
 	}
-	if build := control.Pair.GetControlBuild(); svc.Build(build) != nil && svc.Barred(build) == nil {
-		control.spoilt = len(svc.standing(build, svc.nextDigest, control.Pair.Ended.FleetMs).Failures) > 0
-		if !control.spoilt {
-			control.Build, control.paired, control.Conclusive = build, true, control.Pair.AfterControl
-		}
+	take(round.Suspect, done.Build, done.Failure)
+	take(round.Control, done.ControlBuild, done.ControlFailure)
+	round.Suspect.BuiltFrom = fleet.Line(done.BuiltFrom, maxSubjectBytes)
+	if tree := round.Suspect.Tree; done.Failure != "" && tree.Commit == c.Id {
+		c.Results = withResult(c.Results, &api.BuildResult{
+			Without: tree.Without, Builder: builder, Ended: s.data.Now, TookMs: done.TookMs, Failure: round.Suspect.Failure,
+		})
 	}
-	return control
-}
-
-// AwaitsPair reports whether a suspect has lost a trial that could not convict it, so that another would show nothing new.
-func (e *Entry) AwaitsPair() bool {
-	if !e.Suspect || e.Status != Failed || e.Control.Conclusive {
-		return false
+	if done.Failure != "" && c.Trial.OnHosts {
+		round.Suspect.FailedOn = nil // A builder is not one of the two hosts that a conviction takes.
 	}
-	last := e.Canaries.Last
-	pairedSince := e.Control.paired && e.Control.Pair.Ended.FleetMs > last.Ended.FleetMs
-	return last.Round == failuresToConvict && e.Canaries.lostTwice() && !pairedSince
+
+	// If a later commit has been built, that was the cure for whatever the control lacks.
+	control := svc.CommitByID(round.Control.StandsFor)
+	cured := slices.ContainsFunc(svc.line, func(e *judge.Entry) bool { return e.Seq > control.GetSeq() && e.Settled.GetBuild() != "" && !e.Out })
+	switch {
+	case done.Conflicts:
+	case done.Build != "" || done.ControlFailure == "":
+		s.noteBuildsWork(svc, done)
+	case !cured && round.Control.EarlierBuild != "" && svc.canBuild(round.Control.Tree):
+		reason := fmt.Sprintf("commit %s was built before, and now fails to build on %s: %s", fleet.Short(control.GetId()), builder, done.ControlFailure)
+		s.beginIncident(svc, api.Incident_KIND_BUILDS, reason, nil, []string{builder})
+	}
+	s.settleRound(svc, c)
 }
 
-// wantsPair reports whether a builder should make a suspect and its control together, or the suspect once more after that.
-func (svc *Service) wantsPair(e *Entry) bool {
-	return e.Suspect && e.Status == Failed &&
-		(e.Control.AwaitsBuilder() || e.AwaitsPair() || e.Control.paired && svc.Build(e.Control.Build).GetReady() == nil)
+// canBuild reports whether trees like this one have been built. A command that only fetches what was made elsewhere knows none that
+// leaves commits out.
+func (svc *Service) canBuild(tree *api.Tree) bool {
+	return len(tree.Without) == 0 || slices.ContainsFunc(svc.line, func(e *judge.Entry) bool { return len(e.Lacks) > 0 && e.Build != "" })
 }
 
-// completePair takes a build that a suspect has had by itself. If that began after its pair had been made, it replaces the suspect's half of the pair.
-func (e *Entry) completePair(result *api.BuildResult) {
-	if e == nil || !e.Control.paired || result.Pair || result.Build == "" || !slices.Equal(result.Without, e.without) {
+// OpenRound returns the round that a canary run belongs to, or nil if that has ended or the run is part of none.
+func (svc *Service) OpenRound(run *api.CanaryRun) *api.Round {
+	if round := svc.CommitByID(run.Trial).GetTrial().GetOpen(); round != nil && round.Number == run.Round && SideOf(round, run).Build == run.Build {
+		return round
+	}
+	return nil
+}
+
+// SideOf returns the side of a round that a run is for.
+func SideOf(round *api.Round, run *api.CanaryRun) *api.Round_Side {
+	if run.Control {
+		return round.Control
+	}
+	return round.Suspect
+}
+
+// takeRuns records the results of one or both sides of a round.
+func (s *State) takeRuns(svc *Service, runs []*api.CanaryRun) {
+	if svc.OpenRound(runs[0]) == nil {
 		return
 	}
-	if pair := e.Control.Pair; result.Ended.FleetMs-result.TookMs >= pair.Ended.FleetMs {
-		result.Pair, result.AfterControl, result.Control, result.ControlBuild = true, true, pair.Control, pair.ControlBuild
+	c := svc.CommitByID(runs[0].Trial)
+	c.Trial = proto.CloneOf(c.Trial)
+	for _, run := range runs {
+		side := SideOf(c.Trial.Open, run)
+		side.Result, side.FailedOn, side.Failure = run.Result, run.FailedOn, run.Reason
+		if run.Result == api.CanaryRun_RESULT_FAILED && includes(svc.DoubtedHosts, run.FailedOn) && !run.Control {
+			side.Result = api.CanaryRun_RESULT_CANCELLED // Sound releases fail there too.
+		}
+		if run.Control && run.Result == api.CanaryRun_RESULT_FAILED && !run.HadPassed {
+			svc.adoptControl(c.Trial.Open)
+		}
+	}
+	s.settleRound(svc, c)
+}
+
+// adoptControl takes a control that has failed where its tree had never passed. The fault may have begun there, so its build
+// becomes that tree's own.
+func (svc *Service) adoptControl(round *api.Round) {
+	for _, e := range svc.line {
+		if control := round.Control; e.Build == control.EarlierBuild && e.Build != control.Build && e.Settled != nil {
+			result := proto.CloneOf(e.Settled)
+			result.Build, result.Builder, result.Ended = control.Build, round.Builder, round.Built
+			e.Results = withResult(e.Results, result)
+		}
 	}
 }
 
-// lacksControl reports whether a suspect has lost to its parent's old build, and could be built again, while its parent could not.
-func (svc *Service) lacksControl(e *Entry) bool {
-	pair := e.Control.Pair
-	return e.AwaitsPair() && pair.GetBuild() != "" && (pair.ControlBuild == "" || svc.Barred(pair.ControlBuild) != nil)
+// settleRound ends a commit's open round if its results are enough.
+func (s *State) settleRound(svc *Service, c *api.Commit) {
+	round := c.Trial.Open
+	if bar := svc.Barred(round.Suspect.Build); bar != nil && round.Suspect.Result == api.CanaryRun_RESULT_UNSPECIFIED {
+		round.Suspect.Result, round.Suspect.Failure = api.CanaryRun_RESULT_FAILED, "its build is barred: "+bar.Reason
+	}
+	if svc.Barred(round.Control.Build) != nil && round.Control.Result == api.CanaryRun_RESULT_UNSPECIFIED {
+		round.Control.Result = api.CanaryRun_RESULT_CANCELLED
+	}
+	if outcome := judge.Outcome(round); outcome != api.Round_OUTCOME_UNSPECIFIED {
+		s.endRound(svc, c, outcome)
+	}
 }
 
-// beginSpoiling records that a commit's new build has failed on hosts on which its old one does well.
-func (s *State) beginSpoiling(svc *Service, control Control) {
+func (s *State) endRound(svc *Service, c *api.Commit, outcome api.Round_Outcome) {
+	wasHeld, freed := c.Trial.Held != nil, false
+	c.Trial, freed = judge.End(c.Trial, outcome, svc.headSeq(), s.data.Now)
+	round := c.Trial.Last
+	if !wasHeld && c.Trial.Held != nil && c.ShippedIn == "" {
+		s.announceHold(svc, c, "held")
+	}
+	if !freed {
+		return
+	}
+	if wasHeld {
+		s.announceHold(svc, c, "freed")
+	}
+	for _, other := range svc.line {
+		if other.Commit != c && judge.Joined(round, other) {
+			other.Trial = judge.Free(other.Trial, other.Out && !other.Suspect(), "", svc.headSeq(), s.data.Now)
+			s.announceHold(svc, other.Commit, "freed")
+		}
+	}
+	// The line may want this very tree, and its earlier build may have been spoilt.
+	if side, tip := round.Suspect, svc.CommitByID(round.Suspect.Tree.Commit); tip != nil && round.Builder != "" {
+		tip.Results = withResult(tip.Results, &api.BuildResult{
+			Without: side.Tree.Without, Builder: round.Builder, Ended: round.Built, TookMs: round.Built.FleetMs - round.Began.FleetMs,
+			Build: side.Build, BuiltFrom: side.BuiltFrom,
+		})
+	}
+}
+
+func (s *State) announceHold(svc *Service, c *api.Commit, event string) {
+	svc.announce(fmt.Sprintf("%s-%s-%d", fleet.Short(c.Id), event, s.data.Index), &api.Notice{Type: "commit." + event, Commit: c.Id})
+}
+
+func (svc *Service) headSeq() uint64 { return at(svc.Commits, len(svc.Commits)-1).GetSeq() }
+
+// endIdleRounds ends the rounds that can no longer show anything, and reports whether there were any.
+func (s *State) endIdleRounds(svc *Service) (ended bool) {
+	for _, e := range svc.line {
+		round := e.Trial.GetOpen()
+		if round == nil {
+			continue
+		}
+		isGone := func(side *api.Round_Side) bool {
+			dropped := svc.CommitByID(side.Tree.Commit).GetDropped()
+			unusable := svc.Build(side.Build) == nil && svc.BuildsElsewhere() || svc.Barred(side.Build) != nil
+			return dropped || side.Result == api.CanaryRun_RESULT_UNSPECIFIED && round.Built != nil && (unusable || !svc.hasCanaries())
+		}
+		outage := round.OnHosts && svc.Incident(api.Incident_KIND_PROGRAMS) != nil
+		if !e.OnTrial || outage || round.Settings != svc.nextDigest || isGone(round.Suspect) || isGone(round.Control) {
+			s.endRound(svc, e.Commit, api.Round_OUTCOME_VOID)
+			ended = true
+		}
+	}
+	return ended
+}
+
+// noteBuildsWork takes a builder's report that shows that something can be built.
+func (s *State) noteBuildsWork(svc *Service, done *api.FinishCommitRequest) {
+	if !svc.buildsAreSpoilt() {
+		s.endIncident(svc, api.Incident_KIND_BUILDS, s.data.Now.FleetMs-done.TookMs)
+	} else if svc.standing(done.Build, svc.nextDigest).PassedIn() { // These bytes need no run.
+		s.endSpoiling(svc, done.Build)
+	}
+}
+
+// controlIsSpoilt takes a control that has failed, in new bytes of a tree that had passed. The first time, that is taken for an outage.
+// If it happens again after something has run well, it is new builds that are spoilt.
+func (svc *Service) controlIsSpoilt(run *api.CanaryRun) bool {
+	last := svc.CommitByID(run.Trial).GetTrial().GetLast()
+	if svc.buildsAreSpoilt() || last.GetControl().GetResult() != api.CanaryRun_RESULT_FAILED {
+		return svc.buildsAreSpoilt()
+	}
+	return slices.ContainsFunc(svc.CanaryRuns, func(other *api.CanaryRun) bool {
+		return other.Result == api.CanaryRun_RESULT_PASSED && other.Started.FleetMs >= last.Ended.FleetMs
+	})
+}
+
+// beginSpoiling records that a tree's new build fails on hosts on which old builds do well.
+func (s *State) beginSpoiling(svc *Service, round *api.Round, run *api.CanaryRun) {
 	if svc.Incident(api.Incident_KIND_BUILDS) != nil {
 		return
 	}
-	reason := fmt.Sprintf("commit %s had passed, and a new build of it, made on %s, fails where the old one still works",
-		fleet.Short(control.commit), control.Pair.Builder)
-	if run := svc.standing(control.Pair.ControlBuild, svc.nextDigest, 0).Last; run != nil {
-		reason += ": " + run.Reason
-	}
-	s.addIncident(svc, &api.Incident{Kind: api.Incident_KIND_BUILDS, SpoiltBuilds: true, Reason: reason, FailedOn: []string{control.Pair.Builder}})
+	reason := fmt.Sprintf("commit %s had passed, and a new build of it, made on %s, fails where the old one still works: %s",
+		fleet.Short(run.Commit), round.Builder, run.Reason)
+	s.addIncident(svc, &api.Incident{Kind: api.Incident_KIND_BUILDS, SpoiltBuilds: true, Reason: reason, FailedOn: []string{round.Builder}})
 }
 
 // endSpoiling takes a build that has done well. If it was made since builds began to be spoilt, that is over, and the builds that have
-// failed are made again, except for that of a suspect which has just lost to it.
-func (s *State) endSpoiling(svc *Service, well, suspect string) {
+// failed are made again. Rounds do that for the commits that are on trial.
+func (s *State) endSpoiling(svc *Service, well string) {
 	if !svc.buildsAreSpoilt() {
 		return
 	}
 	if s.endIncident(svc, api.Incident_KIND_BUILDS, svc.registeredAt(well)); svc.buildsAreSpoilt() {
 		return
 	}
-	failed := slices.DeleteFunc(slices.Clone(svc.line), func(e *Entry) bool {
-		return e.Status != Failed || e.Seq <= svc.ShippedSeq || e.Build == suspect
-	})
-	for _, e := range failed {
-		svc.startAfresh(svc.Commit(e.Seq))
+	for _, e := range svc.line {
+		if e.Status == judge.Failed && e.Waits && !e.OnTrial {
+			svc.startAfresh(e.Commit)
+		}
 	}
 }
 
@@ -132,12 +247,14 @@ func (svc *Service) buildsAreSpoilt() bool {
 }
 
 // IncidentBehind returns the incident that is going on and may be why an entry has failed, or nil.
-func (svc *Service) IncidentBehind(e *Entry) *api.Incident {
-	if incident := svc.Incident(e.test()); incident != nil || e.Status != Failed {
-		return incident
-	}
-	if builds := svc.Incident(api.Incident_KIND_BUILDS); builds.GetSpoiltBuilds() || e.AwaitsPair() {
+func (svc *Service) IncidentBehind(e *judge.Entry) *api.Incident {
+	builds := svc.Incident(api.Incident_KIND_BUILDS)
+	if e.Status == judge.BuildFailed {
 		return builds
 	}
-	return nil
+	controlDoesNotBuild := e.OnTrial && e.Trial.GetLast().GetOutcome() == api.Round_OUTCOME_VOID
+	if e.Status != judge.Failed || !builds.GetSpoiltBuilds() && !controlDoesNotBuild {
+		builds = nil
+	}
+	return cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), builds)
 }

@@ -78,6 +78,8 @@ type Commit struct {
 // A Branch is a list of commits, to which nothing but a push can add. It is not safe for concurrent use.
 type Branch struct {
 	Service string
+	// Holds means that Fleetwave may leave bad commits out, so that one on top of a fault need not wait for the fix.
+	Holds bool
 	// Commits lists every head that the branch has had, so those that a force push has dropped are among them.
 	Commits []*Commit
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
@@ -64,7 +65,7 @@ func TestCommitsOnTopOfAFaultAreTimedFromTheirOwnMerge(t *testing.T) {
 	s := newStory(t, "count: 4, fixed_after: 2, bad: {2: {kind: crash_on_start}}")
 	s.mergeUpTo(4)
 	successes := []Success{{Commit: "1", At: 2 * time.Second}, {Commit: "4", At: 100 * time.Second}}
-	if worst := s.Figures(1, successes, func(string) bool { return false }).MergeToHealthy.Max; *worst != 97 {
+	if worst := s.Figures(1, successes, func(string) *api.Commit { return nil }).MergeToHealthy.Max; *worst != 97 {
 		t.Errorf("the slowest commit took %g s, want the 97 s of commit 3", *worst)
 	}
 	if got := s.Unshipped(1, successes[:1]); !slices.Equal(got, []int{2, 3, 4}) {
@@ -87,7 +88,7 @@ func TestARevertedCommitCountsUntilItHasLandedAgain(t *testing.T) {
 		t.Errorf("the fix is %+v, and the last tree has %d changes", fix.Merge, len(s.Head().Tree))
 	}
 	successes := []Success{{Commit: "6", At: 10 * time.Second}, {Commit: "8", At: 20 * time.Second}}
-	figures := s.Figures(1, successes, func(string) bool { return false })
+	figures := s.Figures(1, successes, func(string) *api.Commit { return nil })
 	if *figures.Each[2] != 17 || *figures.Each[3] != 6 || !slices.Equal(figures.Reverted, []int{2, 3}) {
 		t.Errorf("commit 3 took %g s and commit 4 %g s, and %v were reverted", *figures.Each[2], *figures.Each[3], figures.Reverted)
 	}

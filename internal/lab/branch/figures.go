@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/result"
 )
 
@@ -33,7 +34,7 @@ type arrival struct {
 	// at is when a success first contained its change, or zero. That is worked out from the trees, so that the product is
 	// not trusted for it.
 	at time.Duration
-	// canShip is false while no sound tree has contained its change.
+	// canShip is false while no sound tree has contained its change, unless the faults under it may be left out.
 	canShip bool
 }
 
@@ -44,7 +45,7 @@ func (b *Branch) arrivals(step int, successes []Success) (all []arrival) {
 	}
 	for _, p := range b.plans[first:] {
 		if p.Step == step {
-			all = append(all, arrival{Plan: p})
+			all = append(all, arrival{Plan: p, canShip: b.Holds && p.Fault == nil && len(p.amends) == 0})
 		}
 	}
 	forChangesOf := func(c *Commit, do func(*arrival)) {
@@ -99,7 +100,7 @@ func (b *Branch) Positions(step int, meets func(id string) bool) []int {
 }
 
 // Figures measures a step's commits. The successes are in order of time.
-func (b *Branch) Figures(step int, successes []Success, isCulprit func(id string) bool) *result.Commits {
+func (b *Branch) Figures(step int, successes []Success, shown func(id string) *api.Commit) *result.Commits {
 	var removed []string
 	for _, c := range b.Commits {
 		if c.ByFleetwave {
@@ -107,7 +108,8 @@ func (b *Branch) Figures(step int, successes []Success, isCulprit func(id string
 		}
 	}
 	out := &result.Commits{
-		Culprits: b.Positions(step, isCulprit), Barred: []int{},
+		Culprits: b.Positions(step, func(id string) bool { return shown(id).GetCulpritBecause() != "" }), Barred: []int{},
+		Held:     b.Positions(step, func(id string) bool { return shown(id).GetTrial().GetLosses() > 0 }),
 		Reverted: b.Positions(step, func(id string) bool { return slices.Contains(removed, id) }),
 	}
 	var times []time.Duration
@@ -130,4 +132,11 @@ func (b *Branch) Figures(step int, successes []Success, isCulprit func(id string
 		out.MergeToHealthy = result.SpreadOf(times)
 	}
 	return out
+}
+
+// AwaitsVerdict reports whether Fleetwave shows a commit as one that it has yet to revert or to ship, and has not left to a person.
+func AwaitsVerdict(c *api.Commit) bool {
+	reason := c.Hold.GetReason()
+	onItsWay := reason == api.Hold_REASON_SUSPECT || reason == api.Hold_REASON_LOST || reason == api.Hold_REASON_RETURNING
+	return onItsWay && c.Revert.GetRefusal() == "" && !c.Dropped
 }

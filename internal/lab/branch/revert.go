@@ -11,28 +11,42 @@ import (
 // Without returns a commit's tree with some earlier commits, given oldest first, reverted. It reports false if a commit
 // that is not among them conflicts.
 func (b *Branch) Without(at *Commit, reverted []string) (program.Tree, bool) {
-	tree := slices.Clone(at.Tree)
+	tree, conflicts := b.Undo(at, reverted)
+	return tree, len(conflicts) == 0 && len(tree) > 0
+}
+
+// Undo is like Without, but goes on after a conflict, and returns the commits that it could not revert.
+func (b *Branch) Undo(at *Commit, reverted []string) (tree program.Tree, conflicts []string) {
+	tree = at.Tree
 	for _, id := range slices.Backward(reverted) {
-		c := b.Commit(id)
-		var parent program.Tree
-		if c.parent != nil {
-			parent = c.parent.Tree
-		}
-		for _, change := range c.Tree {
-			before, now := parent.Find(change.Number), tree.Find(change.Number)
-			switch {
-			case before >= 0 && parent[before].Amendments == change.Amendments:
-			case now < 0 && before < 0:
-			case now < 0 || tree[now].Amendments != change.Amendments:
-				return nil, false
-			case before < 0:
-				tree = slices.Delete(tree, now, now+1)
-			default:
-				tree[now] = parent[before]
-			}
+		if undone, clean := undo(tree, b.Commit(id)); clean {
+			tree = undone
+		} else {
+			conflicts = append(conflicts, id)
 		}
 	}
-	return tree, len(tree) > 0
+	return tree, conflicts
+}
+
+func undo(tree program.Tree, c *Commit) (program.Tree, bool) {
+	var parent program.Tree
+	if tree = slices.Clone(tree); c.parent != nil {
+		parent = c.parent.Tree
+	}
+	for _, change := range c.Tree {
+		before, now := parent.Find(change.Number), tree.Find(change.Number)
+		switch {
+		case before >= 0 && parent[before].Amendments == change.Amendments:
+		case now < 0 && before < 0:
+		case now < 0 || tree[now].Amendments != change.Amendments:
+			return nil, false
+		case before < 0:
+			tree = slices.Delete(tree, now, now+1)
+		default:
+			tree[now] = parent[before]
+		}
+	}
+	return tree, true
 }
 
 // ToRevert lists a culprit and the later commits that must be reverted with it, oldest first. It is empty if the culprit's

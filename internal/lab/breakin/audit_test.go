@@ -63,6 +63,8 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 	recorded("LiftBar", "admin .*not its fault", "unbar", "slow", barred, "--reason", "not its fault")
 	recorded("DeleteService", "admin +deleted.*slow", "delete", "slow", "--reason", "done")
 	recorded("Publish", "admin .*"+commit[:7], "publish", "--failed", "no compiler", "--service", "built", "--commit", commit)
+	recorded("HoldCommit", "admin .*it is slow", "hold", commit, "--reason", "it is slow")
+	recorded("FreeCommit", "admin +freed", "free", commit)
 	recorded("Rebuild", "admin .*built again", "rebuild", commit)
 	recorded("Freeze", "admin +froze", "freeze", service, "--reason", "holiday")
 	recorded("Thaw", "admin +thawed", "thaw", service)

@@ -60,7 +60,7 @@ func (r *record) onlyBadBuildsAreBlamed() {
 	}
 }
 
-// P5, P10: a sound build is barred only if a rollout of it was rejected, which other rules judge, or if it has lost a trial.
+// P5, P10: a sound build is barred only if a rollout of it was rejected, which other rules judge.
 func (r *record) onlyBadBuildsAreBarred() {
 	for _, service := range sortedKeys(r.goals) {
 		seen := map[string]bool{}
@@ -73,19 +73,12 @@ func (r *record) onlyBadBuildsAreBarred() {
 				rejected := r.mayHaveRestoredBar(service, bar.Build) || slices.ContainsFunc(r.rolloutsOf(service), func(o *rollout) bool {
 					return o.build() == bar.Build && (o.rejected() != never || o.rejectedInStageAt() != nil)
 				})
-				if made := r.programs[r.ran[bar.Build]]; !rejected && made != nil && made.Behaviour.Sound() && !r.lostATrial(made.ID, g.returned) {
+				if made := r.programs[r.ran[bar.Build]]; !rejected && made != nil && made.Behaviour.Sound() {
 					r.violation("P10", "the sound build %s was shown as barred at %v: %s", short(bar.Build), g.returned, bar.Reason)
 				}
 			}
 		}
 	}
-}
-
-// lostATrial reports whether some commit for which a sound program stands had lost a trial by accident, by some moment.
-func (r *record) lostATrial(program string, by moment) bool {
-	return slices.ContainsFunc(r.merges, func(m merge) bool {
-		return slices.Contains(r.programsFor(m), program) && r.pardon("a sound build was barred", r.accidentsOnCanaries(m, by))
-	})
 }
 
 // programsFor lists the programs that stand for a commit: its own, and those of its tree without some earlier changes.
@@ -149,15 +142,15 @@ func (r *record) startsOf(service string, programs []string, by moment) (starts 
 // accidentsOnCanaries returns the harms by which a sound commit can have lost a trial by some moment, or nil. There must be a first,
 // and then two more in turn on different hosts, each to a start beside one of the parent that was well at the time.
 func (r *record) accidentsOnCanaries(m merge, by moment) (harms []excuse) {
-	controls, since := r.startsOf(m.Service, r.programsBefore(m), by), r.began
-	for _, s := range r.startsOf(m.Service, r.programsFor(m), by) {
+	since := r.began
+	for _, s := range r.startsOf(m.Service, r.programsWith(m), by) {
 		found := r.harmsTo(s.on, s.process, r.began, by)
 		if len(found) == 0 || s.started < since {
 			continue
 		}
-		harm := found[0]
+		harm, controls := found[0], r.controlsOf(m, s, by)
 		i := slices.IndexFunc(controls, func(c start) bool {
-			return c.started >= since && max(c.started-s.started, s.started-c.started) <= together && c.ready != never &&
+			return c.started >= since &&
 				!r.surelyDown(scenario.OfHealth, c.on.Region, harm.from+second, harm.from+second+detectionTime)
 		})
 		if len(harms) == 0 {
@@ -193,11 +186,18 @@ func (r *record) accidentsOnBuilders(m merge, by moment) (harms []excuse) {
 // excuseConviction returns why a commit that brought in no fault may have been convicted by some moment, or nil. It may sit on a
 // fault that can have passed unseen in its parent, or uncover one, or it may have lost a trial by accident.
 func (r *record) excuseConviction(m merge, by moment) []excuse {
+	if unseen := r.excuseByEarlierFault(m, by); unseen != nil {
+		return unseen
+	}
+	return slices.Concat(r.accidentsOnCanaries(m, by), r.accidentsOnBuilders(m, by))
+}
+
+func (r *record) excuseByEarlierFault(m merge, by moment) []excuse {
 	mayPassUnseen := !m.Sound && !r.showsOnCanaries(r.programs[m.Program], r.Scenario.Service(m.Service))
 	if (mayPassUnseen || r.uncoversAFault(m)) && !r.parentMustFail(m) {
 		return []excuse{{faultUnseen, "the hosts that it is confined to", m.Program, m.at, by}}
 	}
-	return slices.Concat(r.accidentsOnCanaries(m, by), r.accidentsOnBuilders(m, by))
+	return nil
 }
 
 // parentMustFail reports whether the canaries cannot have passed a commit's parent.
@@ -287,8 +287,11 @@ func (r *record) revertsAreExact() {
 	}
 }
 
-// checkRevert requires that a commit which was reverted by some moment is bad, and has lost a trial.
+// checkRevert requires that a commit which was reverted by some moment is bad, has lost a trial, and has had its time for a fix.
 func (r *record) checkRevert(m merge, by moment) {
+	if wait := moment(r.Scenario.Service(m.Service).RevertAfter.Duration()); by < moment(m.Began)+wait*98/100 {
+		r.violation("P9", "%v was reverted by %v, less than %v after its merge", m, by, wait)
+	}
 	if !m.Bad {
 		if !r.pardon(fmt.Sprint(m, " was wrongly reverted"), r.excuseConviction(m, by)) {
 			r.violation("P9", "%v was reverted by %v, but is not bad and conflicts with no culprit", m, by)
@@ -301,14 +304,21 @@ func (r *record) checkRevert(m merge, by moment) {
 	}) {
 		return
 	}
-	starts := r.startsOf(m.Service, r.programsFor(m), by)
-	controls := slices.DeleteFunc(r.startsOf(m.Service, r.programsBefore(m), by), func(c start) bool {
-		return len(starts) == 0 || c.started < starts[0].started || c.ready == never
-	})
+	var starts, controls []start
+	for i, s := range r.startsOf(m.Service, r.programsWith(m), by) {
+		if beside := r.controlsOf(m, s, by); i == 0 || len(beside) > 0 {
+			starts = append(starts, s)
+			for _, c := range beside {
+				if c.started >= starts[0].started && !slices.Contains(controls, c) {
+					controls = append(controls, c)
+				}
+			}
+		}
+	}
 	if len(starts) < 3 || len(controls) < 2 {
-		r.violation("P9", "%v was reverted by %v, after %d starts on canaries and %d fresh ones of its parent", m, by, len(starts), len(controls))
+		r.violation("P9", "%v was reverted by %v, after %d starts on canaries and %d fresh ones of the same tree without it", m, by, len(starts), len(controls))
 	} else if onOneHost(starts[1:]) || onOneHost(controls) {
-		r.violation("P9", "%v was reverted by %v, after a trial in which it or its parent stayed on one host", m, by)
+		r.violation("P9", "%v was reverted by %v, after a trial in which it or its control stayed on one host", m, by)
 	}
 }
 

@@ -111,7 +111,7 @@ func TestACommitIsConvictedOnlyByATrial(t *testing.T) {
 	}
 	landedAgain := func(m history.Merge) *story {
 		m.Commit, m.Restores = "again", []string{"bad"}
-		return bad(15, 20).reverts(25, "bad").merged(30, m).reverts(40, "bad")
+		return bad(15, 20).reverts(25, "bad").merged(30, m).reverts(50, "bad")
 	}
 	const named, reverted = "P10.*brought in no fault", "P9.*is not bad"
 	judgeAll(t, map[string]telling{
@@ -128,7 +128,7 @@ func TestACommitIsConvictedOnlyByATrial(t *testing.T) {
 		"a steady outage of builds":    {unbuilt(0), named},
 		"one that flaps":               {unbuilt(3), ""},
 		"a culprit with a trial":       {bad(15, 20).reverts(25, "bad"), ""},
-		"a culprit with half of one":   {bad(15).reverts(25, "bad"), "P9.*1 fresh ones of its parent"},
+		"a culprit with half of one":   {bad(15).reverts(25, "bad"), "P9.*1 fresh ones of the same tree without it"},
 		"with hosts never swapped":     {bad(15).runs(20, "good", otherCanary).logs(20, history.Started, "bad", canary).reverts(25, "bad"), "P9.*on one host"},
 		"its mended change reverted":   {landedAgain(history.Merge{Program: "child", Sound: true}), reverted},
 		"its revert force-pushed away": {landedAgain(history.Merge{Program: "bad", Drops: []string{"revert"}}), ""},
@@ -154,7 +154,7 @@ func TestExcusesCoverOnlyTheirOwnHostBuildAndTime(t *testing.T) {
 		"another build's":               {shipsFailed("web", "good"), "P5.*then accepted"},
 		"another service's":             {shipsFailed("api", "bad"), "P5.*then accepted"},
 		"no culprit, with no canary":    {unnamed(8, scenario.Agent, canary), ""},
-		"with a counted host down":      {unnamed(8, scenario.Agent, h1), "P9.*never named"},
+		"with a counted host down":      {unnamed(8, scenario.Agent, h1), "P9.*never held"},
 		"a bad build is barred":         {barred("bad"), ""},
 		"a sound one":                   {barred("good"), "P10.*shown as barred"},
 		"a request to a killed program": {newStory().fault(8, 90, kill, scenario.Program, h1).fails(8.05).runs(9, "old", h1), ""},

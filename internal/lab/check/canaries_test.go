@@ -115,7 +115,7 @@ func TestCanaryStories(t *testing.T) {
 		"one that spreads nothing": {uncovers("east"), "brought in no fault"},
 		"a parent that fails more": {narrower, "brought in no fault"},
 		"a fault that showed":      {watched, "brought in no fault"},
-		"an unnamed culprit":       {s().add(100, history.Event{Phase: history.Healed}), "never named"},
+		"an unnamed culprit":       {s().add(100, history.Event{Phase: history.Healed}), "never held"},
 		"a revert with no trial":   {s().reverts(20, "bad"), "after 0 starts"},
 		"a revert of too much":     {s().reverts(20, "bad", "next"), "conflicts with no culprit"},
 		"an empty revert":          {s().reverts(20, "bad").reverts(21), "reverts nothing"},

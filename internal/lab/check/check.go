@@ -44,9 +44,11 @@ var rules = []func(*record){
 	(*record).hostsRecover,                     // P8
 	(*record).commitsArrive,                    // P9
 	(*record).badBuildsStopAtTheCanaries,       // P9
-	(*record).everyCulpritIsNamed,              // P9
+	(*record).everyCulpritIsFound,              // P9
 	(*record).revertsAreExact,                  // P9
-	(*record).asidesAwaitTheRevert,             // P9
+	(*record).releasesLackOnlyWhatTheyMay,      // P9
+	(*record).onlyShippedCommitsAreLive,        // P9
+	(*record).shippedTreesCanBeFetched,         // P9
 	(*record).rolloutsKeepTheirDistance,        // P9
 	(*record).onlyBadCommitsAreNamed,           // P10
 	(*record).confirmedFactsStay,               // P10

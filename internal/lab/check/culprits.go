@@ -35,21 +35,6 @@ func (r *record) carries(release *api.Release, i int) bool {
 	return r.contains(r.position(release.GetCommit()), i)
 }
 
-// P9: a build that leaves commits out is rolled out only once their reverts are on the branch.
-func (r *record) asidesAwaitTheRevert() {
-	for _, o := range r.rollouts {
-		a := r.asideOf(o.Release)
-		if a == nil {
-			continue
-		}
-		for _, id := range a.Without {
-			if !slices.ContainsFunc(r.merges, func(m merge) bool { return slices.Contains(m.Removes, id) && moment(m.Began) <= o.seen }) {
-				r.violation("P9", "rollout %s leaves out %s, which had not been reverted by %v", o.Id, short(id), o.seen)
-			}
-		}
-	}
-}
-
 // takenBack reports whether an author has reverted a commit, or dropped it by a force push.
 func (r *record) takenBack(m merge) bool {
 	return slices.ContainsFunc(r.merges, func(later merge) bool {
@@ -57,26 +42,28 @@ func (r *record) takenBack(m merge) bool {
 	})
 }
 
-// P9: canaries name every bad commit whose parent is sound, unless something was in the way between its merge and the first
+// P9: canaries hold or name every bad commit whose parent is sound, unless something was in the way between its merge and the first
 // success of a later commit.
-func (r *record) everyCulpritIsNamed() {
+func (r *record) everyCulpritIsFound() {
 	if r.healed == never {
 		return
 	}
 	for i, m := range r.merges {
 		service := r.Scenario.Service(m.Service)
 		if !m.Bad || service.Canary.HostsPerGroup < 2 || !r.showsOnCanaries(r.programs[m.Program], service) || r.takenBack(m) ||
-			slices.ContainsFunc(r.commits, func(c shownCommit) bool { return c.Id == m.Commit && c.CulpritBecause != "" }) {
+			slices.ContainsFunc(r.commits, func(c shownCommit) bool {
+				return c.Id == m.Commit && (c.CulpritBecause != "" || c.Trial.GetLosses() > 0)
+			}) {
 			continue
 		}
 		until := r.finished
 		for _, o := range r.rolloutsOf(m.Service) {
-			if o.succeeded() && r.position(o.Release.GetCommit()) > i {
+			if o.succeeded() && r.carries(o.Release, i) {
 				until = min(until, o.ended)
 			}
 		}
 		if parent, found := r.parentOf(m); found && parent.Sound && !r.excuse(r.inTheWayOfBlame(m, moment(parent.Began), until)...) {
-			r.violation("P9", "%v is bad, and was never named as a culprit", m)
+			r.violation("P9", "%v is bad, and was never held, or named as a culprit", m)
 		}
 	}
 }

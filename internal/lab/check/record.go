@@ -33,12 +33,14 @@ type record struct {
 	*history.Begin
 	began, healed, finished moment
 
-	nodes      map[string]node
-	programs   map[string]*history.Program // by ID
-	shipped    map[string]string           // a program's ID, by build
-	ran        map[string]string           // the ID that a build's programs logged, by build
-	badMarks   map[string]bool             // of settings and secrets
-	merges     []merge
+	nodes    map[string]node
+	programs map[string]*history.Program // by ID
+	shipped  map[string]string           // a program's ID, by build
+	ran      map[string]string           // the ID that a build's programs logged, by build
+	badMarks map[string]bool             // of settings and secrets
+	merges   []merge
+	// changes caches changesIn.
+	changes    map[string]map[int]bool
 	asides     []aside
 	commits    []shownCommit
 	canaryRuns []*canaryRun

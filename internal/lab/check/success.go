@@ -399,7 +399,7 @@ func (r *record) commitsArrive() {
 		if !known[m.Commit] && arrived < listed[m.Service] && toCome[m.Service] < keptCommits {
 			r.violation("P9", "commit %d of step %d is not among the commits of %s", m.Position, m.Step, m.Service)
 		}
-		if !m.Sound || m.Step == 0 || rejected && arrived == never {
+		if !m.Sound && !r.shipsAroundItsFault(m) || m.Step == 0 || rejected && arrived == never {
 			continue
 		}
 		service := r.Scenario.Service(m.Service)

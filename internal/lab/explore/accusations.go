@@ -103,8 +103,9 @@ func (b *build) hasFailedOn(host, run string) bool {
 // A pair is a build that stands for a commit, and the one that stands for its parent. The parent is nil if there is none.
 type pair struct{ suspect, parent *build }
 
-// pairsOf lists the builds that stand for a commit: its own, and those of its tree without some earlier changes.
+// pairsOf lists the builds that stand for a commit: its own, those of its rounds, and those of its tree without some earlier changes.
 func (s *source) pairsOf(c *commit) (pairs []pair) {
+	pairs = slices.Clone(c.rounds)
 	for _, leftOut := range c.builtWithout {
 		if len(leftOut) > 0 && c.parent != nil {
 			suspect, _ := s.buildWithout(c, leftOut)
@@ -184,7 +185,10 @@ func union(some, more []*attempt) []*attempt {
 // isBad reports whether a commit brings in a defect, as it is or once some commits have been taken out that the branch has reverted.
 // The revert of a fix may do harm only then, and such a tree counts only if it has really failed.
 func (c *checker) isBad(culprit *commit) bool {
-	return culprit.isBad() || slices.ContainsFunc(culprit.builtWithout, func(leftOut []*commit) bool {
+	bringsBack := func(p pair) bool {
+		return culprit.reverts != nil && len(without(p.suspect.unfixed, p.parent.unfixed)) > 0
+	}
+	return culprit.isBad() || slices.ContainsFunc(culprit.rounds, bringsBack) || slices.ContainsFunc(culprit.builtWithout, func(leftOut []*commit) bool {
 		if culprit.parent == nil || slices.ContainsFunc(leftOut, func(left *commit) bool { return !c.wasReverted(left) }) {
 			return false
 		}
@@ -205,6 +209,8 @@ func (c *checker) checkRevert(by *world.Process, culprit *commit) {
 	switch lost := conviction(w.source.pairsOf(culprit), sound); {
 	case w.source.isReverted(culprit):
 		w.violate("P9", "%s reverted %s, which had been reverted already", by.Name, culprit.id)
+	case w.now() < culprit.mergedAt+fleet.RevertAfter(w.spec.Source)*98/100:
+		w.violate("P9", "%s was reverted before source.revert_after was over", culprit.id)
 	case lost == nil && sound:
 		w.violate("P11", "%s was reverted, although it is sound and has lost no trial", culprit.id)
 	case lost == nil:
@@ -227,6 +233,9 @@ func (c *checker) checkAccusations() {
 		}
 	}
 	for _, shown := range c.w.shownCommits() {
+		if shown.Trial.GetLosses() > 0 {
+			c.noteHeld(c.w.source.commits[shown.Id])
+		}
 		if shown.CulpritBecause != "" && isNew(shown.Id) {
 			c.checkCulprit(c.w.source.commits[shown.Id], shown.CulpritBecause)
 		}
@@ -234,7 +243,7 @@ func (c *checker) checkAccusations() {
 	c.accused = standing
 }
 
-// checkBar requires that a build is barred only by a verdict on a rollout or by a trial, and that it is bad.
+// checkBar requires that a build is barred only by a verdict on a rollout, and that it is bad.
 func (c *checker) checkBar(bar *api.Bar) {
 	w, b := c.w, c.w.source.buildOf[bar.Build]
 	var why *excuse
@@ -243,21 +252,14 @@ func (c *checker) checkBar(bar *api.Bar) {
 		if c.cameAfterARejectedBuild(b) {
 			why = &excuse{cameAfterABadOne, "every host", w.now()}
 		}
-	case rejected != nil && bar.Convicted == "":
+	case rejected != nil:
 		if b.sound() {
 			w.counts[WrongBarsByRollouts]++
 			why = c.excuseVerdict(rejected)
 		}
 	default:
-		if b.sound() {
-			w.counts[WrongBarsByTrials]++
-		}
-		if lost := conviction(c.pairsWith(b), b.sound()); lost != nil {
-			why = &excuse{lostItsTrial, lost.where, lost.failedAt}
-		} else {
-			w.violate("P5", "build %s was barred with neither a verdict on a rollout nor a trial: %s", fleet.Short(b.id), bar.Reason)
-			return
-		}
+		w.violate("P5", "build %s was barred without a verdict on a rollout: %s", fleet.Short(b.id), bar.Reason)
+		return
 	}
 	if b.sound() && why == nil {
 		w.violate("P10", "the sound build %s was barred: %s", fleet.Short(b.id), bar.Reason)
@@ -282,17 +284,6 @@ func (c *checker) cameAfterARejectedBuild(b *build) bool {
 	})
 }
 
-// pairsWith returns the pairs of every commit that a build stands for.
-func (c *checker) pairsWith(b *build) (pairs []pair) {
-	for _, shown := range c.w.shownCommits() {
-		own := c.w.source.pairsOf(c.w.source.commits[shown.Id])
-		if slices.ContainsFunc(own, func(p pair) bool { return p.suspect == b }) {
-			pairs = append(pairs, own...)
-		}
-	}
-	return pairs
-}
-
 // verdictOn returns the latest rollout of a build that a verdict ended, or nil.
 func (c *checker) verdictOn(b *build) *api.Rollout {
 	for _, r := range slices.Backward(c.w.service().Rollouts) {
@@ -307,7 +298,6 @@ func (c *checker) verdictOn(b *build) *api.Rollout {
 func (c *checker) checkCulprit(culprit *commit, because string) {
 	w := c.w
 	w.note("%s is named as a culprit: %s", culprit.id, because)
-	culprit.named = true
 	if w.counts[Culprits]++; c.isBad(culprit) {
 		return
 	}
@@ -324,7 +314,7 @@ func (c *checker) checkCulprit(culprit *commit, because string) {
 				return
 			}
 		}
-		if last := c.thirdAccident(p); last != nil && strings.Contains(because, "too few canaries") {
+		if last := c.thirdAccident(p); last != nil && strings.Contains(because, "only one canary") {
 			c.use(&excuse{failedAlone, last.where, last.failedAt}, p.suspect)
 			return
 		}
@@ -353,20 +343,6 @@ func (c *checker) thirdAccident(of pair) *attempt {
 		}
 	}
 	return nil
-}
-
-// checkOnBranch requires that the rollout of a commit has that commit's build, less any commits that it names and that the branch has
-// reverted.
-func (c *checker) checkOnBranch(r *api.Rollout) {
-	if r.Release.Commit == "" || r.StageIndex > 0 || r.SettingsOnly {
-		return
-	}
-	source := c.w.source
-	leftOut := source.lookUp(r.Release.Without)
-	if b, _ := source.buildWithout(source.commits[r.Release.Commit], leftOut); b.id != r.Release.Build ||
-		slices.ContainsFunc(leftOut, func(left *commit) bool { return !c.wasReverted(left) }) {
-		c.w.violate("P9", "rollout %s has build %s, which is not that of %s without reverted commits", r.Id, fleet.Short(r.Release.Build), r.Release.Commit)
-	}
 }
 
 // wasReverted reports whether a commit's revert has ever been on the branch. Fleetwave may not yet know of a later force push.

@@ -156,6 +156,9 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 		c.checkOnBranch(r)
 		c.checkChanges(r)
 	}
+	if cmd.GetSucceed() != nil {
+		c.checkShipped(svc.Latest())
+	}
 	c.noteWithdrawals()
 	c.noteIncidents()
 	c.checkAccusations()

@@ -34,12 +34,14 @@ const (
 	RevertsByHand     = "reverts by hand"
 	ForcePushes       = "force pushes"
 	Culprits          = "culprits named"
+	Holds             = "commits held"
 	RevertsPushed     = "reverts"
 
 	// These count the accusations of what is sound, excused or not.
 	WrongCulprits       = "wrong culprits"
 	WrongReverts        = "wrong reverts"
-	WrongBarsByTrials   = "wrong bars by canaries or trials"
+	WrongHolds          = "wrong holds"
+	SoundOvertaken      = "sound commits that missed a train"
 	WrongBarsByRollouts = "wrong bars by rollouts"
 )
 

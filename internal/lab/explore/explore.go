@@ -127,6 +127,7 @@ func (w *run) drawService() fleetSize {
 	}
 	if w.has[Reverts] { // Sometimes the limit is one that the service will reach.
 		w.spec.Source.OnCulprit, w.spec.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, pick(w, []uint32{2, 100, 100})
+		w.spec.Source.RevertAfterMs = new(pick(w, []int64{0, 0, 5000, 20_000}))
 	}
 	if w.has[Stages] {
 		w.spec.Stages = w.drawStages()

@@ -20,8 +20,8 @@ import (
 const (
 	meanMergeGap = 5800 * ms
 	badShare     = 0.015
-	// fixedAfter is how long an author takes to fix a bad commit. One that has not been reverted by then was missed.
-	fixedAfter = 5 * time.Minute
+	// heldWithin is how soon a bad commit should have been held. One that has not been by then was missed.
+	heldWithin = 5 * time.Minute
 	bake       = 40 * time.Second
 
 	canaryGroups, countedHosts, builders = 16, 4, 10
@@ -30,10 +30,10 @@ const (
 
 // The incidents are everywhere at once. Their lengths are log-uniform, and some go down and up for seconds at a time.
 const (
-	shortestIncident, longestIncident = 5 * time.Second, 5 * time.Minute
-	incidentsPerHour                  = 2
-	flappingShare                     = 0.3
-	shortestFlap, longestFlap         = time.Second, 10 * time.Second
+	shortestIncident          = 5 * time.Second
+	incidentsPerHour          = 2
+	flappingShare             = 0.3
+	shortestFlap, longestFlap = time.Second, 10 * time.Second
 )
 
 const (
@@ -58,8 +58,10 @@ func (i incident) end() time.Duration { return i.spells[len(i.spells)-1].to }
 
 // A Shift is what one seed plays.
 type Shift struct {
-	seed      uint64
-	length    time.Duration
+	seed   uint64
+	length time.Duration
+	// longest is the length of the longest incident, and also the time that an author takes to fix a bad commit.
+	longest   time.Duration
 	incidents []incident // in order of their start
 }
 
@@ -71,8 +73,8 @@ func (s Shift) hasIncidentBetween(from, to time.Duration) bool {
 }
 
 // DrawShift draws one seed's incidents. Those of the same kind do not overlap.
-func DrawShift(seed uint64) Shift {
-	s := Shift{seed: seed, length: shiftLength}
+func DrawShift(seed uint64, longest time.Duration) Shift {
+	s := Shift{seed: seed, length: shiftLength, longest: longest}
 	random := rand.New(rand.NewPCG(seed, 1))
 	kinds := []string{scenario.OfStart, scenario.OfHealth, scenario.OfBuilds}
 	gap := func() time.Duration {
@@ -83,7 +85,7 @@ func DrawShift(seed uint64) Shift {
 	}
 	for _, of := range kinds {
 		for at := gap(); at < shiftLength; at += gap() {
-			length := float64(shortestIncident) * math.Pow(float64(longestIncident/shortestIncident), random.Float64())
+			length := float64(shortestIncident) * math.Pow(float64(longest/shortestIncident), random.Float64())
 			drawn, end, flaps := incident{of: of}, at+time.Duration(length), random.Float64() < flappingShare
 			for at < end {
 				down := spell{from: at, to: end}
@@ -103,13 +105,14 @@ func DrawShift(seed uint64) Shift {
 type IncidentReport struct {
 	Report
 	Incidents int
-	// Of the commits that were merged, some were bad, and some of those were not reverted in time.
-	Commits, Bad, Missed int
-	// NeverFound has the bad commits that were never named, although nothing was down until their authors fixed them.
+	// Of the commits that were merged, some were bad, and some of those were not held in time. Stranded counts the sound ones
+	// that never shipped, although commits kept coming.
+	Commits, Bad, Missed, Stranded int
+	// NeverFound has the bad commits that were never held, although nothing was down until their authors fixed them.
 	NeverFound []string
-	// ToRevert has the time from the merge of each bad commit that was reverted, and ToHealthy that of each sound commit that
+	// ToHold and ToRevert have the time from the merge of each bad commit that was held or reverted, and ToHealthy that of each sound commit that
 	// shipped. ToSuccess has the time from each incident's end to the next success, and leaves out one that none followed.
-	ToRevert, ToHealthy, ToSuccess []time.Duration
+	ToHold, ToRevert, ToHealthy, ToSuccess []time.Duration
 }
 
 // RunIncidents plays a shift. Unlike Run, it goes on after a violation.
@@ -129,14 +132,19 @@ func RunIncidents(s Shift, trace io.Writer) IncidentReport {
 			w.after(down.from, func() { w.playOutage(incident.of, down.to-down.from) })
 		}
 	}
-	w.keepMerging(rand.New(rand.NewPCG(s.seed, 2)), began+s.length)
+	w.keepMerging(rand.New(rand.NewPCG(s.seed, 2)), began+s.length, s.longest)
 	w.pass(lastEnd)
 	recovered := w.runUntil(recoverWithin, func() bool {
 		succeeded := w.checker.successes
-		return len(succeeded) > 0 && succeeded[len(succeeded)-1].at > began+lastEnd && w.source.tree().sound()
+		return len(succeeded) > 0 && succeeded[len(succeeded)-1].at > began+lastEnd
 	})
-	if recovered { // An author's fix does not stop a trial, so the end of the shift must not either.
-		w.runUntil(fixedAfter, func() bool { return len(w.neverFound(s, began)) == 0 })
+	if recovered { // The end of the shift must not cut a trial short.
+		w.runUntil(recoverWithin, func() bool {
+			waits := func(c *api.Commit) bool {
+				return c.Shipped == nil && c.RevertedBy == "" && w.source.commits[c.Id].mergedAt < began+s.length
+			}
+			return !slices.ContainsFunc(w.shownCommits(), waits) && len(w.neverFound(s, began)) == 0
+		})
 	}
 	return w.measureIncidents(s, began)
 }
@@ -153,7 +161,7 @@ func (w *run) playOutage(of string, length time.Duration) {
 
 // keepMerging merges commits for ever, of which some are bad until a certain time. They depend only on the random source, and not on
 // what Fleetwave does.
-func (w *run) keepMerging(random *rand.Rand, badUntil time.Duration) {
+func (w *run) keepMerging(random *rand.Rand, badUntil, fixedAfter time.Duration) {
 	c := &commit{}
 	if random.Float64() < badShare && w.now() < badUntil {
 		kinds := []string{scenario.BuildFails, scenario.CrashOnStart, scenario.UnhealthyAfter}
@@ -165,7 +173,7 @@ func (w *run) keepMerging(random *rand.Rand, badUntil time.Duration) {
 		}
 	}
 	w.push("an author", c)
-	w.after(time.Duration(random.ExpFloat64()*float64(meanMergeGap)), func() { w.keepMerging(random, badUntil) })
+	w.after(time.Duration(random.ExpFloat64()*float64(meanMergeGap)), func() { w.keepMerging(random, badUntil, fixedAfter) })
 }
 
 func (w *run) measureIncidents(s Shift, began time.Duration) IncidentReport {
@@ -193,26 +201,30 @@ func (w *run) measureIncidents(s Shift, began time.Duration) IncidentReport {
 		out.Commits++
 		if at, shipped := shippedAt[c]; shipped && c.defect == nil {
 			out.ToHealthy = append(out.ToHealthy, at-c.mergedAt)
+		} else if c.defect == nil {
+			out.Stranded++
 		}
 		if c.defect == nil {
 			continue
 		}
 		out.Bad++
-		at, reverted := revertedAt[c]
-		if reverted {
+		if at, reverted := revertedAt[c]; reverted {
 			out.ToRevert = append(out.ToRevert, at-c.mergedAt)
 		}
-		if !reverted || at-c.mergedAt >= fixedAfter {
+		if c.heldAt != 0 {
+			out.ToHold = append(out.ToHold, c.heldAt-c.mergedAt)
+		}
+		if c.heldAt == 0 || c.heldAt-c.mergedAt >= heldWithin {
 			out.Missed++
 		}
 	}
 	return out
 }
 
-// neverFound returns the bad commits that have not been named, although nothing was down until their authors fixed them.
+// neverFound returns the bad commits that have not been held, although nothing was down until their authors fixed them.
 func (w *run) neverFound(s Shift, began time.Duration) (ids []string) {
 	for c := w.source.head; c.mergedAt >= began; c = c.parent {
-		if c.defect != nil && !c.named && !s.hasIncidentBetween(c.mergedAt-began, c.mergedAt-began+fixedAfter) {
+		if c.defect != nil && c.heldAt == 0 && !s.hasIncidentBetween(c.mergedAt-began, c.mergedAt-began+s.longest) {
 			ids = append(ids, c.id)
 		}
 	}

@@ -25,31 +25,30 @@ func (r repository) Ancestry(_, id string) (ids []string) {
 	return ids
 }
 
-func (r repository) Conflicting(_, culprit string) []string {
-	return idsOf(r.source.tree().conflictingWith(r.source.commits[culprit]))
-}
-
 // Build sends each command only once, so that a fault can lose it and the leader has to hand the commit out again.
 func (r repository) Build(job *world.Job) {
 	done, leftOut := &api.FinishCommitRequest{}, r.source.lookUp(job.Without)
 	finish := func() {
 		r.people.send(job.Finish(done))
 		r.note("%s has built %s without %v in %d ms: build %.12s, failure %q, control %q with failure %q",
-			job.Builder(), job.Commit, job.Without, done.TookMs, done.Build, done.Failure, job.Control, done.ControlFailure)
+			job.Builder(), job.Tip, job.Without, done.TookMs, done.Build, done.Failure, job.Control, done.ControlFailure)
 		job.End()
 	}
-	c := r.source.commits[job.Commit]
+	c := r.source.commits[job.Tip]
 	c.builtWithout = append(c.builtWithout, leftOut)
 	b, clean := r.source.buildWithout(c, leftOut)
 	if done.Conflicts = !clean; done.Conflicts {
+		done.ConflictsWith = idsOf(c.build.conflictsOfLeavingOut(leftOut))
 		r.after(1200*ms, finish)
 		return
 	}
 	if len(leftOut) > 0 && !job.Lacks(scenario.OfGit) {
 		done.BuiltFrom = "own-" + fleet.Short(b.id)
+		b.pushed = true
 	}
 	if job.Control != "" {
 		control, _ := r.source.buildWithout(r.source.commits[job.Control], r.source.lookUp(job.ControlWithout))
+		r.checker.noteRound(r.source.commits[job.Commit], pair{b, control})
 		r.compile(job, control, func(failure string) {
 			if done.ControlFailure = failure; failure == "" && job.PublishControl {
 				done.ControlBuild = control.id

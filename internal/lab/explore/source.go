@@ -40,8 +40,13 @@ type commit struct {
 	build       *build
 	// builtWithout has the commits that builders were told to leave out, for each time that they built it.
 	builtWithout [][]*commit
-	// named means that Fleetwave has called it a culprit at some time.
-	named bool
+	// rounds has the trees that builders were told to compare, for each round of its trial.
+	rounds []pair
+	// heldAt is when Fleetwave first showed that it had lost a round, or zero. overtaken means that a rollout has left it out.
+	heldAt    time.Duration
+	overtaken bool
+	// heldByOrder means that an operator has held it at some time.
+	heldByOrder bool
 }
 
 // A build is what one tree builds into, or would if it compiled, or else a program that an operator ships. Equal trees give the
@@ -51,6 +56,8 @@ type build struct {
 	// changes are the commits whose changes the tree has, oldest first, and unfixed are those of them whose defects it has.
 	changes, unfixed []*commit
 	defects          []*defect
+	// pushed means that a builder has put its tree in the repository, under a ref of its own.
+	pushed bool
 	// compiles and starts are all the times that it has been built, and started on a host.
 	compiles, starts []*attempt
 }
@@ -188,9 +195,17 @@ func (s *source) buildWith(changes []*commit) *build {
 // buildWithout returns the build of a commit with some others reverted, and whether git could do that without a conflict.
 func (s *source) buildWithout(c *commit, leftOut []*commit) (b *build, clean bool) {
 	leftOut = slices.DeleteFunc(slices.Clone(leftOut), func(other *commit) bool { return other.number > c.number })
-	return s.buildWith(undo(c.build.changes, leftOut)), !slices.ContainsFunc(leftOut, func(other *commit) bool {
-		return len(without(c.build.conflictingWith(other), leftOut)) > 0
-	})
+	return s.buildWith(undo(c.build.changes, leftOut)), len(c.build.conflictsOfLeavingOut(leftOut)) == 0
+}
+
+// conflictsOfLeavingOut returns those of some commits that a change which stays in the tree keeps from being taken out.
+func (b *build) conflictsOfLeavingOut(leftOut []*commit) (stuck []*commit) {
+	for _, c := range slices.Backward(leftOut) {
+		if len(without(b.conflictingWith(c), without(leftOut, stuck))) > 0 {
+			stuck = append(stuck, c)
+		}
+	}
+	return stuck
 }
 
 // buildByHand makes a program that comes from no commit. Its defect may be nil.

@@ -115,7 +115,6 @@ var Bugs = []Bug{
 	{
 		Name: "trim-the-canary-bake", Promise: "P6", What: "a canary run passes after a quarter of its bake",
 		Edits: []Edit{
-			{"internal/control/rollout/canaryrun.go", "r.askHealth(fleet.Millis(r.policy.BakeMs))", "r.askHealth(fleet.Millis(r.policy.BakeMs / 4))"},
 			{"internal/control/rollout/canaryrun.go", "r.healthyFor(fleet.Millis(r.policy.BakeMs))", "r.healthyFor(fleet.Millis(r.policy.BakeMs / 4))"},
 			{"internal/control/state/canaries.go", "+side.BakeMs", "+side.BakeMs/4"},
 		},
@@ -153,37 +152,43 @@ var Bugs = []Bug{
 	{
 		Name: "revert-without-a-trial", Promise: "P9", What: "a commit that is only the likely culprit is reverted",
 		Edits: []Edit{
-			{"internal/control/state/reverts.go", "case !e.Convicted:", "case false:"},
+			{"internal/control/state/reverts.go", "case len(e.CulpritProvedBy) == 0:", "case false:"},
+			{"internal/control/state/reverts.go", `refusal == "" && !e.Convicted && !(old != nil && e.Named)`, "false"},
 			{"internal/control/state/reverts.go", "e != nil && e.Convicted && !e.Fixed", "e != nil && !e.Fixed"},
 		},
 		Check: []string{"explore", "--with", "reverts", "--seeds", "100"},
 	},
 	{
-		Name: "ship-a-trial-build", Promise: "P9", What: "the train takes a build that leaves out a suspect, before that has been reverted",
-		Edits: []Edit{{"internal/control/state/line.go", "ahead.Ahead, ahead.Fault, ahead.skipped = true, e.Fault,", "ahead.skipped ="}},
-		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "20"},
+		Name: "overtake-a-suspect", Promise: "P9", What: "the train takes a build that leaves out a suspect, before that has lost a round",
+		Edits: []Edit{{"internal/control/judge/line.go", "e.Provisional || lacked.HoldReason() == api.Hold_REASON_SUSPECT", "false"}},
+		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "40"},
 	},
 	{
-		Name: "convict-in-one-round", Promise: "P5", What: "the first round of a trial on hosts is enough for a conviction",
+		Name: "hold-whatever-the-round-shows", Promise: "P9", What: "a commit that passes its round is held all the same",
+		Edits: []Edit{{"internal/control/judge/trial.go", "\t\treturn api.Round_OUTCOME_PASSED", "\t\treturn api.Round_OUTCOME_LOST"}},
+		Check: []string{"incidents", "--count", "40"},
+	},
+	{
+		Name: "revert-at-once", Promise: "P9", What: "a culprit is reverted without waiting for source.revert_after",
+		Edits: []Edit{{"internal/control/judge/verdict.go", "e.Trial.Began.GetFleetMs()+b.RevertAfter.Milliseconds()", "0"}},
+		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "40"},
+	},
+	{
+		Name: "keep-the-sides", Promise: "P5", What: "each round gives the suspect the hosts that it has failed on, so one sick host can convict",
 		Edits: []Edit{
-			{"internal/control/state/canaries.go", "case suspect.Round == 1:", "case suspect.Round == 1 && !suspect.Outlasted:"},
-			{"internal/control/state/canaries.go", "case suspect.Outlasted && firstRound.GetOutlasted():", "case suspect.Outlasted:"},
+			{"internal/control/rollout/trials.go", "sides[len(sides)-1-i].Hosts", "sides[i].Hosts"},
+			{"internal/control/judge/verdict.go", "oneHost := t.OnHosts && len(t.LostOn) < 2", "oneHost := false"},
 		},
-		Check: []string{"explore", "--with", "canaries", "--seeds", "20"},
+		Check: []string{"explore", "--with", "canaries", "--seeds", "40"},
 	},
 	{
-		Name: "keep-the-sides", Promise: "P5", What: "the second round of a trial does not swap the hosts, so one sick host can convict",
-		Edits: []Edit{{"internal/control/state/canaries.go", "other := round.Sides[1-i]", "other := round.Sides[i]"}},
-		Check: []string{"explore", "--with", "canaries", "--seeds", "20"},
+		Name: "convict-on-one-round", Promise: "P9", What: "the first round of a trial is enough for a conviction",
+		Edits: []Edit{{"internal/control/judge/verdict.go", "lossesToName = 2", "lossesToName = 1"}},
+		Check: []string{"explore", "--with", "reverts", "--seeds", "40"},
 	},
 	{
-		Name: "convict-on-one-build", Promise: "P9", What: "the first round of a trial on builders is enough for a conviction",
-		Edits: []Edit{{"internal/control/state/results.go", "failuresToConvict = 2", "failuresToConvict = 1"}},
-		Check: []string{"explore", "--with", "reverts", "--seeds", "20"},
-	},
-	{
-		Name: "ignore-the-control", Promise: "P9", What: "a commit that fails to build is convicted although its parent fails too",
-		Edits: []Edit{{"internal/control/state/commits.go", `ControlFailed: done.ControlFailure != ""`, "ControlFailed: false"}},
+		Name: "ignore-the-control", Promise: "P9", What: "a commit that fails to build loses its round although its control fails too",
+		Edits: []Edit{{"internal/control/state/trials.go", "done.ControlBuild, done.ControlFailure)", `done.ControlBuild, "")`}},
 		Check: []string{"incidents", "--count", "10"},
 	},
 	{
@@ -198,7 +203,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "blame-the-child", Promise: "P9", What: "a commit that fails in a wave is named although its parent has not succeeded",
-		Edits: []Edit{{"internal/control/state/line.go", " && svc.parentOutdid(e.Parent, e.bar):", ":"}},
+		Edits: []Edit{{"internal/control/state/line.go", "case svc.parentOutdid(e.Parent, e.Bar):", "default:"}},
 		Check: []string{"explore", "--seeds", "20"},
 	},
 	{

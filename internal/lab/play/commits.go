@@ -114,7 +114,7 @@ func (c *commits) await(ctx context.Context) error {
 
 func (c *commits) canariesAreBusy() bool {
 	for _, commit := range c.known {
-		if commit.Canary != nil && commit.Canary.Ended == nil {
+		if commit.Canary != nil && commit.Canary.Ended == nil || c.service.Holds() && branch.AwaitsVerdict(commit) {
 			return true
 		}
 	}
@@ -180,7 +180,7 @@ func (c *commits) measure(record *result.Record, out *result.Step) {
 	rollouts, successes := c.rollouts(), c.successes()
 	out.Floor = result.Of(float64(c.Scenario.CommitsFloor(c.spec.Commits)))
 	if err := c.service.ReadBranch(func(b *branch.Branch) {
-		out.Commits = b.Figures(c.number, successes, func(id string) bool { return c.known[id].GetCulpritBecause() != "" })
+		out.Commits = b.Figures(c.number, successes, func(id string) *api.Commit { return c.known[id] })
 		out.Barred = b.Positions(c.number, c.bars.wasBarred)
 	}); err != nil {
 		c.Violation("%v", err)

@@ -135,11 +135,13 @@ type Commits struct {
 	Rollouts   int   `json:"rollouts"`
 	RolledBack int   `json:"rolled_back"`
 	Culprits   []int `json:"culprits"`
+	// Held has the positions of the commits that were ever held for a failure of their own.
+	Held []int `json:"held"`
 	// Reverted has the positions of the culprits that Fleetwave reverted, and of the commits that went with them.
 	Reverted []int `json:"reverted"`
 	// Barred has those of the commits of which any build was barred, whether or not the fault was their own.
 	Barred []int `json:"barred"`
-	// NeverSound has those of the commits that could not ship, because the step ended before the fault under them was fixed.
+	// NeverSound has those of the commits that could not ship, because the step ended before a fault that they cannot do without was fixed.
 	NeverSound []int `json:"never_sound,omitempty"`
 	// SwitchesPerHost and HostsOnBadBuilds leave out the canaries.
 	SwitchesPerHost  Number `json:"switches_per_host"`

@@ -25,8 +25,8 @@ func (r *Result) Summary() string {
 		}
 		if c := s.Commits; c != nil {
 			m := c.MergeToHealthy
-			line("    merge_to_healthy_s p50=%s p99=%s max=%s rollouts=%d culprits=%v",
-				show(m.P50), show(m.P99), show(m.Max), c.Rollouts, c.Culprits)
+			line("    merge_to_healthy_s p50=%s p99=%s max=%s rollouts=%d culprits=%v held=%v",
+				show(m.P50), show(m.P99), show(m.Max), c.Rollouts, c.Culprits, c.Held)
 			line("    reverted=%v barred=%v switches_per_host=%s hosts_on_bad_builds=%d built_to_ready_s=%s builder_copies=%s",
 				c.Reverted, c.Barred, show(c.SwitchesPerHost), c.HostsOnBadBuilds, show(c.BuiltToReady), show(c.BuilderCopies))
 			line("    whole_uploads=%s host_written_copies=%s store_written_copies=%s",

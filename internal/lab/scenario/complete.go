@@ -189,6 +189,9 @@ func (c *completion) service(s *Service) {
 	if s.CI != nil {
 		c.time("ci.jitter_s", &s.CI.Jitter)
 	}
+	orDefault(&s.RevertAfter, s.Deadline*600/2700)
+	c.time("revert_after_s", &s.RevertAfter)
+	c.time("ignore_silent_s", &s.IgnoreSilent)
 	orDefault(&s.OnCulprit, OnCulpritWait)
 	c.oneOf("on_culprit", s.OnCulprit, OnCulpritWait, OnCulpritRevert)
 	c.within("canary.groups", float64(s.Canary.Groups), maxServers)

@@ -20,11 +20,12 @@ func (s *Scenario) ShipFloor(service string, sizeBytes int64) Seconds {
 	return Seconds(float64(sizeBytes) * 8 / 1e6 / mbit[len(mbit)-Quorum(len(mbit))])
 }
 
-// CommitsFloor is the least time from merge to healthy that a stream of commits can be promised: the build, and two
-// rollouts, since a commit can just miss a train.
+// CommitsFloor is the least time from merge to healthy that a stream of commits can be promised: the build, the canary run,
+// and two rollouts, since a commit can just miss a train.
 func (s *Scenario) CommitsFloor(c *Commits) Seconds {
 	svc := s.Service(c.Service)
-	return svc.Build + 2*Seconds(len(svc.WavesPercent))*(svc.Bake+svc.StartOf(c.Behaviour))
+	bakes := 2*len(svc.WavesPercent) + min(svc.Canary.Groups, 1)
+	return svc.Build + Seconds(bakes)*(svc.Bake+svc.StartOf(c.Behaviour))
 }
 
 // flowTo is the greatest rate from the first store's region into another. Routers carry no transit, so a region passes

@@ -59,11 +59,6 @@ func (b *builder) Reverts(service, commit string) []string {
 	return b.w.service(service).commits[commit].reverts
 }
 
-func (b *builder) Conflicting(service, culprit string) []string {
-	reverted := b.w.service(service).branch.ToRevert(culprit)
-	return reverted[min(1, len(reverted)):]
-}
-
 func (b *builder) PushRevert(by *world.Process, service, culprit, tip string, then func()) {
 	svc := b.w.service(service)
 	push := func() {
@@ -77,7 +72,7 @@ func (b *builder) PushRevert(by *world.Process, service, culprit, tip string, th
 func (b *builder) Build(job *world.Job) {
 	svc, done := b.w.service(job.Service), &api.FinishCommitRequest{}
 	b.followBases(job)
-	c, parent := svc.commits[job.Commit], svc.commits[job.Control]
+	c, parent := svc.commits[job.Tip], svc.commits[job.Control]
 	finish := func() { b.Order(job.Finish(done), func(state.Result) { job.End() }) }
 	output, outage := c.build, job.Lacks(scenario.OfBuilds)
 	var control *build
@@ -91,7 +86,7 @@ func (b *builder) Build(job *world.Job) {
 		switch {
 		case job.Over:
 		case output == nil || parent != nil && control == nil:
-			done = &api.FinishCommitRequest{Conflicts: true}
+			done = &api.FinishCommitRequest{Conflicts: true, ConflictsWith: done.ConflictsWith}
 			finish()
 		case outage, output.behaviour.Kind == scenario.BuildFails, output.behaviour.Kind == scenario.BuildFlaky && !c.flaked.Swap(true):
 			done.Failure = "exit status 1"
@@ -113,7 +108,9 @@ func (b *builder) Build(job *world.Job) {
 			control, _ = svc.buildWithout(parent, job.ControlWithout)
 		}
 		if len(job.Without) > 0 {
-			output, done.BuiltFrom = svc.buildWithout(c, job.Without)
+			if output, done.BuiltFrom = svc.buildWithout(c, job.Without); output == nil {
+				_, done.ConflictsWith = svc.branch.Undo(c.Commit, job.Without)
+			}
 		}
 	}, func() {
 		if output == nil || parent != nil && control == nil {

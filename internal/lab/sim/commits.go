@@ -5,9 +5,11 @@ import (
 	"crypto/sha1"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/lab/branch"
 	"github.com/fleetwave/fleetwave/internal/lab/history"
 	"github.com/fleetwave/fleetwave/internal/lab/program"
@@ -34,7 +36,7 @@ type commit struct {
 func (svc *service) startBranch() {
 	root := &branch.Plan{}
 	root.Position, root.Start, root.Conduct.Behaviour = 1, new(svc.latest), svc.first.behaviour
-	svc.branch.Service = svc.Name
+	svc.branch.Service, svc.branch.Holds = svc.Name, svc.Holds()
 	svc.branch.Merged("root", 0, svc.branch.Compose(root), root)
 }
 
@@ -164,13 +166,18 @@ func (st *step) commitsDone() bool {
 		st.busyAt = now
 		return false
 	}
-	last := svc.branch.Head()
+	record, _ := st.w.world.Log.Truth.Service(svc.Name)
+	last, lastMerge := svc.branch.Head(), st.began+st.mergeTimes[len(st.mergeTimes)-1]
+	if st.ended == 0 && svc.Holds() && now < lastMerge+svc.Deadline.Duration() && slices.ContainsFunc(record.Commits, branch.AwaitsVerdict) {
+		st.busyAt = now
+		return false
+	}
 	if last.Sound || st.ended > 0 {
 		return true
 	}
-	record, _ := st.w.world.Log.Truth.Service(svc.Name)
 	known := record.CommitByID(last.Commit)
-	if record.Running() != nil || known.GetBuilt() == nil || known.Build != "" && record.Barred(known.Build) == nil {
+	settled := known.GetShipped() != nil || known.GetCulpritBecause() != "" || known.GetCanary().GetResult() == api.CanaryRun_RESULT_FAILED
+	if record.Running() != nil || known.GetBuilt() == nil || known.Build != "" && record.Barred(known.Build) == nil && !settled {
 		st.busyAt = now
 	}
 	return now >= st.busyAt+quiet
@@ -180,9 +187,7 @@ func (st *step) measureCommits(record *result.Record, out *result.Step) {
 	svc := st.service
 	known, _ := st.w.world.Log.Truth.Service(svc.Name)
 	out.Floor = result.Of(float64(st.w.CommitsFloor(st.Commits)))
-	out.Commits = svc.branch.Figures(st.number, st.successes(), func(id string) bool {
-		return known.CommitByID(id).GetCulpritBecause() != ""
-	})
+	out.Commits = svc.branch.Figures(st.number, st.successes(), known.CommitByID)
 	out.Ending, out.MostExposed = st.endings(record)
 	record.MeasureHosts(out.Commits, svc.Name, st.began, st.ended)
 	for _, r := range st.rollouts() {

@@ -52,6 +52,7 @@ func (s *Service) createRepository(first program.Recipe) error {
 	if err := errors.Join(err1, err2, s.followPushes()); err != nil {
 		return err
 	}
+	s.branch.Holds = s.Holds()
 	plan := &branch.Plan{Change: program.Change{Position: 1, Start: &first.Payload, Conduct: program.Conduct{Behaviour: first.Behaviour}}}
 	_, err := s.Merge(plan)
 	s.bed.workers.Go(s.followBranch)

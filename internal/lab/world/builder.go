@@ -36,12 +36,13 @@ type builderNode struct {
 	read map[string]time.Duration
 }
 
-// A Job is a builder's claim on one commit.
+// A Job is a builder's claim on one tree, or on the two of a round.
 type Job struct {
-	Service, Commit string
-	Attempt         uint32
-	// Without has the commits that the build is to leave out.
-	Without []string
+	ID, Service string
+	// Commit is the one that the job is about. Tip is the position to build, and Without has the commits to leave out of that.
+	Commit, Tip string
+	Without     []string
+	Attempt     uint32
 	// Control is set for a round of a trial. That commit is built at the same time.
 	Control string
 	// PublishControl means that the trial is on hosts, which need the control's build too. ControlWithout is what that leaves out.
@@ -140,8 +141,8 @@ func (b *builderNode) claim() {
 			if t.over || b.life != life {
 				return false
 			}
-			if svc, commit := t.driver.Leader.Claim(t.stamp(), b.Name); commit != nil {
-				reply(b.newJob(svc.BuildJob(commit)).begin)
+			if claim := t.driver.Leader.Claim(t.stamp(), b.Name); claim != nil {
+				reply(b.newJob(claim).begin)
 				return false
 			}
 			if t.Now() >= giveUpAt {
@@ -153,12 +154,9 @@ func (b *builderNode) claim() {
 }
 
 func (b *builderNode) newJob(claim *api.ClaimCommitResponse) *Job {
-	job := &Job{Service: claim.Service.Name, Commit: claim.Commit.Id, Attempt: claim.Commit.Rebuilds + 1, Control: claim.Control, builder: b}
-	for _, change := range claim.LeaveOut {
-		job.Without = append(job.Without, change.Commit)
-	}
-	if job.PublishControl = claim.PublishControl; !job.PublishControl {
-		job.ControlWithout = job.Without
+	job := &Job{
+		ID: claim.Job, Service: claim.Service.Name, Commit: claim.Commit.Id, Tip: claim.Tree.Commit, Without: claim.Tree.Without,
+		Attempt: claim.Commit.Rebuilds + 1, Control: claim.Control, PublishControl: claim.PublishControl, builder: b,
 	}
 	for _, change := range claim.ControlLeaveOut {
 		job.ControlWithout = append(job.ControlWithout, change.Commit)
@@ -183,7 +181,7 @@ func (j *Job) begin() {
 }
 
 func (j *Job) extend(t *Term, reply func(func())) {
-	if t.driver.Leader.ExtendClaim(t.stamp(), j.builder.Name, j.Service, j.Commit) {
+	if t.driver.Leader.ExtendClaim(t.stamp(), j.builder.Name, j.Service, j.ID) {
 		reply(func() {})
 	} else {
 		reply(j.End)
@@ -193,7 +191,7 @@ func (j *Job) extend(t *Term, reply func(func())) {
 // AwaitTurn calls then once the leader lets the job upload its build, unless the job is over by then.
 func (j *Job) AwaitTurn(then func()) {
 	j.builder.call(func(t *Term, reply func(func())) {
-		mustWait := t.driver.Leader.MustWaitToUpload(t.stamp(), j.Service, j.Commit)
+		mustWait := t.driver.Leader.MustWaitToUpload(t.stamp(), j.Service, j.ID)
 		reply(func() {
 			switch {
 			case j.Over:
@@ -212,7 +210,7 @@ func (j *Job) Lacks(of string) bool { return j.builder.Lacks(of) }
 // Finish returns the command that reports an outcome of the job.
 func (j *Job) Finish(outcome *api.FinishCommitRequest) *api.Command {
 	outcome.Service, outcome.Commit, outcome.Attempt = j.Service, j.Commit, j.Attempt
-	outcome.Without, outcome.Control, outcome.TookMs = j.Without, j.Control, (j.builder.Now() - j.began).Milliseconds()
+	outcome.Without, outcome.Job, outcome.TookMs = j.Without, j.ID, (j.builder.Now() - j.began).Milliseconds()
 	return &api.Command{By: j.builder.Name, Service: j.Service, Kind: &api.Command_FinishCommit{FinishCommit: outcome}}
 }
 

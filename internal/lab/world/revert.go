@@ -14,8 +14,6 @@ type Reverter interface {
 	Repository
 	// Reverts returns the commits that a commit of the branch reverts. It may be called on any clock.
 	Reverts(service, commit string) []string
-	// Conflicting returns the later commits that a revert of a culprit would take out too. It may be called on any clock.
-	Conflicting(service, culprit string) []string
 	// PushRevert adds to the branch a revert of a culprit and of the later commits that conflict with it, but only if the
 	// branch still ends in tip, as git would. Either way it then calls back on the builder's clock, by when Branch has the result.
 	PushRevert(by *Process, service, culprit, tip string, then func())
@@ -58,7 +56,7 @@ func (b *builderNode) revert(repository Reverter, service, culprit string, then 
 		})
 		return
 	}
-	claim := &api.ExtendClaimRequest{Service: service, Commit: culprit, Revert: true, Conflicting: repository.Conflicting(service, culprit)}
+	claim := &api.ExtendClaimRequest{Service: service, Commit: culprit, Revert: true}
 	b.call(func(t *Term, reply func(func())) {
 		if answer := t.driver.Leader.ConfirmRevert(t.stamp(), b.Name, claim); answer.Lost || answer.Wait {
 			reply(func() { b.After(pollEvery, then) })

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/operator/diagnosis"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
@@ -139,6 +140,9 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	if found.Rollout != "" {
 		t.add("Rollout", found.Rollout)
 	}
+	if len(found.Lacks) > 0 {
+		t.addf("Without", "%s: that release lacks these earlier commits, which are held", fleet.ShortIDs(found.Lacks))
+	}
 	if found.ForgeTrouble != "" {
 		t.add("Forge", found.ForgeTrouble)
 	}
@@ -178,26 +182,70 @@ func addCommitList(t *table, label string, commits []*api.Commit) {
 	}
 }
 
+// commitOrder returns a command that gives an order about a commit, in the one service that has it. done says what then happens.
+func (a *app) commitOrder(use, short, done string, give func(context.Context, *api.CommitOrder) (*api.Done, error)) (*cobra.Command, *api.CommitOrder) {
+	order := &api.CommitOrder{}
+	c := a.order(use, short, func(ctx context.Context, key string, args []string) error {
+		found, err := a.client.GetCommit(ctx, &api.GetCommitRequest{Service: order.Service, Commit: args[0]})
+		if err != nil {
+			return err
+		}
+		if order.Service == "" && len(found.Others) > 0 {
+			return usageError("several services have that commit: choose one with --service")
+		}
+		order.Key, order.Service, order.Commit = key, found.Service, found.Commit.GetId()
+		answer, err := give(ctx, order)
+		if err != nil {
+			return orderError(err, key)
+		}
+		return a.showf(answer, done, fleet.Short(order.Commit), order.Service)
+	})
+	a.serviceFlag(c, &order.Service, "the `service`, if several have the commit")
+	return c, order
+}
+
 func (a *app) rebuildCommand() *cobra.Command {
-	var service string
-	c := a.order("rebuild COMMIT", "Retry the failed build of a commit",
-		func(ctx context.Context, key string, args []string) error {
-			found, err := a.client.GetCommit(ctx, &api.GetCommitRequest{Service: service, Commit: args[0]})
-			if err != nil {
-				return err
-			}
-			if service == "" && len(found.Others) > 0 {
-				return usageError("several services have that commit: choose one with --service")
-			}
-			done, err := a.client.Rebuild(ctx, &api.RebuildRequest{Key: key, Service: found.Service, Commit: found.Commit.GetId()})
-			if err != nil {
-				return orderError(err, key)
-			}
-			return a.showf(done, "Commit %[1]s of %[2]s will be built again. Follow it with `fleetwave where %[1]s --wait 30m`.",
-				short(found.Commit.GetId()), found.Service)
+	c, _ := a.commitOrder("rebuild COMMIT", "Retry the failed build of a commit",
+		"Commit %[1]s of %[2]s will be built again. Follow it with `fleetwave where %[1]s --wait 30m`.",
+		func(ctx context.Context, order *api.CommitOrder) (*api.Done, error) {
+			return a.client.Rebuild(ctx, &api.RebuildRequest{Key: order.Key, Service: order.Service, Commit: order.Commit})
 		})
-	a.serviceFlag(c, &service, "the `service`, if several have the commit")
 	return c
+}
+
+func (a *app) holdCommand() *cobra.Command {
+	c, order := a.commitOrder("hold COMMIT", "Keep a commit that has yet to ship out of every release",
+		"Commit %[1]s of %[2]s is held, with those that need it, until `fleetwave free %[1]s`. `fleetwave where %[1]s` says whether later commits ship.",
+		func(ctx context.Context, order *api.CommitOrder) (*api.Done, error) {
+			return a.client.HoldCommit(ctx, order)
+		})
+	c.Flags().StringVar(&order.Reason, "reason", "", "why, for its author and the audit record (required)")
+	return c
+}
+
+func (a *app) freeCommand() *cobra.Command {
+	c, order := a.commitOrder("free COMMIT", "Let a held commit ship, once its build passes the canaries",
+		"Commit %[1]s of %[2]s is free. Follow it with `fleetwave where %[1]s --wait 30m`.",
+		func(ctx context.Context, order *api.CommitOrder) (*api.Done, error) {
+			return a.client.FreeCommit(ctx, order)
+		})
+	c.Flags().StringVar(&order.Reason, "reason", "", "why, for the audit record")
+	return c
+}
+
+// holdState says in a few words why a commit is held.
+func holdState(c *api.Commit) string {
+	switch c.Hold.GetReason() {
+	case api.Hold_REASON_SUSPECT:
+		return "on trial"
+	case api.Hold_REASON_ORDER:
+		return fmt.Sprintf("held by %s: %s", c.HoldOrder.GetBy(), c.HoldOrder.GetReason())
+	case api.Hold_REASON_NEEDS:
+		return "held: it needs " + fleet.ShortIDs(c.Hold.Needs)
+	case api.Hold_REASON_RETURNING:
+		return "freed, and ships with the next build"
+	}
+	return "held: it " + fleet.Losses(c.Trial)
 }
 
 func (a *app) commitsCommand() *cobra.Command {
@@ -246,10 +294,12 @@ func commitState(c *api.Commit, barredBecause string) string {
 		return "culprit " + certainty(c)
 	case c.ShippedIn != "":
 		return fmt.Sprintf("shipped in %s, after %s", c.ShippedIn, between(c.Seen, c.Shipped))
+	case c.Hold != nil:
+		return holdState(c)
 	case len(c.Without) > 0 && len(c.FailedOn) > 0:
 		return "did not build, even without " + short(c.Without[0])
 	case len(c.Without) > 0:
-		return "waiting to ship with the revert of " + short(c.Without[0])
+		return "waiting to ship without " + short(c.Without[0])
 	case c.BuildFailure != "":
 		return "did not build"
 	case barredBecause != "" && (c.Canary == nil || c.Canary.Result == api.CanaryRun_RESULT_PASSED):

@@ -38,6 +38,8 @@ type plan struct {
 	// RevertsPerHour is zero unless culprits are reverted.
 	RevertsPerHour  uint32 `json:"reverts_per_hour,omitempty"`
 	ProposesReverts bool   `json:"proposes_reverts,omitempty"`
+	// HoldsCommits means that later commits ship without one that fails.
+	HoldsCommits bool `json:"holds_commits,omitempty"`
 	// Forge is the address of the project whose commits get statuses.
 	Forge string   `json:"forge,omitempty"`
 	Paths []string `json:"paths,omitempty"`
@@ -145,7 +147,7 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		p.Traffic = "judge"
 	}
 	p.Paths = next.Source.GetPaths()
-	if fleet.RevertsCulprits(next.Source) {
+	if p.HoldsCommits = fleet.HoldsCommits(next.Source); fleet.RevertsCulprits(next.Source) {
 		p.RevertsPerHour, p.ProposesReverts = next.Source.MaxRevertsPerHour, next.Source.OnCulprit == api.Source_ON_CULPRIT_PROPOSE
 	}
 	if forge := next.Source.GetForge(); forge != nil {
@@ -303,6 +305,9 @@ func (a *app) printPlan(p *plan) {
 	}
 	if p.Forge != "" {
 		t.add("Statuses", "each commit gets one at "+p.Forge)
+	}
+	if p.HoldsCommits {
+		t.add("Holds", "later commits ship without one that fails, unless it changes source.in_order")
 	}
 	if p.RevertsPerHour > 0 {
 		how := "builders push a revert of each to the branch"

@@ -169,10 +169,16 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 		}
 	}
 	for _, c := range s.Suspects {
-		t.addf("Suspect", "%s (%s): it failed where its parent did not, and is on trial beside it", short(c.Id), c.Subject)
+		t.addf("Suspect", "%s (%s): it failed where the branch without it did not, and is on trial", short(c.Id), c.Subject)
 	}
 	for _, c := range s.Culprits {
 		t.addf("Culprit", "%s (%s): %s", short(c.Id), c.Subject, commitState(c, ""))
+	}
+	for _, c := range s.Held {
+		t.addf("Held", "%s (%s): %s; see `fleetwave where %[1]s`", short(c.Id), c.Subject, strings.TrimPrefix(holdState(c), "held: "))
+	}
+	if more := int(s.HeldCommits) - len(s.Held); more > 0 {
+		t.addf("", "and %d more: see `fleetwave commits %s`", more, s.Service)
 	}
 	a.printf("%s\n\n%s", t, regionTable(s, false))
 	if flow := describeSources(s.Flow); flow != "" && bringsBuild(s.Rollout) && s.Rollout.Ending == nil {

@@ -58,6 +58,12 @@ func sourceFields(s *api.Source) fields {
 			name := v.oneOf("wait", "revert", "propose")
 			s.OnCulprit = api.Source_OnCulprit(api.Source_OnCulprit_value["ON_CULPRIT_"+strings.ToUpper(name)])
 		},
+		// Lets commits ship around one that keeps failing. `on_culprit: revert` always does. Default: `false`.
+		"hold": func(v value) { s.Hold = v.oneOf("true", "false") == "true" },
+		// How long a culprit must have been failing before it is reverted. Default: `10m`, or `0s` if later commits wait for it.
+		"revert_after": func(v value) { s.RevertAfterMs = new(v.millis(0)) },
+		// Paths, written as for `paths`, whose commits are never left out or reverted, such as migrations. Later commits wait for those.
+		"in_order": func(v value) { s.InOrder = v.texts() },
 		// Further culprits wait for a person. Default: `30`.
 		"max_reverts_per_hour": func(v value) { s.MaxRevertsPerHour = v.count() },
 		// The absolute path, on the builders, of a file with `USER:TOKEN`, a token or an SSH key. Default: as for fetching.

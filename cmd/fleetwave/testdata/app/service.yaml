@@ -5,6 +5,7 @@ source:
   output: out
   poll: 100ms
   on_culprit: revert
+  revert_after: 0s
 run:
   command: [sh, run]
   user: $USER

@@ -6,10 +6,13 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -24,6 +27,8 @@ type Log struct {
 	Time time.Duration
 	// WallOffset is how wrong the wall clock is.
 	WallOffset time.Duration
+	// RefusesRefs means that builders cannot push the trees that leave commits out.
+	RefusesRefs bool
 	// OtherService, if set, takes the place of ServiceName.
 	OtherService string
 
@@ -133,7 +138,11 @@ func (l *Log) Enrol(role api.Role, nodes ...*api.Node) {
 // Register registers the build that a word stands for, as held by these stores.
 func (l *Log) Register(word string, stores ...string) string {
 	l.T.Helper()
-	id := BuildID(word)
+	return l.register(BuildID(word), stores...)
+}
+
+func (l *Log) register(id string, stores ...string) string {
+	l.T.Helper()
 	l.Must(&api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: &api.RegisterBuildRequest{Build: id, SizeBytes: 1}}})
 	l.Must(&api.Command{Kind: &api.Command_BuildStored{BuildStored: &api.BuildStored{Build: id, Stores: stores}}})
 	return id
@@ -170,35 +179,67 @@ func (l *Log) Built(ids ...string) {
 // BuiltAs says that the present attempt at a commit has made the ready build that a word stands for.
 func (l *Log) BuiltAs(id, word string) {
 	l.T.Helper()
-	l.Finish("", &api.FinishCommitRequest{Commit: id, Build: l.Publish(word), BuiltFrom: "ref-" + id})
+	l.Finish("", &api.FinishCommitRequest{Commit: id, Build: l.Publish(word)})
 }
 
-// Paired says that a suspect has been built again beside its control, and that the two have the bytes that these words stand for.
-func (l *Log) Paired(id, word, control string) {
-	l.T.Helper()
-	l.Finish("builder-a", &api.FinishCommitRequest{Commit: id, ControlBuild: l.Publish(control), Build: l.Publish(word), BuiltFrom: "ref-" + id})
+// Word returns the word that stands for the build of a tree: the commit's id, and then a minus before each commit that it lacks.
+func Word(tree *api.Tree) string {
+	return strings.Join(append([]string{tree.Commit}, tree.Without...), " -")
 }
 
-// Reproduce plays a builder whose builds are reproducible, for every suspect that has yet to be built beside its control, and after it.
+// Reproduce plays a builder whose builds are reproducible, for every round on hosts that has yet to be built.
 func (l *Log) Reproduce() {
 	l.T.Helper()
-	for range 2 {
-		for _, e := range l.Svc().Line() {
-			if e.Suspect && e.Status == state.Failed && !e.Control.Conclusive && l.Svc().MayBuild(e.Commit) {
-				l.Finish("builder-a", &api.FinishCommitRequest{Commit: e.Id, Build: e.Build, ControlBuild: e.Control.Build, BuiltFrom: "ref-" + e.Id})
+	for _, job := range l.Svc().Agenda() {
+		if job.Round != nil && job.Round.OnHosts && l.Svc().NeedsBuilder(job) {
+			done := &api.FinishCommitRequest{Commit: job.Id, Build: l.buildOf(job.Round.Suspect.Tree)}
+			if control := job.Round.Control; control.EarlierBuild != "" {
+				done.ControlBuild = l.register(control.EarlierBuild, "store-a", "store-b")
+			} else {
+				done.ControlBuild = l.Publish(control.StandsFor)
 			}
+			l.FinishJob("builder-a", l.Svc().BuildJob(job), done)
 		}
 	}
 }
 
-// Finish reports the result of the job that a builder would be given for a commit now.
+// buildOf returns the build that a tree has had, or else the one that its Word stands for. It is ready.
+func (l *Log) buildOf(tree *api.Tree) string {
+	for _, r := range slices.Backward(l.Svc().CommitByID(tree.Commit).Results) {
+		if r.Build != "" && slices.Equal(r.Without, tree.Without) {
+			l.register(r.Build, "store-a", "store-b")
+			return r.Build
+		}
+	}
+	return l.Publish(Word(tree))
+}
+
+// Entry returns a commit's entry in the line, or nil.
+func (l *Log) Entry(id string) *judge.Entry { return l.Svc().Line().Entry(l.Svc().CommitByID(id)) }
+
+// Finish reports the result of the job that a builder would be given for a commit now. If the commit is on trial, that is its next round.
 func (l *Log) Finish(builder string, done *api.FinishCommitRequest) {
 	l.T.Helper()
+	e := l.Entry(done.Commit)
+	if e != nil && e.Next != nil {
+		l.Time = max(l.Time, e.Next.Due)
+		l.Must(&api.Command{Kind: &api.Command_BeginRound{BeginRound: &api.BeginRound{Commit: e.Id}}})
+		e = l.Entry(done.Commit)
+	}
+	job, inRound := e.RoundJob()
+	if !inRound {
+		job = cmp.Or(e, &judge.Entry{Commit: l.Svc().CommitByID(done.Commit)}).Job()
+	}
+	l.FinishJob(builder, l.Svc().BuildJob(job), done)
+}
+
+// FinishJob reports the result of a job.
+func (l *Log) FinishJob(builder string, job *api.ClaimCommitResponse, done *api.FinishCommitRequest) {
+	l.T.Helper()
 	l.Time += time.Millisecond // Results are ordered by their times.
-	job := l.Svc().BuildJob(l.Svc().CommitByID(done.Commit))
-	done.Attempt, done.Without, done.Control = job.Commit.Rebuilds+1, job.Commit.Without, job.Control
-	if done.Without == nil {
-		done.BuiltFrom = ""
+	done.Commit, done.Job, done.Attempt, done.Without, done.BuiltFrom = job.Commit.Id, job.Job, job.Commit.Rebuilds+1, job.Tree.Without, ""
+	if len(done.Without) > 0 && !l.RefusesRefs {
+		done.BuiltFrom = "ref-" + job.Tree.Commit
 	}
 	l.Must(&api.Command{By: builder, Kind: &api.Command_FinishCommit{FinishCommit: done}})
 }
@@ -209,13 +250,13 @@ func (l *Log) FailedOn(builder, id string) {
 	l.Finish(builder, &api.FinishCommitRequest{Commit: id, Failure: "exit status 1"})
 }
 
-// Broke says that commits do not build, and that those which become suspects fail their trials.
+// Broke says that commits do not build, and that those which become suspects lose two rounds.
 func (l *Log) Broke(ids ...string) {
 	l.T.Helper()
 	for _, id := range ids {
 		l.FailedOn("builder-a", id)
 		for _, builder := range []string{"builder-b", "builder-a"} {
-			if e := l.Svc().Line().Entry(l.Svc().CommitByID(id)); e.Suspect {
+			if l.Entry(id).OnTrial {
 				l.FailedOn(builder, id)
 			}
 		}

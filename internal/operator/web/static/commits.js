@@ -25,6 +25,7 @@ function commitState(c, rollout, barred, stage, suspect) {
   if (c.culpritBecause && !c.shipped) return ['bad', c.culpritProvedBy.length ? 'Culprit' : 'Likely culprit'];
   if (suspect) return ['warn', 'Suspect, on trial'];
   if (c.dropped) return ['idle', 'Dropped'];
+  if (c.hold && !c.shipped) return ['warn', 'Held'];
   if (c.ignored) return ['idle', 'Not this service\'s'];
   if (c.shipped) return stage ? ['busy', `As far as ${stage}`] : ['good', 'Shipped'];
   if (barred && !c.canary) return ['bad', 'Barred'];
@@ -37,7 +38,8 @@ function commitState(c, rollout, barred, stage, suspect) {
 
 function remark(c) {
   if (c.revertedBy) return ['Reverted by ', commitLink(c.revertedBy), c.culpritBecause && `: ${c.culpritBecause}`];
-  return sentence(c.revert?.refusal || c.culpritBecause || c.buildFailure || c.firstFailure);
+  if (c.hold?.needs.length && !c.culpritBecause) return ['Waits for ', commitLink(c.hold.needs[0])];
+  return sentence(c.holdOrder?.reason || c.revert?.refusal || c.culpritBecause || c.buildFailure || c.firstFailure);
 }
 
 // steps returns the time that a commit has spent on each step, as `fleetwave where` gives it. The times were read ageMs ago, so

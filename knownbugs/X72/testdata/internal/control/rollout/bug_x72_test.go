@@ -7,17 +7,10 @@ import (
 
 // The parent has two faults. One shows only after many bakes, and hides a crash at the start. The next commit mends the first.
 func TestBugX72ACommitThatUncoversAnOlderFaultIsReverted(t *testing.T) {
-	r := newRevertingRig(t)
-	r.crashes = is("mends-one")
-	r.afterStep = func() {
-		for _, h := range r.hosts {
-			if h.serving.GetCommit() == "two-faults" && r.Time-h.since > 20*canaryBake {
-				h.fail(h.serving)
-			}
-		}
-	}
-	r.land("two-faults", "mends-one")
-	if r.runFor(3 * time.Minute); r.mayRevert("mends-one") {
-		t.Error("the commit is to be reverted, although it brought in no fault")
+	w := newWorld(t)
+	w.failsWhen(func(t tree) bool { return t.has("mends-one") })
+	w.merge("two-faults mends-one")
+	if w.runFor(15 * time.Minute); w.reverted != nil {
+		t.Error("the commit was reverted, although it brought in no fault")
 	}
 }

@@ -5,13 +5,13 @@ import (
 	"time"
 )
 
-// The commit is the first to use a database, which is down for two minutes.
-func TestBugX73AnOutageThatOnlyOneCommitFeelsGetsItReverted(t *testing.T) {
-	r := newRevertingRig(t)
-	outageEnds, usesIt := r.Time+2*time.Minute, is("sound")
-	r.crashes = func(h *host, build string) bool { return r.Time < outageEnds && usesIt(h, build) }
-	r.land("sound")
-	if r.runFor(3 * time.Minute); r.mayRevert("sound") {
-		t.Error("the commit is to be reverted, because of an outage")
+// The commit is the first to use a database, which is down for longer than source.revert_after.
+func TestBugX73ALongOutageThatOnlyOneCommitFeelsGetsItReverted(t *testing.T) {
+	w := newWorld(t)
+	outage := w.until(12 * time.Minute)
+	w.failsWhen(func(t tree) bool { return outage() && t.has("sound") })
+	w.merge("sound")
+	if w.runFor(13 * time.Minute); w.reverted != nil {
+		t.Error("the commit was reverted, because of an outage")
 	}
 }

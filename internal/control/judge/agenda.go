@@ -1,0 +1,144 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// An Urgency says how soon a job needs whatever builder or canary it still needs. The lowest goes first.
+type Urgency int
+
+// The urgencies.
+const (
+	// Blocking is a suspect's first round, or a tree that must be tried before a suspect can be found.
+	Blocking Urgency = iota
+	// Newest is the tree that would carry the most commits.
+	Newest
+	Waiting
+	// OnTopOfAFault is a tree that will probably fail as an earlier one has.
+	OnTopOfAFault
+	// Spare is work that no commit is waiting for: a tree that a later one carries, or a round that will probably be lost again.
+	Spare
+	Needless
+)
+
+// A Job is something to build and to try: an entry's tree, or else the two trees of its open round.
+type Job struct {
+	*Entry
+	Round   *api.Round
+	Urgency Urgency
+}
+
+// ID names the job among those of its service. For a commit as it is on the branch, it is the commit's id.
+func (j Job) ID() string {
+	switch {
+	case j.Round != nil:
+		return fmt.Sprintf("%s/round-%d-%s", j.Id, j.Round.Number, fleet.TreeID(j.Round.Suspect.Tree))
+	case len(j.Lacks) > 0:
+		return j.Id + "/" + fleet.TreeID(j.Tree())
+	}
+	return j.Id
+}
+
+// BuiltAt returns when a builder last finished the job, or nil.
+func (j Job) BuiltAt() *api.Stamp {
+	if j.Round != nil {
+		return j.Round.Built
+	}
+	return j.Built
+}
+
+// CommitOf returns the id of the commit that a job's ID is about, and whether the job is a round.
+func CommitOf(job string) (commit string, round bool) {
+	commit, rest, _ := strings.Cut(job, "/")
+	return commit, strings.HasPrefix(rest, "round-")
+}
+
+// Job returns the job of the entry's own tree.
+func (e *Entry) Job() Job { return Job{Entry: e, Urgency: e.Urgency} }
+
+// RoundJob returns the job of the entry's open round, if it has one that still matters.
+func (e *Entry) RoundJob() (Job, bool) {
+	if e == nil || !e.OnTrial || e.Trial.GetOpen() == nil {
+		return Job{}, false
+	}
+	return Job{Entry: e, Round: e.Trial.Open, Urgency: e.roundUrgency}, true
+}
+
+// agenda gives each entry its urgency, and returns the jobs in order. Among equals rounds go first, and then the newest tree.
+func (l Line) agenda() (jobs []Job) {
+	head, carried := l.Head(), false
+	for _, e := range slices.Backward(l) {
+		switch spare := carried || !e.Waits; {
+		case e.Out || e.Stopped, spare && (len(e.Lacks) > 0 || e.Trial.GetReturnsAt() > e.Seq):
+			e.Urgency = Needless
+		case spare:
+			e.Urgency = Spare
+		case e == head && e.Fault == nil:
+			e.Urgency = Newest
+		case e == head || e.Fault == nil:
+			e.Urgency = Waiting
+		default:
+			e.Urgency = OnTopOfAFault
+		}
+		carried = carried || e.Status == Passed && e.MayShip()
+	}
+
+	for _, e := range l {
+		if job, open := e.RoundJob(); open {
+			jobs = append(jobs, job)
+		}
+	}
+	var newestBuilt uint64
+	for _, e := range l {
+		if e.Settled.GetBuild() != "" && !e.Out {
+			newestBuilt = e.Seq
+		}
+	}
+	for _, e := range l {
+		// A conflict may be an earlier commit's too, until a later tree without this one has been built.
+		unexplained := e.Status == Conflicting && e.Seq > newestBuilt || e.Failing() && !e.Out && !e.Fixed && !e.OnTrial && e.Fault == nil
+		if !unexplained || e.Stopped {
+			continue
+		}
+		for _, untested := range e.suspicion() {
+			if untested.Urgency != Blocking && !untested.Stopped {
+				untested.Urgency = Blocking
+				jobs = append(jobs, untested.Job())
+			}
+		}
+	}
+	for _, e := range slices.Backward(l) {
+		if e.Urgency != Blocking && e.Urgency != Needless {
+			jobs = append(jobs, e.Job())
+		}
+	}
+	slices.SortStableFunc(jobs, func(a, b Job) int { return cmp.Compare(a.Urgency, b.Urgency) })
+	return jobs
+}
+
+// suspicion returns the entries whose results would show where a failing entry's fault began: those before it that have yet to take
+// the same test, in the order of a bisection.
+func (e *Entry) suspicion() (untested []*Entry) {
+	for p := e.Parent; p != nil && (p.Status == Unbuilt || p.Status == Untried && e.Status == Failed); p = p.Parent {
+		if untested = append(untested, p); !p.Waits && e.Status == Failed {
+			break
+		}
+	}
+	return halves(untested)
+}
+
+// halves returns the middle entry, then the middle of each half, and so on. However many are tried at once, they are spread evenly.
+func halves(entries []*Entry) (ordered []*Entry) {
+	for parts := [][]*Entry{entries}; len(parts) > 0; parts = parts[1:] {
+		if part, middle := parts[0], len(parts[0])/2; len(part) > 0 {
+			ordered, parts = append(ordered, part[middle]), append(parts, part[middle+1:], part[:middle])
+		}
+	}
+	return ordered
+}

@@ -1,0 +1,154 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// An Entry is one recent commit, with the tree in which it is to be built and shipped now.
+type Entry struct {
+	*api.Commit
+	// Lacks has the earlier commits that its tree lacks, oldest first, and Evidence is about that tree.
+	Lacks []string
+	Evidence
+	Urgency Urgency
+
+	// Parent is the entry whose tree differs from this one's only by this commit, by those in Skips, and by any that return here.
+	// It may be nil.
+	Parent *Entry
+	// Skips are the ids of the commits in between, for which CI has published no build.
+	Skips []string
+	// Fault is the nearest earlier entry whose failure this tree has inherited, and has not been shown to be free of. It may be nil.
+	Fault *Entry
+	// Fixed means that it has failed, and that a later tree with it has passed the same test or shipped.
+	Fixed bool
+
+	// Hold says why the commit is not shipping, or is nil.
+	Hold *api.Hold
+	// Out means that the trees after it lack it. Its own tree never ships.
+	Out bool
+	// Waits means that its tree has something that the stable release lacks.
+	Waits bool
+	// Provisional means that its tree lacks a suspect, and may ship only once that has lost a round.
+	Provisional bool
+	// Stopped means that its tree lacks a commit that must not be overtaken. It is neither built nor shipped.
+	Stopped bool
+
+	// OnTrial means that it is a suspect, or has lost a round and has not been freed.
+	OnTrial bool
+	// Named means that it has lost enough rounds to be called a culprit. Convicted means that it has gone on losing for so long
+	// that it is to be reverted, and AwaitsFix that something which may be its fix has yet to be tried first.
+	Named, Convicted, AwaitsFix bool
+	// Next is the round that it should have next, or nil.
+	Next *Wanted
+
+	// failure is the evidence that made it a suspect. For a commit that was returning, that is about a later tree.
+	failure Evidence
+	// returnsAt is the first position whose tree may have it again, if it is out only until then.
+	returnsAt uint64
+	// returning has the commits that its tree is the first to have again.
+	returning []*Entry
+	// roundUrgency is that of its open or next round.
+	roundUrgency Urgency
+}
+
+// Tree returns the entry's tree.
+func (e *Entry) Tree() *api.Tree { return &api.Tree{Commit: e.Id, Without: e.Lacks} }
+
+// HoldReason returns why the commit is not shipping, or REASON_UNSPECIFIED. The entry may be nil.
+func (e *Entry) HoldReason() api.Hold_Reason {
+	if e == nil {
+		return api.Hold_REASON_UNSPECIFIED
+	}
+	return e.Hold.GetReason()
+}
+
+// Suspect reports whether it is on trial, and has yet to lose a round.
+func (e *Entry) Suspect() bool { return e.OnTrial && e.Trial.GetHeld() == nil }
+
+// MayShip reports whether nothing but a pass, and the round of a suspect that it lacks, stands between its tree and the train.
+func (e *Entry) MayShip() bool {
+	return e.Waits && !e.Out && !e.Stopped && !e.Failing() && e.Status != Conflicting
+}
+
+// OnHosts reports whether it has failed on hosts, and not in its build.
+func (e *Entry) OnHosts() bool {
+	if e.Trial.GetHeld() != nil {
+		return e.Trial.OnHosts
+	}
+	return e.failure.Status != BuildFailed
+}
+
+// FailedIn returns the regions in which it has failed. It is empty if it does not build.
+func (e *Entry) FailedIn() []string {
+	return distinct(slices.Concat(e.failure.Canaries.FailedIn(), e.Trial.GetRegions()))
+}
+
+// Regions returns where an inherited fault has shown, if it has more than once. The entry must pass in one of them.
+func (e *Entry) Regions() []string {
+	if f := e.Fault; f != nil && (f.Trial.GetHeld() != nil || len(f.Canaries.Failures) > 1 || len(f.Canaries.FailedOn()) > 1) {
+		return f.FailedIn()
+	}
+	return nil
+}
+
+// Unbuildable returns the commits, oldest first, that may be why an entry has failed on canaries, and that cannot be tried since they do not build.
+func (e *Entry) Unbuildable() (ids []string) {
+	for p := e.Parent; e.Status == Failed && p != nil && p.Status == BuildFailed; p = p.Parent {
+		ids = append(ids, p.Id)
+	}
+	slices.Reverse(ids)
+	return ids
+}
+
+// fixes reports whether a tree has passed the test that an earlier one failed. Canaries cannot make up for a failed rollout.
+func (e Evidence) fixes(fault *Entry) bool {
+	switch {
+	case fault.Status == Barred:
+		return false
+	case !fault.OnHosts():
+		return e.Status >= Untried
+	}
+	return e.Status == Passed && e.Canaries.PassedIn(fault.FailedIn()...)
+}
+
+// awaitsResult reports whether builders or canaries have yet to say something about a tree, and may still do so.
+func (e Evidence) awaitsResult() bool {
+	return e.Status == Unbuilt || e.Status == Untried && e.Canaries.Cancelled < MaxCancelledRuns
+}
+
+// A Line is the recent commits of a branch, oldest first, without those that have been reverted before they could ship.
+type Line []*Entry
+
+// Entry returns a commit's entry, or nil.
+func (l Line) Entry(c *api.Commit) *Entry {
+	i, found := slices.BinarySearchFunc(l, c.GetSeq(), func(e *Entry, seq uint64) int { return cmp.Compare(e.Seq, seq) })
+	if !found {
+		return nil
+	}
+	return l[i]
+}
+
+// Head returns the newest entry that is not left out, or nil.
+func (l Line) Head() *Entry {
+	for _, e := range slices.Backward(l) {
+		if !e.Out && !e.Stopped {
+			return e
+		}
+	}
+	return nil
+}
+
+func ids(entries []*Entry) (ids []string) {
+	for _, e := range entries {
+		ids = append(ids, e.Id)
+	}
+	return ids
+}
+
+// anyOf reports whether one of some commits is among the entries.
+func anyOf(ids []string, entries []*Entry) bool {
+	return slices.ContainsFunc(entries, func(e *Entry) bool { return slices.Contains(ids, e.Id) })
+}

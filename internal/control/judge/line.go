@@ -1,0 +1,337 @@
+package judge
+
+import (
+	"math"
+	"slices"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// A Review is what follows from a branch's evidence.
+type Review struct {
+	Line Line
+	// Agenda is the work for builders, stores and canaries, most urgent first.
+	Agenda []Job
+}
+
+// Judge reviews a branch. It changes nothing that it is given.
+func Judge(b *Branch) Review {
+	w := newWalk(b, math.MaxUint64)
+	if head := w.line.Head(); slices.ContainsFunc(w.out, func(e *Entry) bool { return e.returnsAt > head.seq() }) {
+		// The commit with which another was to return has been left out itself. On a quiet branch no later one would come.
+		w = newWalk(b, head.seq())
+	}
+	for _, e := range w.line {
+		if e.OnTrial {
+			w.decide(e)
+			w.planRound(e)
+			e.AwaitsFix = e.AwaitsFix || e.Convicted && (e.Trial.Open.GetWhole() || e.Next != nil && e.Next.Round.Whole)
+		}
+	}
+	return Review{Line: w.line, Agenda: w.line.agenda()}
+}
+
+func (e *Entry) seq() uint64 {
+	if e == nil {
+		return 0
+	}
+	return e.Seq
+}
+
+// A walk goes along a branch, and carries what the commits so far say about the next.
+type walk struct {
+	*Branch
+	// tip is the seq of the newest live commit. Trees before that are history, and stay as they were.
+	tip uint64
+	// lastReturn is the latest position at which a commit that has been freed may return.
+	lastReturn uint64
+
+	line Line
+	// out has the commits that the next tree lacks, oldest first. Those that await their revert's position have no Hold.
+	out []*Entry
+	// faults are the entries that the next tree has, in which a failure began that no later one has fixed.
+	faults []*Entry
+	parent *Entry
+	// When a commit is cleared, the later ones that failed before then get another try: the cause was probably the same.
+	clearedMs int64
+}
+
+func newWalk(b *Branch, lastReturn uint64) *walk {
+	w := &walk{Branch: b, lastReturn: lastReturn}
+	for _, c := range b.Commits {
+		if b.Live(c) {
+			w.tip = c.Seq
+		}
+	}
+	for i, c := range b.Commits {
+		switch live := b.Live(c); {
+		case !live && w.revertedBeforeShipping(c):
+			w.out = append(w.out, &Entry{Commit: c})
+		case c.Seq >= w.tip:
+			w.step(c, b.Commits[i+1:])
+		case live:
+			w.join(w.examine(c, c.Without, nil))
+		default:
+			w.leftBehind(c)
+		}
+	}
+	return w
+}
+
+// revertedBeforeShipping reports whether a commit that is not live is to be left out until the position of its revert.
+func (w *walk) revertedBeforeShipping(c *api.Commit) bool {
+	if c.RevertedBy == "" {
+		return false
+	}
+	wasOut := c.RevertedWith != "" || c.Seq < w.tip || c.Trial.GetHeld() != nil || c.HoldOrder != nil
+	return wasOut || w.examine(c, ids(w.out), nil).Failing()
+}
+
+// examine returns a commit's entry for one tree, which some other commits return in.
+func (w *walk) examine(c *api.Commit, lacks []string, returning []*Entry) *Entry {
+	since := max(w.clearedMs, c.Trial.GetFreed().GetFleetMs())
+	for _, back := range returning {
+		since = max(since, back.Trial.GetFreed().GetFleetMs())
+	}
+	e := &Entry{Commit: c, Lacks: lacks, Evidence: w.Evidence(c, lacks, since), Parent: w.parent, returning: returning}
+	e.ClearedMs, e.failure, e.Waits = max(e.ClearedMs, since), e.Evidence, c.ShippedIn == "" || len(returning) > 0
+	if p := e.Parent; w.BuiltElsewhere && p != nil && p.Status < Untried {
+		e.Parent, e.Skips = p.Parent, append(p.Skips, p.Id) // An entry has one child, so they can all share an array.
+	}
+	// CI may have published an earlier commit's build only since this one lost, and the fault may begin there.
+	lostToOlder := w.Find(c.Trial.GetLastLost().GetControl().GetStandsFor()).GetSeq() < e.Parent.seq()
+	if w.BuiltElsewhere && lostToOlder && e.Parent.Failing() {
+		return e
+	}
+	if c.Trial.GetHeld() != nil && e.Status != Conflicting {
+		// One pass does not free it, whatever that says of its build.
+		if e.OnTrial, e.Status = true, BuildFailed; c.Trial.OnHosts {
+			e.Status = Failed
+		}
+	}
+	return e
+}
+
+// leftBehind takes a commit that a later one has overtaken.
+func (w *walk) leftBehind(c *api.Commit) {
+	e := w.examine(c, c.Without, nil)
+	reason := api.Hold_REASON_RETURNING
+	switch {
+	case c.HoldOrder != nil:
+		reason = api.Hold_REASON_ORDER
+	case c.Trial.GetHeld() != nil:
+		reason, e.OnTrial = api.Hold_REASON_LOST, true
+	case anyOf(c.Hold.GetNeeds(), w.out):
+		reason = api.Hold_REASON_NEEDS
+	default:
+		e.returnsAt = max(w.tip, min(c.Trial.GetReturnsAt(), w.lastReturn))
+	}
+	w.leaveOut(e, reason, c.Hold.GetNeeds())
+}
+
+// step finds the tree of a commit that no later one has overtaken, and puts the commit in the line or leaves it out.
+func (w *walk) step(c *api.Commit, later []*api.Commit) {
+	lacking, returning := w.releasedBy(c, true)
+	e := w.examine(c, ids(lacking), returning)
+	if len(returning) > 0 && !e.OnTrial && w.beginsAFault(e) {
+		w.suspectReturning(e)
+		w.step(c, later)
+		return
+	}
+	if len(returning) > 0 && e.Status == Conflicting {
+		lacking, _ = w.releasedBy(c, false)
+		e = w.examine(c, ids(lacking), nil)
+	}
+
+	guard, needed := w.guard(c), needs(e, lacking)
+	if len(needed) > 0 && guard != unguarded && c.HoldOrder == nil && w.takeBack(needed) {
+		w.step(c, later)
+		return
+	}
+	e.OnTrial = e.OnTrial || len(needed) == 0 && w.beginsAFault(e)
+	returnsAt := min(c.Trial.GetReturnsAt(), w.lastReturn)
+	switch {
+	case guard == api.Hold_GUARD_LIVE:
+	case c.HoldOrder != nil:
+		w.leaveOut(e, api.Hold_REASON_ORDER, ids(needed))
+		e.Hold.Guard, e.OnTrial = guard, false
+		return
+	case e.OnTrial && guard == unguarded && !w.fixedAlready(e, later):
+		w.leaveOut(e, reasonOfTrial(e), ids(needed))
+		return
+	case len(needed) > 0:
+		w.leaveOut(e, api.Hold_REASON_NEEDS, ids(needed))
+		e.Hold.Guard = guard
+		return
+	case returnsAt > c.Seq && guard == unguarded:
+		w.leaveOut(e, api.Hold_REASON_RETURNING, nil)
+		e.returnsAt, e.OnTrial = returnsAt, false
+		return
+	}
+	if e.OnTrial {
+		e.Hold = &api.Hold{Reason: reasonOfTrial(e), Guard: guard}
+	}
+	for _, lacked := range lacking {
+		e.Provisional = e.Provisional || lacked.HoldReason() == api.Hold_REASON_SUSPECT
+		e.Stopped = e.Stopped || lacked.Hold.GetGuard() != unguarded
+	}
+	w.out = lacking
+	w.join(e)
+}
+
+func reasonOfTrial(e *Entry) api.Hold_Reason {
+	if e.Suspect() {
+		return api.Hold_REASON_SUSPECT
+	}
+	return api.Hold_REASON_LOST
+}
+
+func (w *walk) leaveOut(e *Entry, reason api.Hold_Reason, needs []string) {
+	e.Hold, e.Out, e.Waits, e.returning = &api.Hold{Reason: reason, Needs: needs}, true, true, nil
+	w.line, w.out = append(w.line, e), append(w.out, e)
+}
+
+// join puts an entry in the line.
+func (w *walk) join(e *Entry) {
+	w.faults = slices.DeleteFunc(w.faults, func(f *Entry) bool {
+		if f.Fixed = f.Fixed || e.fixes(f); f.Fixed && !f.Out {
+			f.Hold = nil
+		}
+		return e.fixes(f) || f.Fixed && e.Waits
+	})
+	if len(w.faults) > 0 {
+		e.Fault = w.faults[len(w.faults)-1]
+	}
+	if e.Seq < w.tip {
+		e.OnTrial = e.OnTrial || w.beginsAFault(e)
+	}
+	if e.Failing() && (e.OnTrial || !w.inherits(e)) {
+		if e.Fixed = !e.Waits; e.Fixed {
+			e.Hold = nil
+		}
+		w.faults = append(w.faults, e)
+	}
+	w.line, w.parent, w.clearedMs = append(w.line, e), e, e.ClearedMs
+}
+
+// inherits reports whether an earlier fault in a tree explains its failure.
+func (w *walk) inherits(e *Entry) bool {
+	return slices.ContainsFunc(w.faults, func(f *Entry) bool {
+		return (f.Status == BuildFailed) == (e.Status == BuildFailed) && !(f.Fixed && e.Waits)
+	})
+}
+
+// beginsAFault reports whether a tree has failed where the one before it has not.
+func (w *walk) beginsAFault(e *Entry) bool {
+	p := e.Parent
+	if p == nil || w.inherits(e) || !w.differsByItsOwn(e) {
+		return false
+	}
+	// In an outage every commit fails beside a parent that passed before it, so one suspect at a time is compared with the same parent.
+	if slices.ContainsFunc(w.out, func(out *Entry) bool { return out.Seq > p.Seq && out.HoldReason() == api.Hold_REASON_SUSPECT }) {
+		return false
+	}
+	knownGood := len(e.returning) > 0 && w.Live(e.Commit) // The stable release is this very tree, less what returns.
+	switch e.Status {
+	case BuildFailed:
+		return !w.BuiltElsewhere && (knownGood || p.Status >= Untried)
+	case Failed:
+		// A round has a control of its own, so it need not wait for the end of the parent's bake.
+		doesWell := p.Status == Passed || p.Status == Untried && p.Canaries.Running.GetOpened() != nil
+		return !w.Outage && !w.belowFloor(p.Commit) && (knownGood || doesWell)
+	}
+	return false
+}
+
+// differsByItsOwn is false if an entry has a commit that its parent lacks, other than those that return here or are reverted here.
+func (w *walk) differsByItsOwn(e *Entry) bool {
+	isExtra := func(id string) bool {
+		return !slices.Contains(e.Lacks, id) && !anyOf([]string{id}, e.returning) && !w.isUndoneAt(id, e.Seq)
+	}
+	return !slices.ContainsFunc(e.Parent.Lacks, isExtra) &&
+		!slices.ContainsFunc(w.out, func(out *Entry) bool { return out.Seq > e.Parent.Seq && isExtra(out.Id) })
+}
+
+// isUndoneAt reports whether a commit's revert is at or before a position.
+func (w *walk) isUndoneAt(id string, seq uint64) bool {
+	by := w.Find(id).GetRevertedBy()
+	return by != "" && w.Find(by).GetSeq() <= seq
+}
+
+// fixedAlready reports whether a later tree with a suspect had passed before the suspect lost a round. It then ships with that fix.
+// A tree that mends a build and fails on hosts is none: only leaving the suspect out shows where that fault began.
+func (w *walk) fixedAlready(e *Entry, later []*api.Commit) bool {
+	return slices.ContainsFunc(later, func(c *api.Commit) bool {
+		isUndone := func(id string) bool { return w.isUndoneAt(id, c.Seq) }
+		evidence := w.Evidence(c, slices.DeleteFunc(slices.Clone(e.Lacks), isUndone), e.ClearedMs)
+		provedMs := evidence.Settled.GetEnded().GetFleetMs()
+		if e.OnHosts() {
+			provedMs = evidence.Canaries.FirstPassedMs
+		}
+		return evidence.fixes(e) && evidence.Status != Failed && (e.Suspect() || provedMs <= e.Trial.Held.FleetMs)
+	})
+}
+
+// releasedBy returns what a commit's tree lacks, and the commits that it is the first to have again. It lacks no commit whose revert it
+// has. With mayReturn it has those that have been freed, and those that were out only for their sake.
+func (w *walk) releasedBy(c *api.Commit, mayReturn bool) (lacking, returning []*Entry) {
+	lacking = w.out
+	isDue := func(e *Entry) bool {
+		switch e.HoldReason() {
+		case api.Hold_REASON_UNSPECIFIED:
+			return w.Find(e.RevertedBy).GetSeq() <= c.Seq && !anyOf([]string{e.RevertedBy}, lacking)
+		case api.Hold_REASON_RETURNING, api.Hold_REASON_NEEDS:
+			return mayReturn && e.returnsAt <= c.Seq && !anyOf(e.Hold.Needs, lacking)
+		}
+		return false
+	}
+	for i := slices.IndexFunc(lacking, isDue); i >= 0; i = slices.IndexFunc(lacking, isDue) {
+		if lacking[i].Hold != nil {
+			returning = append(returning, lacking[i])
+		}
+		lacking = slices.Concat(lacking[:i], lacking[i+1:])
+	}
+	return lacking, returning
+}
+
+// suspectReturning puts on trial what may have made a tree fail by returning in it. That is the newest commit which no round has
+// tried. If all have passed together, it is those that were on trial before.
+func (w *walk) suspectReturning(failed *Entry) {
+	var tried []string
+	for _, e := range failed.returning {
+		if last := e.Trial.GetLast(); last.GetOutcome() == api.Round_OUTCOME_PASSED {
+			tried = slices.Concat(tried, last.Dependants, []string{e.Id, last.Companion})
+			if last.Whole {
+				tried = ids(failed.returning)
+			}
+		}
+	}
+	suspects := slices.DeleteFunc(slices.Clone(failed.returning), func(e *Entry) bool { return slices.Contains(tried, e.Id) })
+	if len(suspects) > 0 {
+		suspects = suspects[len(suspects)-1:]
+	} else {
+		suspects = slices.DeleteFunc(slices.Clone(failed.returning), func(e *Entry) bool { return e.Trial.GetFreed() == nil })
+	}
+	for _, e := range suspects {
+		e.OnTrial, e.failure, e.returnsAt, e.Hold.Reason = true, failed.Evidence, 0, api.Hold_REASON_SUSPECT
+		if e.Trial.GetLosses() > 0 {
+			e.Hold.Reason = api.Hold_REASON_LOST // Nobody need wait for it to lose again.
+		}
+	}
+}
+
+// takeBack puts commits in the line again, because one that must not be left out needs them. That one may be their fix. It reports
+// false, and does nothing, if an order or a revert keeps any of them out.
+func (w *walk) takeBack(needed []*Entry) bool {
+	needed = withTheirNeeds(needed, w.out)
+	if slices.ContainsFunc(needed, func(e *Entry) bool { return e.Hold == nil || e.HoldOrder != nil }) {
+		return false
+	}
+	for _, e := range needed {
+		if e.Hold.Guard = api.Hold_GUARD_NEEDED; e.OnTrial {
+			w.faults = append(w.faults, e)
+		}
+	}
+	w.out = slices.DeleteFunc(slices.Clone(w.out), func(e *Entry) bool { return slices.Contains(needed, e) })
+	return true
+}

@@ -1,0 +1,237 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file chooses the trees of a commit's next round, and its time.
+
+// roundsOnceFixed limits the rounds of a commit whose fault has been fixed. They can only name it.
+const roundsOnceFixed = 4
+
+// A Wanted is a round that has yet to begin.
+type Wanted struct {
+	Round *api.Round
+	// Due is the fleet time from which it should.
+	Due time.Duration
+}
+
+func (w *walk) planRound(e *Entry) {
+	t := e.Trial
+	if e.roundUrgency = w.urgencyOfRound(e); t.GetOpen() != nil || w.Outage || w.belowFloor(e.Commit) && !e.Out {
+		return
+	}
+	if e.Fixed && (e.Named || t.GetLast().GetNumber() >= roundsOnceFixed || t.GetLast().GetOutcome() == api.Round_OUTCOME_VOID) {
+		return
+	}
+	control := w.controlFor(e)
+	if control == nil || slices.ContainsFunc(e.Hold.GetNeeds(), func(id string) bool { return slices.Contains(control.Lacks, id) }) {
+		return
+	}
+	round, last := w.roundOn(control, e, nil), t.GetLast()
+	if last == nil {
+		e.Next = &Wanted{Round: round}
+		return
+	}
+
+	ended := fleet.Millis(last.Ended.FleetMs)
+	age := ended - fleet.Millis(t.Began.GetFleetMs())
+	switch companion := w.untriedCompanion(e); {
+	case last.Outcome == api.Round_OUTCOME_VOID:
+		e.Next = &Wanted{round, ended + fleet.ProbePause(age)}
+	case last.Outcome == api.Round_OUTCOME_PASSED && last.Companion == e.Id && t.Held != nil:
+		e.Next = &Wanted{w.roundOn(control, e, e), ended} // It has passed without its dependants, and is to do so again.
+		return
+	case t.Held == nil || t.LostInARow < lossesToName || round.MayBeFixed:
+		e.Next = &Wanted{round, ended}
+		return
+	case companion != nil && companion.Seq <= round.Reach:
+		e.Next = &Wanted{w.roundOn(control, e, companion), ended}
+		return
+	case w.decidesRevert(e, round):
+		e.Next = &Wanted{round, min(ended+fleet.RetryPause(age/2), max(ended, fleet.Millis(w.revertDueMs(e))))}
+	default:
+		e.Next = &Wanted{round, ended + fleet.RetryPause(age/2)}
+	}
+	// A suspect must not go without its own round for long, since the train waits for that.
+	if whole := w.wholeRound(e, round); whole != nil && (t.Held != nil || !last.Whole) {
+		e.Next = &Wanted{whole, min(e.Next.Due, ended+fleet.ProbePause(age))}
+	}
+}
+
+// wholeRound returns a round that tries the branch as it is, or nil if none is called for. Faults and fixes can be so entangled that
+// nothing passes with only some of them. So the oldest that is left out has such a round when the branch has gone quiet, and when leaving
+// commits out has not helped.
+func (w *walk) wholeRound(e *Entry, usual *api.Round) *api.Round {
+	oldest := slices.IndexFunc(w.line, func(other *Entry) bool { return other.Out && other.OnTrial })
+	if !e.Out || w.line[oldest] != e {
+		return nil
+	}
+	tree, tip := &api.Tree{}, e
+	for _, other := range w.line {
+		isLacked := func(id string) bool { return slices.Contains(tree.Without, id) }
+		if other.Out && (other.HoldOrder != nil || slices.ContainsFunc(other.Hold.Needs, isLacked)) {
+			tree.Without = append(tree.Without, other.Id)
+		} else if !other.Stopped {
+			tip = other
+		}
+	}
+	tree.Commit, tree.Without = tip.Id, slices.DeleteFunc(tree.Without, func(id string) bool { return w.Find(id).Seq > tip.Seq })
+	head, id := w.line.Head(), fleet.TreeID(tree)
+	quiet := tip.Seen.GetFleetMs() <= e.Trial.Last.Began.GetFleetMs()
+	if id == e.Trial.TriedWhole || id == fleet.TreeID(usual.Suspect.Tree) || !quiet && (head == nil || !head.Failing()) {
+		return nil
+	}
+	return &api.Round{
+		Number: usual.Number, Settings: usual.Settings, Control: usual.Control, Suspect: &api.Round_Side{Tree: tree},
+		Reach: tip.Seq, Whole: true, MayBeFixed: true, OnHosts: w.HasCanaries,
+	}
+}
+
+// decidesRevert reports whether a round is all that a revert would lack, once that is due.
+func (w *walk) decidesRevert(e *Entry, round *api.Round) bool {
+	t := e.Trial
+	if !w.MayRevert || w.BuiltElsewhere || !e.Named || t.OnHosts && len(t.LostOn) < 2 {
+		return false
+	}
+	if !e.Out {
+		return !e.Convicted
+	}
+	last := w.lastPossibleFix(e)
+	return round.Reach >= last && (!e.Convicted || t.LastLost.Reach < last)
+}
+
+// urgencyOfRound puts first the rounds that the train is waiting for. Those that can only confirm what is known take spare slots.
+func (w *walk) urgencyOfRound(e *Entry) Urgency {
+	t, open := e.Trial, e.Trial.GetOpen()
+	switch {
+	case e.Fixed:
+		return Spare
+	case e.HoldReason() == api.Hold_REASON_SUSPECT, !e.Out && !e.Named:
+		return Blocking
+	case t.GetLostInARow() < lossesToName, open.GetMayBeFixed(), len(open.GetDependants()) > 0:
+		return Waiting
+	case w.MayRevert && open.GetBegan().GetFleetMs() >= w.revertDueMs(e) && (!e.Convicted || e.AwaitsFix):
+		return Waiting
+	}
+	return Spare
+}
+
+// controlFor returns the entry on whose tree a commit is tried, or nil if there is none. For one that is left out, that is the newest
+// which has passed, since any commit up to there may be its fix.
+func (w *walk) controlFor(e *Entry) *Entry {
+	if !e.Out {
+		return e.Parent
+	}
+	oldest := max(e.Parent.seq(), w.tip)
+	for _, base := range slices.Backward(w.line) {
+		lacksIt := base.Seq < e.Seq || slices.Contains(base.Lacks, e.Id)
+		switch {
+		case base.Seq < oldest:
+			return nil
+		case base.Out || base.Stopped || !lacksIt || w.belowFloor(base.Commit) || base.Status == Barred:
+		case base.Seq == oldest:
+			return base
+		case base.Fault != nil && base.Fault.Status != Barred: // What only waves show is no reason for a control to fail.
+		case base.Status == Passed || base.Status == Untried && !w.HasCanaries:
+			return base
+		}
+	}
+	return nil
+}
+
+// roundOn returns the round that compares a control with the same tree and a commit, its dependants and perhaps a companion.
+func (w *walk) roundOn(control, e, companion *Entry) *api.Round {
+	round := &api.Round{
+		Number: e.Trial.GetLast().GetNumber() + 1, Settings: w.Settings, Reach: max(control.Seq, e.Seq),
+		OnHosts: w.HasCanaries && (e.OnHosts() || companion != nil && companion.OnHosts()),
+		Suspect: &api.Round_Side{Tree: e.Tree()},
+		Control: &api.Round_Side{Tree: control.Tree(), StandsFor: control.Id, EarlierBuild: control.Settled.GetBuild()},
+	}
+	if w.BuiltElsewhere {
+		round.Control.Build, round.Suspect.Build = control.Settled.GetBuild(), e.Settled.GetBuild()
+		return round
+	}
+
+	// Every commit between the control and the next one in the line is left out, and may join the round.
+	lacks := slices.Clone(control.Lacks)
+	for _, c := range w.Commits {
+		if later := w.line.Entry(c); c.Seq > control.Seq && later != nil && !later.Out && later != e || c.Seq > e.Seq && !e.Out {
+			break
+		} else if c.Seq > control.Seq {
+			lacks, round.Reach = append(lacks, c.Id), c.Seq
+		}
+	}
+	if e.Out {
+		w.addToControl(round, slices.Clone(lacks), control, e, companion)
+		// If later commits have mended its build, it has still never run. It would return where no parent could be its control.
+		round.OnHosts = round.OnHosts || w.HasCanaries && round.Suspect.Tree.Commit != e.Id
+	}
+
+	// The two sides must differ in nothing else. A build command may fail on any commit that Fleetwave has made, and an ignored
+	// commit may be at fault, if source.paths leaves out something that the build reads.
+	switch tip := w.Find(round.Suspect.Tree.Commit); {
+	case tip.Id == control.Id:
+	case len(round.Suspect.Tree.Without) > 0:
+		round.Control.Tree = &api.Tree{Commit: tip.Id, Without: slices.DeleteFunc(lacks, func(id string) bool { return w.Find(id).Seq > tip.Seq })}
+	default:
+		next := w.Commits[slices.IndexFunc(w.Commits, func(c *api.Commit) bool { return c.Seq > control.Seq })]
+		round.Control.Tree.Commit = cmp.Or(w.Before(next), control.Id)
+	}
+	round.MayBeFixed = companion != nil && companion != e || w.differsFromLastLoss(e, round)
+	return round
+}
+
+// addToControl makes the suspect's side of a round for a commit that is left out, by taking commits off the list of those that it lacks.
+func (w *walk) addToControl(round *api.Round, lacks []string, control, e, companion *Entry) {
+	tip := control
+	add := func(member *Entry) {
+		if lacks = slices.DeleteFunc(lacks, func(id string) bool { return id == member.Id }); member.Seq > tip.Seq {
+			tip = member
+		}
+	}
+	isLacked := func(id string) bool { return slices.Contains(lacks, id) }
+	if add(e); companion != nil {
+		add(companion)
+		round.Companion = companion.Id
+	}
+	for _, other := range w.line {
+		isDependant := other.HoldReason() == api.Hold_REASON_NEEDS && isLacked(other.Id) && !slices.ContainsFunc(other.Hold.Needs, isLacked)
+		if isDependant && companion != e {
+			add(other)
+			round.Dependants = append(round.Dependants, other.Id)
+		}
+	}
+
+	// A tree names no commit after its position, and none whose revert it has.
+	lacks = slices.DeleteFunc(lacks, func(id string) bool { return w.Find(id).GetSeq() > tip.Seq })
+	isUndone := func(id string) bool {
+		revert := w.Find(w.Find(id).GetRevertedBy())
+		return revert != nil && revert.Seq <= tip.Seq && !isLacked(revert.Id)
+	}
+	for i := slices.IndexFunc(lacks, isUndone); i >= 0; i = slices.IndexFunc(lacks, isUndone) {
+		lacks = slices.Delete(lacks, i, i+1)
+	}
+	round.Suspect.Tree = &api.Tree{Commit: tip.Id, Without: lacks}
+}
+
+// differsFromLastLoss reports whether a round has something that may well be the cure: a new dependant, an earlier commit that the
+// suspect may need, or other settings.
+func (w *walk) differsFromLastLoss(e *Entry, round *api.Round) bool {
+	lost := e.Trial.GetLastLost()
+	if lost == nil {
+		return false
+	}
+	isNew := func(id string) bool { return !slices.Contains(lost.Dependants, id) }
+	isBack := func(id string) bool {
+		c := w.Find(id)
+		return c != nil && c.Seq < e.Seq && c.RevertedBy == "" && !c.Dropped && !slices.Contains(round.Suspect.Tree.Without, id)
+	}
+	return slices.ContainsFunc(round.Dependants, isNew) || slices.ContainsFunc(lost.Suspect.Tree.Without, isBack) ||
+		e.Trial.OnHosts && lost.Settings != round.Settings
+}

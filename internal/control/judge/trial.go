@@ -1,0 +1,98 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// This file says how a commit's trial follows from its rounds. Each function returns a new record, and leaves the old one as it was.
+
+const (
+	// passesToFree is how many rounds in a row a commit must pass once it has lost one. A fault may show only now and then.
+	passesToFree = 2
+	// maxLostOn bounds the hosts or builders that a trial names.
+	maxLostOn = 20
+)
+
+// Begin returns an entry's trial with its next round open.
+func Begin(e *Entry, coin uint64, now *api.Stamp) *api.Trial {
+	t := copyOf(e.Trial)
+	if t.Held == nil {
+		t.OnHosts, t.Regions, t.LastFailedOn = e.OnHosts(), e.FailedIn(), e.failure.Canaries.FailedOn()
+		if t.Began == nil || t.Began.FleetMs <= t.Freed.GetFleetMs() {
+			t.Began, t.TriedWith = cmp.Or(e.failure.FirstFailure(), now), nil
+		}
+		if e.HoldReason() == api.Hold_REASON_LOST {
+			t.Held, t.PassedInARow = now, 0 // It has lost before, and has failed again on its return.
+		}
+	}
+	t.Open = proto.CloneOf(e.Next.Round)
+	t.Open.Coin, t.Open.Began = coin, now
+	return t
+}
+
+// Outcome returns what a round's results amount to, or OUTCOME_UNSPECIFIED while one that matters is missing.
+func Outcome(round *api.Round) api.Round_Outcome {
+	switch suspect, control := round.Suspect.Result, round.Control.Result; {
+	case suspect == api.CanaryRun_RESULT_PASSED:
+		return api.Round_OUTCOME_PASSED
+	case round.Whole && suspect == api.CanaryRun_RESULT_UNSPECIFIED: // The branch may well pass where a part of it cannot be built.
+	case suspect == api.CanaryRun_RESULT_CANCELLED, control == api.CanaryRun_RESULT_CANCELLED, control == api.CanaryRun_RESULT_FAILED:
+		return api.Round_OUTCOME_VOID
+	case suspect == api.CanaryRun_RESULT_FAILED && control == api.CanaryRun_RESULT_PASSED:
+		return api.Round_OUTCOME_LOST
+	}
+	return api.Round_OUTCOME_UNSPECIFIED
+}
+
+// End returns a trial whose open round has ended, and whether that frees the commit and those that joined it. headSeq is the
+// newest position on the branch.
+func End(trial *api.Trial, outcome api.Round_Outcome, headSeq uint64, now *api.Stamp) (t *api.Trial, freed bool) {
+	t = copyOf(trial)
+	round := t.Open
+	round.Outcome, round.Ended, t.Last, t.Open = outcome, now, round, nil
+	switch {
+	case round.Whole && round.Suspect.Result == api.CanaryRun_RESULT_FAILED:
+		t.TriedWhole = fleet.TreeID(round.Suspect.Tree)
+	case outcome == api.Round_OUTCOME_LOST && round.Companion != "":
+		t.TriedWith = append(t.TriedWith, round.Companion)
+	case outcome == api.Round_OUTCOME_PASSED:
+		t.Passes, t.PassedInARow, t.LostInARow = t.Passes+1, t.PassedInARow+1, 0
+		if t.Held == nil || t.PassedInARow >= passesToFree || round.MayBeFixed {
+			return Free(t, t.Held != nil, "", headSeq, now), true
+		}
+	case outcome == api.Round_OUTCOME_LOST:
+		t.Losses, t.LostInARow, t.PassedInARow = t.Losses+1, t.LostInARow+1, 0
+		t.Held, t.LastLost, t.LastFailedOn = cmp.Or(t.Held, now), round, round.Suspect.FailedOn
+		if !t.OnHosts && round.Suspect.Build != "" {
+			t.OnHosts, t.LostOn = true, nil // It builds by now.
+		}
+		t.LostOn = distinct(slices.Concat(t.LostOn, round.Suspect.FailedOn))
+		t.LostOn = t.LostOn[:min(len(t.LostOn), maxLostOn)]
+	}
+	return t, false
+}
+
+// Free returns the trial of a commit that has been freed, by an operator unless by is empty. If trees have been allowed to overtake
+// it, it returns at the head, so that none of those has to be built again.
+func Free(trial *api.Trial, overtaken bool, by string, headSeq uint64, now *api.Stamp) *api.Trial {
+	t := copyOf(trial)
+	t.Held, t.Open, t.LostInARow, t.Freed, t.FreedBy = nil, nil, 0, now, by
+	if overtaken {
+		t.ReturnsAt = headSeq
+	}
+	return t
+}
+
+func copyOf(t *api.Trial) *api.Trial { return proto.CloneOf(cmp.Or(t, &api.Trial{})) }
+
+// Joined reports whether another commit's own trial was at stake in a round.
+func Joined(round *api.Round, other *Entry) bool {
+	inWhole := round.Whole && other.Seq <= round.Reach && !slices.Contains(round.Suspect.Tree.Without, other.Id)
+	return other.OnTrial && (inWhole || round.Companion == other.Id)
+}

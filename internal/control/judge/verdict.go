@@ -1,0 +1,110 @@
+package judge
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+// This file says when a commit that is on trial is named, and when it is reverted.
+
+const (
+	// lossesToName is how many rounds in a row a culprit must have lost, and how many more than it has passed.
+	lossesToName = 2
+	// lateCommits is how many of the commits that come after a revert is due are tried as its fix in any case. On a quiet branch
+	// that is all of them, and a busy one cannot put the revert off for ever.
+	lateCommits = 3
+)
+
+func (w *walk) decide(e *Entry) {
+	t := e.Trial
+	if t.GetHeld() == nil {
+		return
+	}
+	// A commit that fails on one host may have met a sick host, so it takes one more loss, and is never reverted.
+	oneHost := t.OnHosts && len(t.LostOn) < 2
+	enough := uint32(lossesToName)
+	if oneHost {
+		enough++
+	}
+	keepsLosing := t.LostInARow >= enough && t.Losses >= t.Passes+enough
+	e.Named = keepsLosing && !w.mayNeedWhatItLacked(e) && !mayBeADependant(e)
+	builtAnew := t.LastLost.GetBuilder() != ""
+	lasting := t.LastLost.GetBegan().GetFleetMs() >= w.revertDueMs(e) && t.LastLost.GetSettings() == w.Settings
+	e.Convicted = e.Named && !e.Fixed && !oneHost && builtAnew && lasting
+	e.AwaitsFix = e.Convicted && (!w.triedUpTo(e, t.LastLost.Reach, w.lastPossibleFix(e)) || w.untriedCompanion(e) != nil || t.Open.GetCompanion() != "")
+}
+
+// mayNeedWhatItLacked reports whether a commit has last lost without an earlier one that is still on the branch. Git does not see
+// every need, so that may be all that is wrong with it.
+func (w *walk) mayNeedWhatItLacked(e *Entry) bool {
+	return slices.ContainsFunc(e.Trial.GetLastLost().GetSuspect().GetTree().GetWithout(), func(id string) bool {
+		c := w.Find(id)
+		return c != nil && c.Seq < e.Seq && c.RevertedBy == "" && !c.Dropped
+	})
+}
+
+// mayBeADependant reports whether the fault may lie in one of the commits that need an entry, since it has yet to lose without them.
+func mayBeADependant(e *Entry) bool {
+	return len(e.Trial.GetLastLost().GetDependants()) > 0 && !slices.Contains(e.Trial.TriedWith, e.Id)
+}
+
+// revertDueMs returns the fleet time from which a lost round gets a held commit reverted.
+func (b *Branch) revertDueMs(e *Entry) int64 {
+	return max(e.Trial.Began.GetFleetMs()+b.RevertAfter.Milliseconds(), e.Trial.Held.GetFleetMs())
+}
+
+// inTime counts the commits that had been seen when a revert became due, or at a later thaw.
+func (b *Branch) inTime(e *Entry) int {
+	due := b.revertDueMs(e)
+	return sort.Search(len(b.Commits), func(i int) bool {
+		return b.Commits[i].Seq > max(e.Seq, b.ThawedSeq) && b.Commits[i].Seen.GetFleetMs() > due
+	})
+}
+
+// FixesAfter returns the newest commit that is tried as a held commit's fix whatever it touches. Builders look for later ones.
+func (b *Branch) FixesAfter(e *Entry) string { return b.Commits[b.inTime(e)-1].Id }
+
+// lastPossibleFix returns the newest position that a revert waits for.
+func (w *walk) lastPossibleFix(e *Entry) uint64 {
+	last := w.Commits[min(w.inTime(e)+lateCommits, len(w.Commits))-1].Seq
+	for _, id := range e.PossibleFixes {
+		if c := w.Find(id); c != nil && !c.Dropped {
+			last = max(last, min(c.Seq, w.Commits[len(w.Commits)-1].Seq))
+		}
+	}
+	return last
+}
+
+// triedUpTo reports whether a commit has been tried with all the others up to a position. If it is left out, that takes a round which
+// reaches so far. Otherwise the line's own trees have it.
+func (w *walk) triedUpTo(e *Entry, reach, position uint64) bool {
+	return (!e.Out || reach >= position) && !slices.ContainsFunc(w.line, func(later *Entry) bool {
+		switch {
+		case later.Seq <= e.Seq || later.Seq > position:
+			return false
+		case e.Out:
+			return later.HoldReason() == api.Hold_REASON_SUSPECT || later.HoldReason() == api.Hold_REASON_RETURNING
+		}
+		return !later.Out && !later.Stopped && (later.awaitsResult() || later.Status == Passed)
+	})
+}
+
+// untriedCompanion returns a later commit that is held too, and that an entry has yet to be tried with, or nil. A fix that does not
+// work without the commit that it mends looks just like a second culprit. The entry itself stands for a round without its dependants.
+func (w *walk) untriedCompanion(e *Entry) *Entry {
+	if !e.Out {
+		return nil
+	} else if mayBeADependant(e) {
+		return e
+	}
+	for _, other := range w.line {
+		switch {
+		case other.Seq <= e.Seq || other.Seq > w.lastPossibleFix(e):
+		case other.Out && other.Trial.GetHeld() != nil && other.HoldOrder == nil && !slices.Contains(e.Trial.TriedWith, other.Id):
+			return other
+		}
+	}
+	return nil
+}

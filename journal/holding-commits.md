@@ -1,0 +1,39 @@
+# Holding commits
+
+Until 0.2.0 nothing after a bad commit shipped until that was fixed or reverted. So one decision had two jobs. It had to be quick, because
+everybody waited for it, and sure, because a revert undoes somebody's work. Each wrong revert added a rule to make it surer (head starts,
+proofs of order, searches for a fix, last chances), and each rule made it slower or opened another gap.
+
+Now there are two decisions. Leaving a commit out is cheap and is undone by itself, so one lost round is enough. A revert can then wait for
+ten minutes of evidence, which outlasts most outages and most authors' fixes. The rules that argued about single seconds are gone.
+
+## The design
+
+`judge.Judge` is a pure function of a branch's record. It walks the commits once and gives each a *tree*: its position, and the earlier commits
+that it lacks. Builds, claims and results are keyed by tree. It returns the line and the work that is wanted. `state` stores each commit's
+trial, `rollout` deals hosts to a round, and builders make trees by undoing commits.
+
+- **One kind of experiment.** A round builds two trees anew that differ only by the suspect and what needs it. That also covers a spoilt mirror,
+  a broken builder and an outage, since each fails the control.
+- **Later rounds use the newest passed tree,** so every later commit is tried as a fix without a search.
+- **A freed commit returns at the head,** so that no tree which has overtaken it is built again.
+- **A trial bars nothing.** On a quiet branch a freed commit's tree has the very hash that failed.
+- **Guards** stop the train instead: for `in_order` paths, a possible fix for a rollback, and a revert of something that has shipped.
+
+Rejected: resuming a wave that canaries have cleared, which flips a large fleet to and fro, and landing a reverted commit again by itself,
+which can run a migration twice. `rollout.TestHistoriesOfHeldCommits` has the histories that decided these.
+
+## Wrong guesses
+
+- *That the control can be the parent as it is on the branch.* A build command that fetches by commit id fails on any commit that Fleetwave has
+  made, and so failed only the suspect. Both sides are now made in the same way.
+- *That trying one commit at a time always gets somewhere.* The explorer found faults and fixes so entangled that only the whole branch passes.
+  So the oldest held commit also has rounds with everything.
+- *That a commit which fails alone is a culprit.* It may be a fix that does not work without the commit that it mends. It is not named while
+  it lacks an earlier commit, and two held commits are tried together before either is reverted.
+- *That every commit which fails beside a passed parent is a suspect.* In an outage that is all of them. One at a time is compared with a parent.
+
+## What is left
+
+- Each event walks all waiting commits.
+- Trees are not pushed as branches, so a team's own CI cannot build them.
