@@ -75,11 +75,15 @@ func TestTheKernelSteersClientsOfEveryAddress(t *testing.T) {
 func TestTheKernelSteersToAProgramWrittenInGo(t *testing.T) {
 	r := newSteeringRig(t)
 	r.serve(supervisortest.Command("v1"))
+	r.expectSteeredWhileTheSupervisorIsFrozen("v1")
+}
+
+func (r *rig) expectSteeredWhileTheSupervisorIsFrozen(name string) {
 	supervisor := r.supervisorPID()
 	_ = syscall.Kill(supervisor, syscall.SIGSTOP)
 	defer syscall.Kill(supervisor, syscall.SIGCONT)
-	supervisortest.Eventually(t, "the supervisor is frozen", func() bool { return !running(supervisor) })
-	r.expect("/", "v1")
+	supervisortest.Eventually(r.TB, "the supervisor is frozen", func() bool { return !running(supervisor) })
+	r.expect("/", name)
 }
 
 func TestAProgramIsNotSignalledWhileItHasASteeredClient(t *testing.T) {
@@ -141,13 +145,16 @@ func TestAKilledSupervisorLeavesNothingInTheKernel(t *testing.T) {
 	})
 }
 
+// The kernel cannot steer to a Multipath TCP socket, nor to any socket for a supervisor without root.
 func TestAProgramThatTheKernelCannotSteerToGetsItsClientsThroughTheProxy(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_KERNEL)
-	if on, _ := os.ReadFile("/proc/sys/net/mptcp/enabled"); os.Geteuid() == 0 && string(on) != "1\n" {
-		t.Skip("the kernel has no Multipath TCP")
-	}
 	r.run.Env = map[string]string{"GODEBUG": "multipathtcp=1"}
 	r.serve(supervisortest.Command("v1"))
 	r.expect("/", "v1")
+	if on, _ := os.ReadFile("/proc/sys/net/mptcp/enabled"); os.Geteuid() == 0 && string(on) != "1\n" {
+		// Where Multipath TCP is off, the program has fallen back to a plain socket, and needs no proxy.
+		r.expectSteeredWhileTheSupervisorIsFrozen("v1")
+		return
+	}
 	supervisortest.Eventually(t, "the log says why", func() bool { return strings.Contains(r.log(), "the kernel cannot steer") })
 }
