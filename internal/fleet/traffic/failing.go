@@ -3,7 +3,6 @@ package traffic
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -138,18 +137,4 @@ func (c *comparison) describeFailing() string {
 	return c.describeAs(failed, func(a *arm) string {
 		return fmt.Sprintf("%.0f of %.0f hosts failing", a.leastFailing.from(c.census().share), a.leastFailing.from(0))
 	})
-}
-
-// HostsWithErrors returns how many of the candidate's hosts in a region fail many requests, or more than in their past. It is given each relay's sums.
-func HostsWithErrors(byRelay [][]*api.TrafficSum, region string) int {
-	var candidate arm
-	for _, sum := range slices.Concat(byRelay...) {
-		if sum.Region == region {
-			candidate.add(sum.Candidate)
-		}
-	}
-	// As in Worse, a smaller share than aloneShare says nothing about a host that has always failed as many.
-	asEver := candidate.count(failed, minScore) - candidate.count(failed, 1)
-	failing := min(candidate.leastFailing.from(failingShare), candidate.leastFailing.from(0)-asEver)
-	return int(min(max(candidate.count(failed, worseScore), failing, candidate.leastFailing.from(aloneShare)), math.MaxInt32))
 }

@@ -142,24 +142,21 @@ func TestAControlWithFewRequestsIsWorseOnlyIfItFailsMoreThanItUsedTo(t *testing.
 	}
 }
 
-func TestAHostThatFailsAsManyRequestsAsEverHasNoErrorsToConfirm(t *testing.T) {
+func TestAHostThatFailsAsManyRequestsAsEverIsNoWorse(t *testing.T) {
 	counts := func(failed uint64) *api.RequestCounts {
 		return &api.RequestCounts{Failed: failed, ByLatency: []uint64{1000}}
 	}
 	for name, c := range map[string]struct {
 		past, now *api.RequestCounts
-		hosts     int
+		worse     bool
 	}{
-		"as many as ever":      {counts(200), counts(200), 0},
-		"more than before":     {counts(0), counts(200), 1},
-		"it has no past":       {nil, counts(200), 1},
-		"most of its requests": {counts(900), counts(900), 1},
+		"as many as ever":      {counts(200), counts(200), false},
+		"more than before":     {counts(0), counts(200), true},
+		"it has no past":       {nil, counts(200), true},
+		"most of its requests": {counts(900), counts(900), true},
 	} {
-		sum, s := &api.TrafficSum{Region: "a", Candidate: NewArm()}, NewScore(c.past, nil)
-		s.Add(c.now)
-		s.AddTo(sum.Candidate)
-		if hosts := HostsWithErrors([][]*api.TrafficSum{{sum}}, "a"); hosts != c.hosts || Worse(c.past, c.now, nil) != (hosts > 0) {
-			t.Errorf("%s: %d hosts have errors", name, hosts)
+		if got := Worse(c.past, c.now, nil); got != c.worse {
+			t.Errorf("%s: worse is %t", name, got)
 		}
 	}
 }

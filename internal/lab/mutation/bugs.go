@@ -169,6 +169,16 @@ var Bugs = []Bug{
 		Check: []string{"incidents", "--count", "40"},
 	},
 	{
+		Name: "show-a-held-commit-as-live", Promise: "P9", What: "a commit counts as shipped by a release that lacks it",
+		Edits: []Edit{{"internal/control/state/commits.go", " || slices.Contains(r.Release.Without, c.Id)", ""}},
+		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "40"},
+	},
+	{
+		Name: "leave-out-a-live-commit", Promise: "P9", What: "a commit that has shipped is left out when it fails on canaries",
+		Edits: []Edit{{"internal/control/judge/line.go", "case !live && w.revertedBeforeShipping(c):", "case !live && w.revertedBeforeShipping(c), live && c.Trial.GetLosses() > 0:"}},
+		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "40"},
+	},
+	{
 		Name: "revert-at-once", Promise: "P9", What: "a culprit is reverted without waiting for source.revert_after",
 		Edits: []Edit{{"internal/control/judge/verdict.go", "e.Trial.Began.GetFleetMs()+b.RevertAfter.Milliseconds()", "0"}},
 		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "40"},
