@@ -257,7 +257,16 @@ func (e *Encoder) encodeInParts(field *encodedField, parent proto.Message, f pro
 		items = append(items, protowire.AppendBytes(protowire.AppendTag(nil, f.Number(), protowire.BytesType), whole[:size]))
 		whole = whole[size:]
 	}
+	if stored := e.table.Items(field.key); !wasEncoded && !slices.EqualFunc(stored, items, bytes.Equal) && encodes(stored, parent, f) {
+		return stored
+	}
 	return items
+}
+
+// encodes reports whether some items hold the message in a field. Other bytes may, since a version writes the fields that it does not know last.
+func encodes(items [][]byte, parent proto.Message, f protoreflect.FieldDescriptor) bool {
+	stored := parent.ProtoReflect().New()
+	return merge(stored.Interface(), items) == nil && stored.Has(f) && stored.Get(f).Equal(parent.ProtoReflect().Get(f))
 }
 
 // encodeMessage returns a message as an occurrence of a field. The bytes are valid until the next use of the Encoder.

@@ -1,11 +1,13 @@
 package schema
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -112,15 +114,35 @@ func (e *Encoder) updateGuards(name string, svc *api.ServiceRecord, changed map[
 // endingGuards has a record for a running rollout too, so that an ending cannot be taken away either.
 func (e *Encoder) endingGuards(name string, svc *api.ServiceRecord, before *encodedField) map[string]*records.Record {
 	wanted, find := make(map[string]*records.Record, len(svc.Rollouts)), before.finder()
+	var storedEndings map[string]*api.Ending // decoded only if one seems to have changed
 	for _, r := range svc.Rollouts {
 		k := key{endingKind, name, r.Id}.String()
-		if place, found := find(r); found && before.fixed[place] && e.table.Get(k) != nil {
-			wanted[k] = e.table.Get(k)
-		} else {
-			wanted[k] = &records.Record{Items: [][]byte{digestOf(e.marshal(e.scratch[:0], r.Ending))}, Final: isSettled(svc, r)}
+		stored := e.table.Get(k)
+		if place, found := find(r); found && before.fixed[place] && stored != nil {
+			wanted[k] = stored
+			continue
 		}
+		guard := &records.Record{Items: [][]byte{digestOf(e.marshal(e.scratch[:0], r.Ending))}, Final: isSettled(svc, r)}
+		seemsChanged := stored != nil && stored.Final && !slices.EqualFunc(stored.Items, guard.Items, bytes.Equal)
+		if seemsChanged && storedEndings == nil {
+			storedEndings = endingsIn(e.table.Items(before.key))
+		}
+		if seemsChanged && proto.Equal(storedEndings[r.Id], r.Ending) {
+			guard.Items = stored.Items // Another version has encoded it differently.
+		}
+		wanted[k] = guard
 	}
 	return wanted
+}
+
+// endingsIn decodes the record of a service's rollouts, and returns their endings by id.
+func endingsIn(items [][]byte) map[string]*api.Ending {
+	stored, endings := &api.ServiceRecord{}, map[string]*api.Ending{}
+	_ = merge(stored, items) // The state was decoded from them.
+	for _, r := range stored.Rollouts {
+		endings[r.Id] = r.Ending
+	}
+	return endings
 }
 
 func (e *Encoder) replaceGuards(g *guards, kind string, wanted map[string]*records.Record) {

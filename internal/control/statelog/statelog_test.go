@@ -160,6 +160,30 @@ func TestAReplicaKeepsWhatItDoesNotKnow(t *testing.T) {
 	}
 }
 
+// A newer leader writes a field that it knows in the order of the numbers, and an older one writes it last.
+func TestALeaderThatEncodesTheSameGoalAndEndingDifferentlyIsNotRefused(t *testing.T) {
+	r := replicaOf(running(t, 3))
+	must(0, r.Apply(decide(t, statelog.NewWriter(r), freeze("first")).Batch))
+	data := must(state.Parse(must(r.State().Snapshot())))
+	svc := data.Services[0]
+	// The field 9999 comes first, as a field with a low number would.
+	unknownFirst := func(m proto.Message) {
+		encoded := append(protowire.AppendVarint(protowire.AppendTag(nil, 9999, protowire.VarintType), 7), must(proto.Marshal(m))...)
+		proto.Reset(m)
+		m.ProtoReflect().SetUnknown(encoded)
+	}
+	for _, m := range []proto.Message{svc.Goal.Stable, svc.Stages[0].Good[0], svc.Rollouts[0].Ending} {
+		unknownFirst(m)
+	}
+	r = must(statelog.Restore(must(proto.Marshal(must(schema.Encode(data)).Whole()))))
+
+	w, epoch := statelog.NewWriter(r), r.State().Services()[0].Goal.Epoch
+	must(0, r.Apply(decide(t, w, freeze("second")).Batch))
+	if svc := r.State().Services()[0]; svc.FrozenBecause != "ann: second" || svc.Goal.Epoch != epoch {
+		t.Errorf("the replica has %v", svc.ServiceRecord)
+	}
+}
+
 func TestAReplicaWhoseRecordsDifferStopsAndKeepsItsLog(t *testing.T) {
 	data := running(t, 3)
 	leader := replicaOf(data)
