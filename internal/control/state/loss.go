@@ -23,7 +23,9 @@ func (svc *Service) noteLoss(fromBackup bool) {
 	if svc.Loss == nil {
 		svc.Loss = &api.Loss{KnownEpoch: svc.Goal.GetEpoch(), KnownRevision: svc.SettingsRevision, Froze: svc.FrozenBecause == ""}
 	}
-	svc.Loss.FromBackup = svc.Loss.FromBackup || fromBackup
+	if fromBackup { // It may have been taken during an earlier wait.
+		svc.Loss.FromBackup, svc.Loss.KnownRevision = true, svc.SettingsRevision
+	}
 	svc.FrozenBecause, svc.Next = cmp.Or(svc.FrozenBecause, "the controllers may have lost decisions, in a restore or an overrule"), nil
 }
 
@@ -68,7 +70,7 @@ func (s *State) keep(svc *Service, cmd *api.Command, req *api.KeepRequest) error
 		return err
 	}
 
-	barred := s.barWithdrawn(svc, last)
+	barred := s.barWithdrawn(svc, last, cmd.Decided)
 	s.recallLost(svc, last, cmd.Decided)
 	if last != nil {
 		svc.startFloor() // The commits that shipped meanwhile look new, and the train must not go through them again.
@@ -235,7 +237,10 @@ func (s *State) recordLostSuccess(svc *Service, stage int, r, previous *api.Rele
 func (s *State) keepSettings(svc *Service) {
 	stable, known := svc.Stable(), svc.Loss.KnownRevision
 	svc.Changes = slices.DeleteFunc(svc.Changes, func(c *api.SettingsChange) bool {
-		return c.Revision <= min(known, stable.GetSettingsRevision()) && c.State != api.SettingsChange_STATE_REJECTED
+		// A release that was rolled back to has its old revision, and newer secrets.
+		olderSecret := c.Secret != nil && c.Secret.Version <= versionIn(stable.GetRun(), c.Secret.Name).GetVersion()
+		passed := c.Revision <= stable.GetSettingsRevision() || olderSecret
+		return passed && c.Revision <= known && c.State != api.SettingsChange_STATE_REJECTED
 	})
 	if stable.GetSettingsRevision() <= known {
 		return
@@ -250,12 +255,17 @@ func (s *State) keepSettings(svc *Service) {
 }
 
 // barWithdrawn bars the builds that the last goal lists as withdrawn. It returns the newest that was not barred already, or is empty.
-func (s *State) barWithdrawn(svc *Service, last *api.Goal) (newest string) {
+func (s *State) barWithdrawn(svc *Service, last *api.Goal, decided *api.Stamp) (newest string) {
+	const why = "withdrawn before the controllers lost its record"
 	for _, build := range last.GetWithdrawn() {
-		if !slices.Contains(svc.Withdrawn, build) {
-			newest = build
-			s.bar(svc, &api.Release{Build: build}, &api.Bar{Cause: api.Cause_CAUSE_OPERATOR, Reason: "withdrawn before the controllers lost its record"})
+		if slices.Contains(svc.Withdrawn, build) {
+			continue
 		}
+		if svc.Running().GetRelease().GetBuild() == build {
+			s.endRolledBack(svc, decided, api.Cause_CAUSE_OVERTAKEN, "its build was "+why)
+		}
+		newest = build
+		s.bar(svc, &api.Release{Build: build}, &api.Bar{Cause: api.Cause_CAUSE_OPERATOR, Reason: why})
 	}
 	return newest
 }

@@ -65,6 +65,29 @@ func TestAfterARestoreHostsKeepWhatTheyRunAndBarsComeBack(t *testing.T) {
 	}
 }
 
+func TestKeepingTheRecordEndsItsRolloutOfABuildThatWasRolledBackSince(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	running := opened(l, "bad")
+	l.Must(keepOf(restoredAfter(l, func() { l.Must(rollback()) }), &api.KeepRequest{Recorded: true}))
+	if svc := l.Svc(); svc.Rollout(running).Ending == nil || len(svc.Goal.Assignments) > 0 || svc.Barred(BuildID("bad")) == nil {
+		t.Errorf("the service is %v", svc.ServiceRecord)
+	}
+}
+
+func TestAPasswordThatWaitedInTheBackupDoesNotReplaceANewerOne(t *testing.T) {
+	l := withPasswords(t)
+	shipped(l, "v2")
+	l.Must(setSecret("main", "main-2"))
+	last := restoredAfter(l, func() {
+		rotated(l, "main-3")
+		l.Must(rollback())
+	})
+	l.Must(keepOf(last, &api.KeepRequest{}))
+	shipped(l, "v3")
+	wantRunning(l, "v3/main-3")
+}
+
 func TestAfterARestoreEachStageKeepsItsOwnRelease(t *testing.T) {
 	l := New(t, 3, nil)
 	shipped(l, "v1")

@@ -78,6 +78,7 @@ func (s *State) deleteSecret(by string, req *api.DeleteSecretRequest) error {
 	s.dropSecrets(named)
 	if svc != nil {
 		svc.Changes = slices.DeleteFunc(svc.Changes, func(change *api.SettingsChange) bool { return change.Secret.GetName() == req.Name })
+		s.refresh(svc)
 	}
 	s.record(by, "deleted secret %s of %s", req.Name, req.Service)
 	return nil

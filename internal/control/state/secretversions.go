@@ -178,12 +178,17 @@ func (s *State) versionsToSwap(svc *Service, name string) (bad *api.SecretRef, p
 		}
 	}
 	for _, r := range slices.Backward(svc.Rollouts) {
-		ref := versionIn(r.Previous.GetRun(), name)
-		if secret := s.secret(ref.GetId()); secret != nil && ref.Version < bad.Version {
-			return bad, secret, nil
+		before := versionIn(r.Previous.GetRun(), name)
+		replacedIt := before != nil && before.Id != bad.Id && versionIn(r.Release.Run, name).GetId() == bad.Id
+		if replacedIt && r.StageIndex == 0 { // A later stage may have been several versions behind.
+			previous = s.secret(before.Id)
+			break
 		}
 	}
-	return nil, nil, reject(Conflict, "no earlier version of secret %[2]s of %[1]s is kept"+remedy, svc.Name(), name)
+	if previous == nil {
+		return nil, nil, reject(Conflict, "no earlier version of secret %[2]s of %[1]s is kept"+remedy, svc.Name(), name)
+	}
+	return bad, previous, nil
 }
 
 // swapVersion gives some releases another version of a secret. A release that was nothing but the old version goes.

@@ -118,3 +118,13 @@ func TestASecretThatOutlivesAWithdrawalGoesThroughTheGates(t *testing.T) {
 		t.Errorf("%v are still due", due)
 	}
 }
+
+func TestASecretGoesBackOneVersionEvenIfALaterStageWasFurtherBehind(t *testing.T) {
+	l := withPasswords(t)
+	inStages(l, 2)
+	rotated(l, "main-2")
+	rotated(l, "typo")
+	l.Must(succeed(entered(l, 1, l.Svc().Stable().Sequence), 3))
+	l.Must(rollbackBy(&api.RollbackRequest{Secret: "main"}))
+	wantRunning(l, "v1/main-2", "v1/main-2")
+}
