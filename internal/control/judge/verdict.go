@@ -52,7 +52,7 @@ func mayBeADependant(e *Entry) bool {
 
 // revertDueMs returns the fleet time from which a lost round gets a held commit reverted.
 func (b *Branch) revertDueMs(e *Entry) int64 {
-	return max(e.Trial.Began.GetFleetMs()+b.RevertAfter.Milliseconds(), e.Trial.Held.GetFleetMs())
+	return max(e.Trial.GetBegan().GetFleetMs()+b.RevertAfter.Milliseconds(), e.Trial.GetHeld().GetFleetMs())
 }
 
 // inTime counts the commits that had been seen when a revert became due, or at a later thaw.

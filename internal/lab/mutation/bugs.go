@@ -180,7 +180,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "revert-at-once", Promise: "P9", What: "a culprit is reverted without waiting for source.revert_after",
-		Edits: []Edit{{"internal/control/judge/verdict.go", "e.Trial.Began.GetFleetMs()+b.RevertAfter.Milliseconds()", "0"}},
+		Edits: []Edit{{"internal/control/judge/verdict.go", "e.Trial.GetBegan().GetFleetMs()+b.RevertAfter.Milliseconds()", "0"}},
 		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "40"},
 	},
 	{
