@@ -18,8 +18,9 @@ import (
 )
 
 // A supervisor gives way to one of its agent's binary. Its clients have one drain to leave, as at a switch. It then leaves new clients
-// in the backlog until the requests under way have ended, starts its successor, and exits, which closes whatever is still open. The
-// successor adopts the programs as it would after a kill. It inherits the sockets and the locks, so nothing depends on the agent meanwhile.
+// in the backlog until the requests under way have ended. If they go on, it tries again for as long as that drain lasts. It then
+// starts its successor, and exits, which closes whatever is still open. The successor adopts the programs as it would after a kill.
+// It inherits the sockets and the locks, so nothing depends on the agent meanwhile.
 
 const (
 	// maxQuietWait is how long new clients are kept waiting for the requests that are under way.
@@ -58,6 +59,7 @@ func (s *supervisor) handOver(agent *session, origin string) {
 		front.EndKeepAlive()
 		defer front.Resume()
 	}
+	drainEnds := time.Now().Add(p.drainLimit())
 	stayed := s.awaitPresentClients(ports, p.drainLimit())
 	// A switch may be under way. A busy service may always have a program that drains, so that is waited for only once.
 	s.poll(p.drainLimit(), drainPoll, func() bool {
@@ -68,10 +70,24 @@ func (s *supervisor) handOver(agent *session, origin string) {
 	if p == nil {
 		return
 	}
-	for _, front := range fronts {
-		front.Pause()
+	for gap := maxQuietWait; ; gap *= 2 {
+		for _, front := range fronts {
+			front.Pause()
+		}
+		if s.awaitQuiet(p, ports, stayed) || !time.Now().Before(drainEnds) {
+			break
+		}
+		// A long request is under way. Others are served meanwhile, and the next pause may find none.
+		for _, front := range fronts {
+			front.Resume()
+			front.EndKeepAlive()
+		}
+		wait.Sleep(s.finished, min(gap, time.Until(drainEnds)))
+		s.awaitPresentClients(ports, time.Until(drainEnds))
+		if now, _ := s.successorCouldServe(); now != p {
+			return
+		}
 	}
-	s.awaitQuiet(p, ports, stayed)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -141,7 +157,7 @@ func (s *supervisor) awaitPresentClients(ports map[int]bool, limit time.Duration
 }
 
 // awaitQuiet waits, for up to maxQuietWait, until this process has no clients but those that have stayed for a whole drain.
-func (s *supervisor) awaitQuiet(p *program, ports map[int]bool, stayed map[uint64]int) {
+func (s *supervisor) awaitQuiet(p *program, ports map[int]bool, stayed map[uint64]int) (quiet bool) {
 	s.poll(maxQuietWait, quietPoll, func() bool {
 		if p.backend != nil {
 			p.backend.CloseIdleConnections()
@@ -149,8 +165,10 @@ func (s *supervisor) awaitQuiet(p *program, ports map[int]bool, stayed map[uint6
 		open, err := connections()
 		// A client that stays may have a connection to the program, which cannot be told from others.
 		maps.DeleteFunc(open, func(socket uint64, port int) bool { return stayed[socket] != 0 || (len(stayed) > 0 && !ports[port]) })
-		return err == nil && len(open) == 0
+		quiet = err == nil && len(open) == 0
+		return quiet
 	})
+	return quiet
 }
 
 // poll returns once a condition holds, or the limit is up.

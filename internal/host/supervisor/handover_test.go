@@ -149,6 +149,36 @@ func TestAHandOverWaitsForAClientWithinTheDrain(t *testing.T) {
 	r.expect("/", "v1")
 }
 
+func TestAHandOverWaitsForARequestThatBeganDuringIt(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_HTTP)
+	r.run.DrainMs = time.Hour.Milliseconds()
+	p := r.serve(supervisortest.Command("v1"))
+	early := mustDial(r)
+	defer early.Close()
+	r.ask(early, "/")
+	r.replace(time.Hour)
+	supervisortest.Eventually(t, "the attempt has begun", func() bool {
+		conn := mustDial(r)
+		defer conn.Close()
+		fmt.Fprint(conn, "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
+		return err == nil && response.Close
+	})
+	upload := mustDial(r)
+	defer upload.Close()
+	fmt.Fprint(upload, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\na")
+	r.expect("/", "v1") // So the upload has been accepted.
+	early.Close()
+	time.Sleep(maxQuietWait + time.Second)
+	r.expect("/", "v1")
+	fmt.Fprint(upload, "b")
+	if _, err := http.ReadResponse(bufio.NewReader(upload), nil); err != nil {
+		t.Fatalf("the long request got %v", err)
+	}
+	upload.Close()
+	r.awaitAdoption(p)
+}
+
 func TestASupervisorDoesNotHandOverWhileItHasAnotherProgram(t *testing.T) {
 	r := newRig(t, api.Run_FRONT_HTTP)
 	r.serve(supervisortest.Command("v1"))
