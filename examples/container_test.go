@@ -42,6 +42,7 @@ func TestContainers(t *testing.T) {
 		"an image of one file inherits its socket":                      testInheritedSocket,
 		"CI publishes an image for each commit":                         testPublishedImages,
 		"a container sees files that the host replaces":                 testReplacedFiles,
+		"every process of a container with data finishes saving":        testContainerSaves,
 		"a hostile image gets nowhere":                                  testHostileImage,
 		"a container has limits, and outlives its supervisor":           testContainerLimits,
 	} {
@@ -329,6 +330,32 @@ func testHostileImage(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 	named.runScript(t, archive, "I am 65534, and set-uid gives 65534")
 	if log := service.log() + strings.ReplaceAll(named.log(), "ESCAPED: unshare is broken", ""); strings.Contains(log, "ESCAPED") {
 		t.Error(log)
+	}
+}
+
+func testContainerSaves(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
+	// The image's command is a shell, which dies of the stop signal before its child has saved.
+	image := imagetest.Save(t, withScript(t, debian, "root", `
+		sh -c 'trap "trap \"echo interrupted\" TERM; sleep 1; echo saved; exit" TERM; echo running; while :; do sleep 0.05; done' &`))
+	for _, first := range []string{"all", "main"} {
+		service := deployed{fleet: fleet, name: "saves-" + first}
+		await := func(text string, times int) {
+			supervisortest.Eventually(t, "the log has "+text, func() bool { return strings.Count(service.log(), text) == times })
+		}
+		run := "{runtime: container, data: db, replace: stop-first, stop_signal_to: " + first + ", env: {SETTING: %s}}"
+		applyRun(t, fleet, service.name, fmt.Sprintf(run, "old"))
+		service.runScript(t, image)
+		await("running\n", 1)
+		applyRun(t, fleet, service.name, fmt.Sprintf(run, "new"))
+		await("running\n", 2)
+		_, _, _, program := service.processes()
+		if err := syscall.Kill(program, syscall.SIGKILL); err != nil {
+			t.Fatal(err)
+		}
+		await("running\n", 3)
+		if log := service.log(); strings.Count(log, "saved\n") != 2 || strings.Contains(log, "interrupted") {
+			t.Errorf("it was to save at a switch and after a crash, and the log has:\n%s", log)
+		}
 	}
 }
 

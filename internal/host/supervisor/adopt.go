@@ -22,8 +22,8 @@ import (
 )
 
 // The serving program outlives its supervisor, and the next one adopts it. That starts nothing and moves no traffic, so it needs no
-// permit. One rule makes it safe: only the program that has the traffic is recorded as serving. One that has data and has been told to stop is
-// recorded too, and the next supervisor goes on with its drain. Every other program stays tethered, and dies with the supervisor. The agent
+// permit. One rule makes it safe: only the program that has the traffic is recorded as serving. Any other that has data is
+// recorded too, and the next supervisor drains it. Every other program stays tethered, and dies with the supervisor. The agent
 // keeps copies of the fronts' sockets meanwhile, so new clients wait in the backlog.
 
 // save brings the record up to date. The caller holds mu.
@@ -48,7 +48,7 @@ func (s *supervisor) saveWith(serving *program) {
 		r.Serving = serving.record()
 	}
 	for _, p := range running {
-		stopping := p != serving && p.isStopping() && (fleet.KeepsData(p.run) || s.handsOverAll)
+		stopping := p != serving && p.isRunning() && (fleet.KeepsData(p.run) || s.handsOverAll)
 		if stopping {
 			r.Stopping = append(r.Stopping, p.record())
 		}
@@ -65,9 +65,9 @@ func (s *supervisor) saveWith(serving *program) {
 	}
 }
 
-// isStopping reports whether a program that lacks the traffic has run, and has been told to stop or is just about to be.
-func (p *program) isStopping() bool {
-	return !p.status.Preparing && (p.draining() || p.status.Phase == api.Program_PHASE_SERVING)
+// isRunning reports whether the program's command has begun, and any of its processes may be left.
+func (p *program) isRunning() bool {
+	return !p.status.Preparing && p.status.Phase != api.Program_PHASE_ENDED
 }
 
 // dropRecord leaves a successor nothing to adopt.
@@ -105,6 +105,9 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDirs []string, err error)
 	survivor := r.survivor(s.dir)
 	if survivor == nil && r.Serving != nil {
 		// The program may have died only after the agent had spared its processes.
+		if fleet.KeepsData(r.Serving.run()) {
+			r.Serving, r.Stopping = nil, append(r.Stopping, r.Serving)
+		}
 		ctx, cancel := context.WithTimeout(context.Background(), fleet.SupervisorKillAfter/2)
 		defer cancel()
 		_ = contain.SweepExcept(ctx, s.dir, r.Owner, r.spared(s.dir)...)
@@ -280,11 +283,16 @@ func (p *process) reopenOutput() (*os.File, error) {
 	return nil, nil
 }
 
+func (r *programRecord) run() *api.Run {
+	order := new(api.StartProgram)
+	_ = proto.Unmarshal(r.Order, order)
+	return order.GetRelease().GetRun()
+}
+
 // drain stops a program that has no supervisor, and reports whether it has exited. It is otherwise to be killed, unless the context has ended.
 func (r *programRecord) drain(ctx context.Context) (exited bool) {
-	order, status := new(api.StartProgram), new(api.Program)
-	_, _ = proto.Unmarshal(r.Order, order), proto.Unmarshal(r.Status, status)
-	run, container := order.GetRelease().GetRun(), r.Container.Container()
+	run, container, status := r.run(), r.Container.Container(), new(api.Program)
+	_ = proto.Unmarshal(r.Status, status)
 	if !r.Container.Alive() && !fleet.KeepsData(run) {
 		return true
 	}

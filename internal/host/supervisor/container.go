@@ -196,6 +196,11 @@ func initMain() int {
 		fmt.Fprintln(os.Stderr, "fleetwave supervisor: only a supervisor can start a container:", err)
 		return 1
 	}
+	if s.Leftovers != nil {
+		stopped := make(chan os.Signal, 1)
+		signal.Notify(stopped, s.Leftovers.StopSignal)
+		defer s.Leftovers.await(stopped)
+	}
 	send := json.NewEncoder(control).Encode
 	_ = send(starterStatus{Executing: true})
 	if err := s.runUnderInit(func() { _ = send(starterStatus{Started: true}) }); err != nil {

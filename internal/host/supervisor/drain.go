@@ -74,6 +74,7 @@ func (s *supervisor) drain(p *program) {
 func (s *supervisor) signalToStop(ctx context.Context, p *program, alreadySent bool) {
 	if main := p.mainProcess(); main != 0 && p.run.GetSignalMainFirst() {
 		if !alreadySent {
+			p.warnInit()
 			_ = syscall.Kill(main, p.stopSignal())
 		}
 		go func() {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,6 +20,13 @@ var savesOnRequest = []string{"sh", "-c", `
 	wait`}
 
 func (r *rig) keepData() { r.run.Data, r.run.DrainMs = "db", time.Hour.Milliseconds() }
+
+func (r *rig) expectSaved() {
+	r.Helper()
+	if log := r.log(); !strings.Contains(log, "saved") || strings.Contains(log, "interrupted") {
+		r.Errorf("the log has:\n%s", log)
+	}
+}
 
 func (r *rig) awaitLogTimes(text string, times int) {
 	r.Helper()
@@ -61,8 +69,51 @@ func TestAProgramWithDataFinishesSavingThoughItsSupervisorIsKilled(t *testing.T)
 		}
 		r.touch("go")
 		r.await(p.Id, forgotten)
-		if log := r.log(); !strings.Contains(log, "saved") || strings.Contains(log, "interrupted") {
-			r.Errorf("the log has:\n%s", log)
+		r.expectSaved()
+	})
+}
+
+func TestWhatIsLeftOfACrashedProgramWithDataFinishesSaving(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_NONE, func(r *rig) {
+		r.keepData()
+		p := r.serve(savesOnRequest)
+		r.awaitLog("running")
+		_ = syscall.Kill(int(p.Pid), syscall.SIGKILL)
+		r.awaitLog("saving")
+		if left := r.fresh(p.Id); left.Fault != api.Program_FAULT_CRASHED || left.Healthy || left.Phase == api.Program_PHASE_ENDED {
+			r.Fatalf("the program that has crashed, and is still saving, is shown as {%v}", left)
+		}
+		r.touch("go")
+		r.awaitFault(p.Id, api.Program_FAULT_CRASHED, "SIGKILL")
+		r.expectSaved()
+	})
+}
+
+func TestAProgramWithDataThatNeverServedIsDrainedAfterItsSupervisorIsKilled(t *testing.T) {
+	eachRuntime(t, api.Run_FRONT_NONE, func(r *rig) {
+		r.keepData()
+		p := r.startUnswitched(savesOnRequest)
+		r.awaitLog("running")
+		r.killSupervisor()
+		r.awaitLog("saving")
+		if left := r.fresh(p.Id); left.GetPhase() != api.Program_PHASE_DRAINING {
+			r.Fatalf("the program that is saving is shown as {%v}", left)
+		}
+		r.touch("go")
+		r.await(p.Id, forgotten)
+		r.expectSaved()
+	})
+}
+
+func TestAProgramWithDataThatOutlivesItsSupervisorUnswitchedGetsNoClient(t *testing.T) {
+	eachFront(t, func(r *rig) {
+		r.keepData()
+		p := r.serve(supervisortest.Command("v1"))
+		r.startUnswitched(supervisortest.Command("v2", supervisortest.IgnoresSIGTERM))
+		r.killSupervisor()
+		r.awaitAdoption(p)
+		for range 20 {
+			r.expect("/", "v1")
 		}
 	})
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/distribution/image"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/health"
 	"github.com/fleetwave/fleetwave/internal/host/proxy"
 	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
@@ -120,6 +121,10 @@ func (s *supervisor) follow(p *program, awaitReady func(context.Context) error) 
 		s.drain(p)
 	case p.process.exited.Err() != nil:
 		s.fail(p, api.Program_FAULT_CRASHED, p.exitError())
+		if fleet.KeepsData(p.run) && !contain.IsEmpty(p.process.container) {
+			p.endPatience() // Its other processes may have work to save, but no client is waited for.
+			s.drain(p)
+		}
 	default:
 		s.fail(p, api.Program_FAULT_NEVER_READY, notReady)
 		s.drain(p)
@@ -198,6 +203,9 @@ func (s *supervisor) launch(p *program) (err error) {
 
 	command := p.template.command(p.commandLine())
 	command.Limits = limitsOf(p.run)
+	if p.inContainer() && fleet.KeepsData(p.run) {
+		command.Leftovers = &leftovers{StopSignal: p.stopSignal(), MainFirst: p.run.GetSignalMainFirst(), Drain: p.drainLimit()}
+	}
 	command.PermitEnds = time.Duration(p.order.GetByNs())
 	command.renewPermit = func() time.Duration { return s.awaitPermit(p.wanted, p) }
 	if p.process, err = startProcess(s.containers, command, socket, s.log); err != nil {

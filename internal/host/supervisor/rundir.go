@@ -58,7 +58,7 @@ type record struct {
 	Owner   contain.Owner
 	Fronts  []frontRecord
 	Serving *programRecord `json:",omitempty"`
-	// Stopping are the programs that have been told to stop, and that do not die with the supervisor.
+	// Stopping are the programs that lack the traffic, and do not die with the supervisor. Its successor drains them.
 	Stopping []*programRecord `json:",omitempty"`
 	// FiltersPorts is for opening a front again.
 	FiltersPorts bool

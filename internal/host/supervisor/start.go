@@ -22,7 +22,12 @@ func (s *supervisor) awaitStart(ctx context.Context, p *program) error {
 		return hostError{fmt.Errorf("was not started: its starter did not finish within %v", limit)}
 	}
 	s.logf(p, "started as process %d", p.process.pid)
-	s.update(func() { p.status.Preparing = false })
+	s.update(func() {
+		p.status.Preparing = false
+		if fleet.KeepsData(p.run) {
+			s.save()
+		}
+	})
 	return nil
 }
 

@@ -44,6 +44,7 @@ type spec struct {
 	Limits     contain.Limits
 	Container  *containerSpec // set if the starter is to run runc
 	Inside     bool           // the starter is in a container already
+	Leftovers  *leftovers     // set if the container is to outlast its command
 	Inherits   bool
 	PermitEnds time.Duration     // on the boot clock; zero for a health command, which needs no permit
 	SecretsDir string            // the folder with the program's secret files, if it has any
