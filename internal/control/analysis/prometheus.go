@@ -22,13 +22,27 @@ import (
 // errAsking marks a query that failed, wholly or in part, as opposed to one whose answer holds no number.
 var errAsking = errors.New("asking Prometheus")
 
+// An unusable is the error of an answer that has data, but is not one whole, finite number. It must not pass for a lack of data.
+type unusable struct{ error }
+
+func (u unusable) Unwrap() error { return u.error }
+
+// noNumber is the finding for a query that has failed with an error.
+func noNumber(what string, err error) rollout.Finding {
+	f := missing(errors.Is(err, errAsking), "%s: %v", what, err)
+	_, f.Unusable = errors.AsType[unusable](err)
+	return f
+}
+
+func infinite(value float64) error { return unusable{fmt.Errorf("the query gives %g", value)} }
+
 // compare finds a comparison good only on whole answers that are finite numbers.
 func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Finding {
 	value, err := s.query(ctx, q, q.New)
 	hasOld := q.Old.Build != "" && len(q.Old.Hosts) > 0
 	switch {
 	case err != nil:
-		return missing(errors.Is(err, errAsking), "no data for the new hosts: %v", err)
+		return noNumber("no data for the new hosts", err)
 	case q.Max != nil && value > *q.Max:
 		return found(rollout.Bad, "%.4g on the new hosts, which is above the limit of %.4g", value, *q.Max)
 	case q.MaxRatio == nil:
@@ -39,10 +53,10 @@ func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Findin
 
 	old, err := s.query(ctx, q, q.Old)
 	if err == nil && math.IsInf(old, 0) {
-		err = fmt.Errorf("the query gives %g", old)
+		err = infinite(old)
 	}
 	if err != nil {
-		return missing(errors.Is(err, errAsking), "%.4g on the new hosts, but no data for the old: %v", value, err)
+		return noNumber(fmt.Sprintf("%.4g on the new hosts, but no data for the old", value), err)
 	}
 	if limit := old**q.MaxRatio + q.Tolerance; value > limit {
 		return found(rollout.Bad, "%.4g on the new hosts against %.4g on the old, which allows %.4g", value, old, limit)
@@ -52,7 +66,7 @@ func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Findin
 
 func passIfFinite(value float64, more string) rollout.Finding {
 	if math.IsInf(value, 0) {
-		return missing(false, "no data for the new hosts: the query gives %g", value)
+		return noNumber("no data for the new hosts", infinite(value))
 	}
 	return found(rollout.Good, "%.4g on the new hosts%s", value, more)
 }
@@ -70,14 +84,16 @@ func (s server) query(ctx context.Context, q *rollout.Analysis, of rollout.Cohor
 	}
 	answer, warnings, _, err := v1.NewAPI(wholeAnswers{client}).Query(ctx, fillIn(q, of), asOf)
 	if _, tooLong := errors.AsType[*http.MaxBytesError](err); tooLong {
-		return 0, errors.New("the query matches thousands of series, and must give one")
+		return 0, unusable{errors.New("the query matches thousands of series, and must give one")}
+	} else if _, partial := errors.AsType[unusable](err); partial {
+		return 0, fmt.Errorf("%w: %w", errAsking, err)
 	} else if err != nil {
 		return 0, fmt.Errorf("%w: %s", errAsking, s.redact(fleet.WithoutURL(err).Error()))
 	}
 	for _, warning := range warnings {
 		// Some versions put mere advice among the warnings.
 		if !strings.HasPrefix(warning, "PromQL info:") {
-			return 0, fmt.Errorf("%w: it warns that %s", errAsking, s.redact(warning))
+			return 0, unusable{fmt.Errorf("%w: it warns that %s", errAsking, s.redact(warning))}
 		}
 	}
 	return numberIn(answer)
@@ -89,17 +105,19 @@ func numberIn(answer model.Value) (float64, error) {
 	case *model.Scalar:
 		value = answer.Value
 	case model.Vector:
-		if len(answer) != 1 {
-			return 0, fmt.Errorf("the query matches %d series, and must give one", len(answer))
+		if err := fmt.Errorf("the query matches %d series, and must give one", len(answer)); len(answer) == 0 {
+			return 0, err
+		} else if len(answer) > 1 {
+			return 0, unusable{err}
 		} else if answer[0].Histogram != nil {
-			return 0, errors.New("the query gives a histogram, and must give a number: use histogram_quantile or histogram_count")
+			return 0, unusable{errors.New("the query gives a histogram, and must give a number: use histogram_quantile or histogram_count")}
 		}
 		value = answer[0].Value
 	default:
-		return 0, errors.New("the query must give one number")
+		return 0, unusable{errors.New("the query must give one number")}
 	}
 	if math.IsNaN(float64(value)) {
-		return 0, errors.New("the query gives NaN")
+		return 0, errors.New("the query gives NaN") // That is 0/0, as when there has been no request.
 	}
 	return float64(value), nil
 }
@@ -120,9 +138,9 @@ func (c wholeAnswers) Do(ctx context.Context, request *http.Request) (*http.Resp
 	switch result := answer.Data.Result; {
 	case err != nil:
 	case answer.IsPartial || response.StatusCode == http.StatusPartialContent:
-		err = errors.New("it says that its answer is partial")
+		err = unusable{errors.New("it says that its answer is partial")}
 	case answer.Data.ResultType == "vector" && len(result) == 1 && !isSet(result[0].Value) && !isSet(result[0].Histogram):
-		err = errors.New("its answer has a series without a value")
+		err = unusable{errors.New("its answer has a series without a value")}
 	}
 	return response, body, err
 }

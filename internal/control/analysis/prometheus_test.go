@@ -38,6 +38,8 @@ func TestOnlyAWholeFiniteNumberPasses(t *testing.T) {
 		{number("0", `, "isPartial": true`), one, rollout.Missing, "partial"},
 		{vector(`, "histogram": [1, {"count": "9", "sum": "900", "buckets": []}]`, ""), one, rollout.Missing, "histogram_quantile"},
 		{vector("", ""), one, rollout.Missing, "without a value"},
+		{`{"status": "success", "data": {"resultType": "vector", "result": []}}`, one, rollout.Missing, "0 series"},
+		{vector(`, "value": [1, "0"]}, {"metric": {}, "value": [1, "9"]`, ""), one, rollout.Missing, "2 series"},
 		{number("NaN", ""), one, rollout.Missing, "NaN"},
 		{number("-Inf", ""), one, rollout.Missing, "-Inf"},
 		{number("+Inf", ""), "", rollout.Missing, "+Inf"},
@@ -50,7 +52,8 @@ func TestOnlyAWholeFiniteNumberPasses(t *testing.T) {
 			Comparison: &api.Comparison{Prometheus: echo.URL, Query: "$build", MaxRatio: new(2.0)},
 			New:        rollout.Cohort{Build: c.newer}, Old: rollout.Cohort{Build: c.older, Hosts: []string{"h1"}},
 		}, nil)
-		if got.Result != c.want || !strings.Contains(got.Saw, c.saw) {
+		hasData := c.saw != "NaN" && c.saw != "0 series"
+		if got.Result != c.want || !strings.Contains(got.Saw, c.saw) || got.Unusable != (c.want == rollout.Missing && hasData) {
 			t.Errorf("%.200s against %s gave %+v", c.newer, c.older, got)
 		}
 	}

@@ -58,6 +58,8 @@ type Finding struct {
 	Saw string
 	// Unanswered means that the data is missing because the question failed or timed out, and not because there is none.
 	Unanswered bool
+	// Unusable means that there is data, but that the answer is partial or is not one finite number. It never passes.
+	Unusable bool
 }
 
 // A comparisonState tracks the analyses of one comparison during a bake.
@@ -127,7 +129,8 @@ func (b *bake) failedComparison() string {
 func (b *bake) pendingComparison(bakeEnded time.Duration, passIfMissing func(*api.Comparison) bool) string {
 	for i, spec := range b.policy.Comparisons {
 		c := b.comparisons[i]
-		passed := c.finding.Result == Good || c.finding.Result == Missing && passIfMissing(spec) && c.badInARow == 0
+		noData := c.finding.Result == Missing && !c.finding.Unusable
+		passed := c.finding.Result == Good || (noData && passIfMissing(spec) && c.badInARow == 0)
 		if c.answered == nil || c.answered.asked < bakeEnded || !passed {
 			return spec.Name + " (" + cmp.Or(c.finding.Saw, "no finding yet") + ")"
 		}

@@ -20,6 +20,7 @@ func TestComparisonsTellBadDataFromMissingData(t *testing.T) {
 		// The last result repeats.
 		results       []rollout.Result
 		passIfMissing bool
+		unusable      bool
 		cause         api.Cause
 		waves         int
 	}{
@@ -32,6 +33,9 @@ func TestComparisonsTellBadDataFromMissingData(t *testing.T) {
 		},
 		"good, and then missing": {results: []rollout.Result{good, missing}, cause: api.Cause_CAUSE_DEADLINE, waves: 1},
 		"missing, and let pass":  {results: []rollout.Result{missing}, passIfMissing: true, waves: 3},
+		"partial, where missing may pass": {
+			results: []rollout.Result{missing}, unusable: true, passIfMissing: true, cause: api.Cause_CAUSE_DEADLINE, waves: 1,
+		},
 		"bad, and then no answer": {
 			results: []rollout.Result{bad, missing}, passIfMissing: true, cause: api.Cause_CAUSE_DEADLINE, waves: 1,
 		},
@@ -46,7 +50,7 @@ func TestComparisonsTellBadDataFromMissingData(t *testing.T) {
 					t.Errorf("wave %d compares %v with %v", q.Wave, q.New, q.Old)
 				}
 				asked++
-				return rollout.Finding{Result: c.results[min(asked, len(c.results))-1], Saw: "what it saw"}
+				return rollout.Finding{Result: c.results[min(asked, len(c.results))-1], Saw: "what it saw", Unusable: c.unusable}
 			}
 			v1 := r.ship("v1")
 			wantCause(t, r.ending(v1), c.cause)
