@@ -55,13 +55,34 @@ func (s *strictener) lines(lines []*syntax.Stmt) {
 		if line.Background {
 			continue
 		}
+		groupAfterTest(line)
 		s.statement(line)
-		list, isList := line.Cmd.(*syntax.BinaryCmd)
-		if line.Negated || (isList && list.Op == syntax.AndStmt && !beginsWithTest(line)) {
+		if line.Negated || (andList(line) != nil && !beginsWithTest(line)) {
 			s.changed = true
 			*line = *block(copyOf(line), statementOf(passOn))
 		}
 	}
+}
+
+// groupAfterTest turns `[ -d web ] && make && make test` into `[ -d web ] && { make && make test; }`, so that only the test may fail.
+// All that comes before the last test is a part of the condition.
+func groupAfterTest(line *syntax.Stmt) {
+	list := andList(line)
+	if list == nil || !beginsWithTest(line) || beginsWithTest(list.Y) {
+		return
+	}
+	groupAfterTest(list.X)
+	if before := andList(list.X); before != nil && !beginsWithTest(before.Y) {
+		list.X, list.Y = before.X, block(&syntax.Stmt{Cmd: &syntax.BinaryCmd{Op: syntax.AndStmt, X: before.Y, Y: list.Y}})
+	}
+}
+
+// andList returns nil unless the statement is like `a && b`.
+func andList(stmt *syntax.Stmt) *syntax.BinaryCmd {
+	if list, ok := stmt.Cmd.(*syntax.BinaryCmd); ok && list.Op == syntax.AndStmt {
+		return list
+	}
+	return nil
 }
 
 func (s *strictener) statement(stmt *syntax.Stmt) {
